@@ -1,0 +1,15 @@
+cmake_minimum_required(VERSION 3.25)
+project(walshift VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+add_compile_options(-Wall -Wextra -Werror -Wimplicit-fallthrough -Wno-missing-field-initializers)
+
+option(WALSHIFT_INJECTION_POINTS "Compile the injection points that tests use" OFF)
+add_compile_definitions(WALSHIFT_INJECTION_POINTS=$<BOOL:${WALSHIFT_INJECTION_POINTS}>)
+
+include(cmake/libraries.cmake)
+add_subdirectory(src)
+
+enable_testing()
+add_subdirectory(tests)

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <exception>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "common/sql_state.h"
+
+namespace walshift {
+
+// Optional parts of an error. Each value is the field's code in the ErrorResponse message.
+enum class ErrorField : char {
+  kDetail = 'D',
+  kHint = 'H',
+  kPosition = 'P',
+  kContext = 'W',
+  kSchema = 's',
+  kTable = 't',
+  kColumn = 'c',
+  kConstraint = 'n',
+};
+
+// An operational failure: bad input, a refused request or failed I/O. An outcome that the caller
+// expects is a return value instead, and a violated invariant aborts (common/check.h).
+class Error : public std::exception {
+ public:
+  using Fields = std::vector<std::pair<ErrorField, std::string>>;
+
+  template <typename... Arguments>
+  Error(SqlState state, fmt::format_string<Arguments...> format, Arguments&&... arguments)
+      : state_(state), message_(fmt::vformat(format, fmt::make_format_args(arguments...))) {}
+
+  Error&& with_field(ErrorField field, std::string value) && {
+    fields_.emplace_back(field, std::move(value));
+    return std::move(*this);
+  }
+  Error&& with_detail(std::string detail) && {
+    return std::move(*this).with_field(ErrorField::kDetail, std::move(detail));
+  }
+  Error&& with_hint(std::string hint) && {
+    return std::move(*this).with_field(ErrorField::kHint, std::move(hint));
+  }
+
+  // A fatal error closes the client's connection after it is reported.
+  Error&& mark_fatal() && {
+    is_fatal_ = true;
+    return std::move(*this);
+  }
+
+  SqlState get_state() const { return state_; }
+  const std::string& get_message() const { return message_; }
+  const Fields& get_fields() const { return fields_; }
+  bool is_fatal() const { return is_fatal_; }
+  const char* what() const noexcept override { return message_.c_str(); }
+
+ private:
+  SqlState state_;
+  std::string message_;
+  Fields fields_;
+  bool is_fatal_ = false;
+};
+
+// Throws 0A000, naming `construct`.
+[[noreturn]] inline void throw_unsupported(std::string_view construct) {
+  throw Error(sql_state::kFeatureNotSupported, "{} is not supported", construct);
+}
+
+}  // namespace walshift

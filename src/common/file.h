@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+
+// Blocking file I/O. Failures throw 53100 (disk full), 58P01 (no such file) or 58030. A failed
+// sync aborts the process: the kernel may have dropped the dirty pages, so a retry proves nothing.
+namespace walshift {
+
+using Path = std::filesystem::path;
+
+// An open file. Reads and writes are positional and thread-safe.
+class File {
+ public:
+  enum class Mode {
+    kRead,
+    kReadWrite,  // Creates the file if it is missing, with permissions 0600.
+    kOverwrite,  // Like kReadWrite, and discards the contents.
+  };
+
+  File(Path path, Mode mode);
+  File(File&& other) noexcept;
+  File& operator=(File&& other) noexcept;
+  ~File();
+
+  // Returns the number of bytes read, which is less than `size` only at the end of the file.
+  size_t read_at(uint64_t offset, char* output, size_t size) const;
+  void write_at(uint64_t offset, std::string_view bytes);
+  void truncate(uint64_t size);
+  void sync();
+
+  // Takes an exclusive advisory lock until the file is closed. Returns false if it is taken.
+  bool try_lock();
+
+  uint64_t get_size() const;
+
+ private:
+  [[noreturn]] void throw_errno(std::string_view operation) const;
+
+  Path path_;
+  int descriptor_;
+};
+
+// Makes the creations, renames and removals in `directory` durable.
+void sync_directory(const Path& directory);
+
+std::string read_file(const Path& path);
+
+// Replaces `path` durably. After a crash it has the old or the new contents.
+void write_file_atomically(const Path& path, std::string_view contents);
+
+// Replaces a small file that holds a checksum, `format_version` and `payload`.
+void write_state_file(const Path& path, uint32_t format_version, std::string_view payload);
+
+// Returns the payload, or nullopt if `path` does not exist. Throws XX001 for a wrong checksum and
+// 55000 for another format version.
+std::optional<std::string> read_state_file(const Path& path, uint32_t format_version);
+
+// Throws 55000 unless the two versions are equal.
+void check_format_version(const Path& path, uint32_t found_version, uint32_t supported_version);
+
+}  // namespace walshift

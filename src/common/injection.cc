@@ -1,0 +1,54 @@
+#include "common/injection.h"
+
+#include <csignal>
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "common/log.h"
+
+namespace walshift::injection {
+namespace {
+
+struct Point {
+  Action action = Action::kCount;
+  uint64_t hit_count = 0;
+};
+
+std::mutex points_mutex;
+std::map<std::string, Point, std::less<>> points;
+
+}  // namespace
+
+void attach_point(std::string_view name, Action action) {
+  const std::lock_guard lock(points_mutex);
+  points[std::string(name)] = {.action = action};
+}
+
+void detach_point(std::string_view name) {
+  const std::lock_guard lock(points_mutex);
+  points[std::string(name)].action = Action::kCount;
+}
+
+uint64_t get_hit_count(std::string_view name) {
+  const std::lock_guard lock(points_mutex);
+  const auto entry = points.find(name);
+  return entry == points.end() ? 0 : entry->second.hit_count;
+}
+
+bool internal::evaluate_point(std::string_view name, bool is_new_hit) {
+  const std::lock_guard lock(points_mutex);
+  const auto entry = points.find(name);
+  if (entry == points.end()) {
+    return false;
+  }
+  Point& point = entry->second;
+  point.hit_count += is_new_hit;
+  if (point.action == Action::kCrash) {
+    log_warning("crashing at injection point \"{}\"", name);
+    std::raise(SIGKILL);
+  }
+  return point.action == Action::kHold;
+}
+
+}  // namespace walshift::injection

@@ -1,0 +1,23 @@
+find_package(GTest REQUIRED)
+
+# Builds every source file under DIRECTORY into one GoogleTest program.
+function(add_test_program name directory)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cc)
+  add_executable(${name} ${sources})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock_main library::rapidcheck)
+  add_test(NAME ${name} COMMAND ${name} --gtest_brief=1)
+endfunction()
+
+add_custom_target(unit_tests)
+file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
+foreach(module IN LISTS modules)
+  add_test_program(${module}_test unit/${module} ${module})
+  set_tests_properties(${module}_test PROPERTIES LABELS unit)
+  add_dependencies(unit_tests ${module}_test)
+endforeach()
+
+file(GLOB simulation_sources CONFIGURE_DEPENDS simulation/*.cc)
+if(simulation_sources)
+  add_test_program(simulation_test simulation consensus slot)
+endif()
