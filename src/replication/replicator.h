@@ -1,0 +1,122 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/file.h"
+#include "common/identifiers.h"
+
+namespace walshift::runtime {
+class Watermark;
+}
+namespace walshift::wal {
+class Wal;
+}
+
+namespace walshift::replication {
+
+struct Member {
+  NodeId id = kNoNode;
+  std::string name;
+  std::string peer_address;   // host:port
+  NodeId upstream = kNoNode;  // The standby that it cascades from; kNoNode means the primary.
+};
+
+struct Options {
+  NodeId node_id = kNoNode;
+  std::vector<Member> members;  // Includes this node. The first is the preferred first primary.
+  uint64_t system_identifier = 0;
+  std::string peer_secret;
+  Path directory;                   // Holds the file "vote". Must exist.
+  Lsn committed_lsn = kInvalidLsn;  // Known to be committed, such as the row store's applied LSN.
+  Duration heartbeat_interval = 100ms;
+  Duration election_timeout = 1200ms;
+};
+
+struct Leadership {
+  Term term = 0;
+  NodeId primary_id = kNoNode;  // kNoNode while no primary is known.
+  bool is_primary = false;
+
+  bool operator==(const Leadership&) const = default;
+};
+
+// Identifies one run of a node's process. Random and never 0; compare only for equality.
+using Incarnation = uint64_t;
+
+struct PeerStatus {
+  NodeId id = kNoNode;
+  bool is_reachable = false;
+  Incarnation incarnation = 0;  // 0 until the first contact.
+  // The peer's latest report. Known only on the primary.
+  Lsn flush_lsn = kInvalidLsn;
+  NodeId upstream_id = kNoNode;
+};
+
+struct Status {
+  Leadership leadership;
+  NodeId upstream_id = kNoNode;  // The node that this one receives WAL from.
+  std::vector<PeerStatus> peers;
+};
+
+// Callbacks run one at a time on the election thread, with no lock held. They may call the
+// Replicator's non-blocking methods, and must neither block nor throw.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  // On a new primary, the term-start record is already appended; it may take writes once it has
+  // applied that record. On a former primary, the WAL already rejects appends.
+  virtual void on_leadership_changed(const Leadership& leadership) = 0;
+
+  // The reachability or the incarnation of `peer` changed. Precedes that incarnation's messages.
+  virtual void on_peer_changed(const PeerStatus& peer) = 0;
+
+  virtual void on_message_received(NodeId sender_id, std::string_view payload) = 0;
+};
+
+// Elects the primary and keeps the local WAL a copy of the primary's. It starts and ends the
+// WAL's terms, appends replicated records and truncates a divergent tail. Thread-safe.
+class Replicator {
+ public:
+  // Binds the peer address. `wal` and `listener` must outlive the Replicator.
+  Replicator(Options options, wal::Wal& wal, Listener& listener);
+  ~Replicator();
+
+  // No callback runs before start or after stop has returned.
+  void start();
+  void stop();
+
+  // The local WAL is quorum-committed up to this record boundary. It can exceed the local flush
+  // LSN, but never the end of the local WAL.
+  runtime::Watermark& get_commit_watermark();
+
+  // Returns the LSN that this node must apply before it answers clients: the first commit LSN that
+  // it learned from a primary, possibly itself, since it started. nullopt until then. Lock-free.
+  std::optional<Lsn> get_catch_up_lsn() const;
+
+  // Returns true if this node is the primary and no other can have been elected. Lock-free.
+  bool has_lease() const;
+
+  Status get_status() const;
+  Incarnation get_incarnation() const;
+
+  // Makes this node the primary: by leadership transfer if the primary is reachable, else by
+  // election. Blocks the calling task; returns false if `deadline` passes first.
+  bool promote(TimePoint deadline);
+
+  // Sends without blocking. Messages to one node, which may be this one, can be lost but are
+  // neither reordered nor duplicated.
+  void send_message(NodeId recipient_id, std::string payload);
+  void send_to_primary(std::string payload);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace walshift::replication
