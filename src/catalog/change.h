@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <variant>
+#include <vector>
+
+#include "catalog/objects.h"
+#include "common/bytes.h"
+
+namespace walshift::catalog {
+
+using SchemaPtr = std::shared_ptr<const Schema>;
+using TablePtr = std::shared_ptr<const Table>;
+using SequencePtr = std::shared_ptr<const Sequence>;
+using PublicationPtr = std::shared_ptr<const Publication>;
+
+// Creates or replaces the object `oid`, or drops it if `object` is std::monostate.
+struct Change {
+  Oid oid = kInvalidOid;
+  std::variant<std::monostate, SchemaPtr, TablePtr, SequencePtr, PublicationPtr> object;
+};
+
+template <typename Object>
+Change make_put_change(Object object) {
+  return {object.oid, std::make_shared<const Object>(std::move(object))};
+}
+
+inline Change make_drop_change(Oid oid) { return {oid, {}}; }
+
+// The encoding is self-delimiting. decode_changes throws XX001 for malformed input.
+void encode_changes(std::span<const Change> changes, ByteWriter& writer);
+std::vector<Change> decode_changes(ByteReader& reader);
+
+}  // namespace walshift::catalog

@@ -1,0 +1,144 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/identifiers.h"
+#include "types/type.h"
+
+// The objects of a catalog. They are immutable once shared: DDL copies an object, edits the copy
+// and replaces the original. Expressions are stored as SQL text with unqualified column names.
+namespace walshift::catalog {
+
+// Identifies a column within its table. Starts at 1 and is never reused.
+using AttributeNumber = int16_t;
+
+// The key prefix of a table or index in the row store, allocated like an Oid and never reused.
+// TRUNCATE and table rewrites assign a new one.
+using StorageId = uint32_t;
+
+inline constexpr Oid kSystemSchemaOid = 11;  // pg_catalog
+inline constexpr Oid kPublicSchemaOid = 2200;
+inline constexpr Oid kInformationSchemaOid = 13000;
+inline constexpr Oid kFirstUserOid = 16384;
+
+struct Schema {
+  Oid oid = kInvalidOid;
+  std::string name;
+};
+
+// The values of pg_attribute.attidentity.
+enum class Identity : char { kNone = '\0', kAlways = 'a', kByDefault = 'd' };
+
+struct Column {
+  std::string name;
+  AttributeNumber number = 0;
+  types::Type type;
+  bool is_not_null = false;
+  bool is_dropped = false;
+  Identity identity = Identity::kNone;
+  // Empty without a default. A serial or identity column has `nextval('schema.sequence')`.
+  std::string default_expression;
+};
+
+// An index over plain columns, in ascending order with nulls last.
+struct Index {
+  Oid oid = kInvalidOid;
+  std::string name;
+  StorageId storage_id = 0;  // 0 for a primary key, which is the table's own storage.
+  std::vector<AttributeNumber> columns;
+  bool is_unique = false;
+  Oid constraint_oid = kInvalidOid;  // Set for a PRIMARY KEY or UNIQUE constraint of this name.
+};
+
+struct CheckConstraint {
+  Oid oid = kInvalidOid;
+  std::string name;
+  std::string expression;
+  std::vector<AttributeNumber> columns;  // Those that `expression` references.
+};
+
+// The values of pg_class.relreplident.
+enum class ReplicaIdentity : char { kDefault = 'd', kNothing = 'n', kFull = 'f', kIndex = 'i' };
+
+struct Table {
+  Oid oid = kInvalidOid;
+  Oid schema_oid = kInvalidOid;
+  std::string name;
+  StorageId storage_id = 0;
+  std::vector<Column> columns;       // columns[i].number == i + 1; includes dropped columns.
+  std::optional<Index> primary_key;  // Without one, rows are keyed by a hidden row id.
+  std::vector<Index> indexes;        // Secondary indexes only.
+  std::vector<CheckConstraint> checks;
+  ReplicaIdentity replica_identity = ReplicaIdentity::kDefault;
+  Oid replica_identity_index_oid = kInvalidOid;
+
+  const Column& get_column(AttributeNumber number) const { return columns[number - 1]; }
+
+  // The find functions return nullptr if there is no match. They skip dropped columns, and count
+  // the primary key as an index.
+  const Column* find_column(std::string_view column_name) const;
+  const Index* find_index(Oid index_oid) const;
+  const Index* find_index(std::string_view index_name) const;
+  const Index* find_replica_identity_index() const;
+
+  // Returns the primary key, if any, followed by the secondary indexes.
+  std::vector<const Index*> list_indexes() const;
+
+  bool is_replica_identity_column(AttributeNumber number) const;
+};
+
+// The definition of a sequence. Its current value is not part of the catalog.
+struct Sequence {
+  Oid oid = kInvalidOid;
+  Oid schema_oid = kInvalidOid;
+  std::string name;
+  // Identifies the counter, allocated like an Oid. RESTART assigns a new one, and so rolls back
+  // with its transaction. A counter that was never used yields `first_value` first.
+  Oid counter_id = kInvalidOid;
+  int64_t first_value = 1;
+  Oid type_oid = kInvalidOid;
+  int64_t start_value = 1;
+  int64_t increment = 1;
+  int64_t minimum_value = 1;
+  int64_t maximum_value = INT64_MAX;
+  Oid owner_table_oid = kInvalidOid;  // The sequence is dropped with its owner.
+  AttributeNumber owner_column = 0;
+};
+
+struct PublishedActions {
+  bool has_insert = false;
+  bool has_update = false;
+  bool has_delete = false;
+  bool has_truncate = false;
+};
+
+struct PublicationTable {
+  Oid oid = kInvalidOid;
+  Oid table_oid = kInvalidOid;
+  std::vector<AttributeNumber> columns;  // Ascending. Empty publishes all columns.
+  std::string row_filter;                // Empty publishes all rows.
+  std::vector<AttributeNumber> row_filter_columns;
+};
+
+struct Publication {
+  Oid oid = kInvalidOid;
+  std::string name;
+  bool has_all_tables = false;
+  bool is_via_partition_root = false;
+  PublishedActions actions{true, true, true, true};
+  std::vector<Oid> schema_oids;
+  std::vector<PublicationTable> tables;
+
+  // Returns the entry of `tables` for `table_oid`, or nullptr.
+  const PublicationTable* find_table(Oid table_oid) const;
+
+  // True if every table of the schema is published, which overrides a row filter.
+  bool includes_schema(Oid schema_oid) const;
+  bool includes_table(const Table& table) const;
+};
+
+}  // namespace walshift::catalog
