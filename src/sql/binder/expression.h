@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "types/type.h"
+#include "types/value.h"
+
+namespace walshift::sql {
+
+struct Function;
+struct Query;
+
+// A statement executes on one frame: a flat array of values. Each column of each FROM item, and
+// each group key, aggregate, window and set-returning result, has its own index in it, unique
+// across all subqueries. A correlated or LATERAL reference is therefore an ordinary kVariable.
+using VariableIndex = uint32_t;
+
+enum class ExpressionKind : uint8_t {
+  kConstant,   // `value`
+  kParameter,  // $(`index` + 1)
+  kVariable,   // frame[`index`]
+  kCall,       // `function`(arguments): functions, operators and casts
+  kRelabel,    // arguments[0], unchanged, as another type with the same representation
+  kTextCast,   // text output of arguments[0], parsed as `type`
+  kArrayCast,  // arguments[1] applied to each element of arguments[0], stored in frame[`index`]
+  kTypmod,     // arguments[0] adjusted to type.typmod; `is_explicit` permits truncation
+  kAnd,        // two or more arguments
+  kOr,         // two or more arguments
+  kNot,
+  kIsNull,
+  kCase,  // condition, result, ..., default result
+  kCoalesce,
+  kGreatest,
+  kLeast,
+  kLet,        // stores arguments[0] in frame[`index`], then returns arguments[1]
+  kArray,      // array of the arguments
+  kSubscript,  // arguments: array, int4
+  kSlice,      // arguments: array, int4 lower bound, int4 upper bound
+  // Three-valued OR of arguments[1] over the elements of the array arguments[0], each stored in
+  // frame[`index`]. NULL for a NULL array. ALL is bound as NOT ANY (NOT ...).
+  kAnyElement,
+  kScalarSubquery,  // the only value of `query`; NULL for no row, 21000 for several
+  kExists,
+  kArraySubquery,
+  // Three-valued OR of arguments[0] over the rows of `query`, each stored from frame[`index`] on.
+  kAnyRow,
+};
+
+// A typed expression. BETWEEN, IN, NULLIF, IS DISTINCT FROM, IS TRUE and the like are expressed in
+// the kinds above. Arguments already have the types that their consumer expects.
+struct Expression {
+  ExpressionKind kind = ExpressionKind::kConstant;
+  types::Type type;
+  std::vector<Expression> arguments;
+  uint32_t index = 0;
+  bool is_explicit = false;
+  types::Value value;
+  const Function* function = nullptr;  // Owned by the FunctionRegistry.
+  std::shared_ptr<const Query> query;
+};
+
+// Compares structurally. Subqueries are equal only if they are the same object.
+bool are_expressions_equal(const Expression& left, const Expression& right);
+
+// Returns whether `predicate` holds for any node of `expression`, without entering subqueries.
+template <typename Predicate>
+bool contains_node(const Expression& expression, const Predicate& predicate) {
+  if (predicate(expression)) {
+    return true;
+  }
+  for (const Expression& argument : expression.arguments) {
+    if (contains_node(argument, predicate)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace walshift::sql

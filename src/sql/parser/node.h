@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace walshift::sql {
+
+// A read-only parse tree node. Type and field names are those of PostgreSQL 15's parsenodes.h.
+//
+// libpg_query omits fields that are null, false, zero or empty. Reading one gives the absent node,
+// whose getters return those defaults, so lookups can be chained: `node["ival"]["ival"]`.
+// Enumerations are strings ("JOIN_LEFT") and are always present.
+//
+// A node owns its children. Immutable, and therefore thread-safe.
+class Node {
+ public:
+  // False for the absent node and for a null list element.
+  explicit operator bool() const { return is_present_; }
+
+  // "SelectStmt", "A_Const", "List", ... Empty for scalars, for list fields, and for fields whose
+  // C type is one specific struct (InsertStmt.relation, TypeCast.typeName, SelectStmt.larg).
+  std::string_view get_type() const { return type_; }
+  bool has_type(std::string_view type) const { return type_ == type; }
+
+  const Node& operator[](std::string_view field_name) const;
+  // The name of the field that holds this node in its parent.
+  std::string_view get_field_name() const { return field_name_; }
+
+  // Elements of a list field or a List node; fields of any other node.
+  std::vector<Node>::const_iterator begin() const { return children_.begin(); }
+  std::vector<Node>::const_iterator end() const { return children_.end(); }
+  size_t size() const { return children_.size(); }
+  bool empty() const { return children_.empty(); }
+  // Returns the absent node if `index` is out of range.
+  const Node& at(size_t index) const;
+
+  // Scalar fields, and the values of String, Float (as a string), Integer and Boolean nodes.
+  const std::string& get_string() const { return string_; }
+  int64_t get_integer() const { return integer_; }
+  bool get_boolean() const { return integer_ != 0; }
+  // Returns the values of a list of String nodes, such as a qualified name.
+  std::vector<std::string> get_strings() const;
+
+ private:
+  friend class TreeBuilder;
+
+  bool is_present_ = false;
+  std::string type_;
+  std::string field_name_;
+  std::string string_;
+  int64_t integer_ = 0;
+  std::vector<Node> children_;
+};
+
+}  // namespace walshift::sql
