@@ -1,0 +1,100 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string_view>
+
+#include "common/clock.h"
+#include "common/error.h"
+#include "common/injection.h"
+
+namespace walshift::runtime {
+
+// Selects which pending interrupts a wait throws.
+enum class Interrupts { kAll, kFatalOnly, kNone };
+
+// A flow of control that can wait: a coroutine on an EventLoop, or a plain thread. Every wait
+// primitive is built on park and unpark, so it works for both. A coroutine never changes threads,
+// and may wait inside a catch block or a destructor.
+//
+// unpark and interrupt are thread-safe; keep the task alive with shared_from_this. The other
+// methods are for the task itself.
+class Task : public std::enable_shared_from_this<Task> {
+ public:
+  virtual ~Task() = default;
+
+  static Task& get_current();
+
+  // Suspends until unpark is called or `deadline` passes. An unpark that came earlier counts, so
+  // callers check their condition in a loop.
+  virtual void park(TimePoint deadline = kNoDeadline) = 0;
+  virtual void unpark() = 0;
+
+  // Lets the other coroutines of the event loop run.
+  virtual void yield() = 0;
+  virtual bool is_coroutine() const = 0;
+
+  // Makes the current or next interruptible wait throw `error`. A fatal error stays pending
+  // forever; any other is thrown once.
+  void interrupt(Error error);
+
+  // Raises 57014 (statement timeout) at `deadline`, unless clear_interrupts comes first.
+  void set_statement_deadline(TimePoint deadline) { statement_deadline_ = deadline; }
+
+  // Discards the statement deadline and a pending interrupt that is not fatal.
+  void clear_interrupts();
+
+  void check_interrupts(Interrupts interrupts = Interrupts::kAll);
+
+  // Parks until `condition()` holds, which is checked before interrupts are. Returns false at
+  // `deadline`. Whoever makes the condition true must call unpark.
+  template <typename Condition>
+  bool wait_until(Condition&& condition, TimePoint deadline = kNoDeadline,
+                  Interrupts interrupts = Interrupts::kAll) {
+    while (!condition()) {
+      check_interrupts(interrupts);
+      if (deadline != kNoDeadline && get_monotonic_time() >= deadline) {
+        return false;
+      }
+      park(interrupts == Interrupts::kAll ? std::min(deadline, statement_deadline_) : deadline);
+    }
+    return true;
+  }
+
+ protected:
+  // Sets what get_current returns on this thread; nullptr selects the thread's own task.
+  static void set_current(Task* task);
+
+ private:
+  std::atomic<bool> has_interrupt_ = false;
+  std::mutex interrupt_mutex_;
+  std::optional<Error> interrupt_;
+  TimePoint statement_deadline_ = kNoDeadline;
+};
+
+inline void check_interrupts() { Task::get_current().check_interrupts(); }
+
+// Call once per iteration of a long loop; most calls only increment a counter. Checks interrupts,
+// and yields when the coroutine has used its time slice.
+void yield_if_due(Interrupts interrupts = Interrupts::kAll);
+
+void sleep_for(Duration duration, Interrupts interrupts = Interrupts::kAll);
+
+// Runs `function`, which may block on the disk, on the I/O pool, waits for it without interruption
+// and rethrows its exception. A plain thread runs it directly.
+void run_blocking(const std::function<void()>& function);
+
+// Waits while a test holds the injection point `name`. Interrupts stay pending.
+inline void pause_at_injection_point(std::string_view name) {
+  for (bool is_held = injection::reach_point(name); is_held; is_held = injection::is_held(name)) {
+    sleep_for(2ms, Interrupts::kNone);
+  }
+}
+
+// Names the calling thread for top and perf. `name` has at most 15 characters.
+void set_thread_name(const std::string& name);
+
+}  // namespace walshift::runtime

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/identifiers.h"
+
+// Record framing: size (4 bytes, header included), checksum (4), type (1), payload. The checksum
+// covers the type, the payload and the record's LSN.
+namespace walshift::wal {
+
+inline constexpr size_t kRecordHeaderSize = 9;
+inline constexpr size_t kMaxPayloadSize = size_t{1} << 30;
+
+// Where the log of a new cluster begins. Clients treat 0/0 as "no position".
+inline constexpr Lsn kFirstLsn = 0x1000000;
+
+enum class RecordType : uint8_t {
+  kTermStart = 1,        // The first record of a primary: its term, 8 bytes.
+  kLeanTransaction = 2,  // transaction/commit_record.h
+  kRichTransaction = 3,
+  kSequence = 4,  // Reserves a range of a sequence, of xids or of OIDs.
+  kStatus = 5,    // One byte: 1 turns rich mode on, 0 turns it off.
+  kSlot = 6,      // A change to a cluster slot.
+};
+
+std::string_view get_record_type_name(RecordType type);
+
+struct Record {
+  Lsn start_lsn = kInvalidLsn;
+  Lsn end_lsn = kInvalidLsn;  // The start_lsn of the next record.
+  RecordType type = RecordType::kTermStart;
+  std::string_view payload;
+};
+
+// Frames a payload, which must outlive it. The constructor does the hashing, so that it need not
+// happen under the lock that assigns the LSN.
+class RecordEncoder {
+ public:
+  // Throws 54000 if `payload` exceeds kMaxPayloadSize.
+  RecordEncoder(RecordType type, std::string_view payload);
+
+  size_t get_size() const { return kRecordHeaderSize + payload_.size(); }
+
+  // Writes get_size() bytes.
+  void write_to(char* output, Lsn start_lsn) const;
+  std::string encode_at(Lsn start_lsn) const;
+
+ private:
+  RecordType type_;
+  std::string_view payload_;
+  uint32_t content_checksum_;
+};
+
+// Returns the size that the header at the start of `bytes` declares, or 0 if it is incomplete.
+size_t peek_record_size(std::string_view bytes);
+
+// Returns the size of the longest prefix of `bytes` that is whole records with valid checksums.
+size_t measure_valid_records(std::string_view bytes, Lsn start_lsn);
+
+// Iterates over whole records whose checksums have been verified.
+class RecordIterator {
+ public:
+  RecordIterator(std::string_view bytes, Lsn start_lsn) : bytes_(bytes), lsn_(start_lsn) {}
+
+  std::optional<Record> read_record();
+
+ private:
+  std::string_view bytes_;
+  Lsn lsn_;
+};
+
+std::string encode_term_start(Term term);
+Term decode_term_start(std::string_view payload);
+
+}  // namespace walshift::wal

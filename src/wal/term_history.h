@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/identifiers.h"
+
+namespace walshift::wal {
+
+// The end of a log prefix. Two logs that contain the same position are equal up to it (Raft's log
+// matching), and the ordering is Raft's "more up to date".
+struct LogPosition {
+  Term term = 0;  // Of the record that ends at `lsn`; 0 for the empty prefix.
+  Lsn lsn = kInvalidLsn;
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+// Where each term of a log begins. Records carry no term of their own.
+class TermHistory {
+ public:
+  struct Entry {
+    Term term = 0;
+    Lsn start_lsn = kInvalidLsn;  // Of the term-start record.
+
+    bool operator==(const Entry&) const = default;
+  };
+
+  // Both fields must exceed those of the last entry.
+  void add_term(Term term, Lsn start_lsn);
+
+  // Removes the terms that start at or after `end_lsn`.
+  void truncate(Lsn end_lsn);
+
+  // Returns the term of the record that ends at `end_lsn`, or 0 if no record precedes it.
+  Term get_term_at(Lsn end_lsn) const;
+
+  // Returns the end of the longest common prefix of this log, which ends at `end_lsn`, and another.
+  Lsn find_common_end(Lsn end_lsn, const TermHistory& other, Lsn other_end_lsn) const;
+
+  const std::vector<Entry>& get_entries() const { return entries_; }
+
+  void encode(ByteWriter& writer) const;
+  static TermHistory decode(ByteReader& reader);
+
+  bool operator==(const TermHistory&) const = default;
+
+ private:
+  std::vector<Entry> entries_;
+};
+
+}  // namespace walshift::wal

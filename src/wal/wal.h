@@ -1,0 +1,131 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "common/file.h"
+#include "runtime/wait.h"
+#include "wal/batch.h"
+#include "wal/record.h"
+#include "wal/retention.h"
+#include "wal/term_history.h"
+
+namespace walshift::wal {
+
+class SegmentStore;
+class TailCache;
+
+struct WalOptions {
+  Path directory;
+  size_t segment_size = size_t{16} << 20;
+  size_t tail_cache_size = size_t{8} << 20;  // Flushed WAL that stays in memory for readers.
+};
+
+enum class AppendStatus {
+  kAppended,
+  kRejectedByBarrier,  // Encode the transaction again, rich.
+  kWrongTerm,          // This node is not the primary of the given term.
+};
+
+struct AppendResult {
+  AppendStatus status = AppendStatus::kAppended;
+  Lsn start_lsn = kInvalidLsn;
+  Lsn end_lsn = kInvalidLsn;
+};
+
+// One node's write-ahead log. Appends only copy to memory and never wait; a thread writes and
+// syncs whatever has accumulated (group commit). Thread-safe.
+class Wal {
+ public:
+  // Creates an empty log that continues at `start_lsn`, for a node that is seeded from a peer.
+  static void initialize(const Path& directory, Lsn start_lsn, TermHistory history);
+
+  // Opens the log and truncates a torn tail. A missing directory becomes a log at kFirstLsn.
+  explicit Wal(WalOptions options);
+  ~Wal();
+
+  // Appends the term-start record and accepts appends of `term` until end_term.
+  AppendResult begin_term(Term term);
+  void end_term();
+
+  // An appended record is committed once the node has applied its end_lsn and
+  // contains({term, end_lsn}) still holds; otherwise a later primary has replaced it.
+  [[nodiscard]] AppendResult append(RecordType type, std::string_view payload, Term term);
+
+  // Appends whole records from an upstream node. Returns false, with no effect, unless the log
+  // ends at `previous` and no term of this node is open. Throws XX001 for a bad checksum.
+  [[nodiscard]] bool append_replicated(LogPosition previous, std::string_view records);
+
+  // Durably removes the uncommitted records from `end_lsn` onward. Blocks on the disk.
+  void truncate(Lsn end_lsn);
+
+  // Step 1 of the mode switch: the flag that writers read each time they encode.
+  void set_log_logical_info(bool is_set) { log_logical_info_ = is_set; }
+  bool get_log_logical_info() const { return log_logical_info_; }
+
+  // Step 2: once set_barrier(true) returns, no kLeanTransaction enters the log.
+  void set_barrier(bool is_raised);
+  uint64_t get_barrier_rejection_count() const { return barrier_rejection_count_; }
+
+  // The end of the last appended record, and of the last durable one.
+  const runtime::Watermark& get_insert_watermark() const { return insert_watermark_; }
+  const runtime::Watermark& get_flush_watermark() const { return flush_watermark_; }
+  LogPosition get_insert_position() const;
+  LogPosition get_flush_position() const;
+
+  bool contains(LogPosition position) const;
+  Term get_term_at(Lsn end_lsn) const;
+  TermHistory get_term_history() const;
+
+  // Whether opening found the log shorter than it had been synced: corruption, not a torn tail.
+  bool has_lost_durable_records() const;
+
+  // Returns the records from `start_lsn` up to `limit_lsn` or the end of the log, flushed or not:
+  // at most `max_size` bytes, but at least one record if there is any. Both LSNs are record
+  // boundaries. WAL that has left memory is read through the I/O pool. Throws 58P01 if it was
+  // removed and XX001 if it is corrupt. For committed WAL only, which truncation cannot touch.
+  Batch read_batch(Lsn start_lsn, Lsn limit_lsn, size_t max_size) const;
+
+  // Like read_batch, for WAL that may be uncommitted. Returns nullopt if the log does not contain
+  // `previous`, or was truncated during the call.
+  std::optional<Batch> read_batch_after(LogPosition previous, Lsn limit_lsn, size_t max_size) const;
+
+  RetentionRegistry& get_retention() { return retention_; }
+
+  // Deletes the segments that no holder needs. Blocks on the disk.
+  void remove_unretained_segments();
+
+ private:
+  LogPosition get_position_unlocked(const runtime::Watermark& watermark) const;
+  AppendResult append_unlocked(const RecordEncoder& encoder);
+  void run_flusher();
+  void flush_pending_records();
+
+  const Path directory_;
+
+  // Held while the files are written or truncated. Lock order: flush_mutex_, then mutex_.
+  std::mutex flush_mutex_;
+  const std::unique_ptr<SegmentStore> segments_;
+  TermHistory saved_history_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable flush_requested_;
+  const std::unique_ptr<TailCache> tail_;
+  TermHistory history_;
+  Term open_term_ = 0;
+  bool is_barrier_raised_ = false;
+  bool is_stopping_ = false;
+
+  std::atomic<bool> log_logical_info_ = false;
+  std::atomic<uint64_t> barrier_rejection_count_ = 0;
+  std::atomic<uint64_t> truncation_count_ = 0;
+  runtime::Watermark insert_watermark_;
+  runtime::Watermark flush_watermark_;
+  RetentionRegistry retention_;
+  std::thread flusher_;
+};
+
+}  // namespace walshift::wal
