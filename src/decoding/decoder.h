@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/history.h"
+#include "common/identifiers.h"
+#include "wal/record.h"
+
+namespace walshift::decoding {
+
+struct PluginOption {
+  std::string name;
+  std::optional<std::string> value;
+};
+using PluginOptions = std::vector<PluginOption>;
+
+// Receives the output of a plugin. It may block or throw.
+class MessageSink {
+ public:
+  virtual ~MessageSink() = default;
+
+  // `bytes` is valid during the call. `lsn` is the same on every node and replay: a commit has its
+  // record's end LSN, and other messages have an LSN inside the record. `is_metadata` marks a
+  // message that only describes the next one; XLogData carries LSN 0 for it.
+  virtual void write_message(Lsn lsn, Xid xid, std::string_view bytes, bool is_metadata) = 0;
+
+  virtual void report_warning(const Error& /*warning*/) {}
+};
+
+// Throws 58P01 unless an output plugin is named `plugin_name`.
+void check_plugin_exists(std::string_view plugin_name);
+
+// Turns the WAL records of one stream into plugin messages. Not thread-safe. `history` and `sink`
+// must outlive it.
+class Decoder {
+ public:
+  // Throws for an unknown plugin or invalid `options`.
+  Decoder(const catalog::History& history, std::string_view plugin_name,
+          const PluginOptions& options, MessageSink& sink);
+  ~Decoder();
+
+  // Emits the whole transaction of `record`, and ignores records that are not transactions. Pass
+  // applied records, in log order. Throws XX000 for a lean transaction. After any exception the
+  // decoder must be discarded.
+  void decode_record(const wal::Record& record);
+
+  // True if messages are not text, so that only the *_binary_changes functions can return them.
+  bool has_binary_output() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace walshift::decoding
