@@ -1,0 +1,55 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/binder/statement.h"
+#include "sql/parser/node.h"
+
+// Resolves names and types. The functions are thread-safe and never block.
+namespace walshift::sql {
+
+class FunctionRegistry;
+class VirtualTableRegistry;
+
+// The registries must outlive what is bound; the other members only the call.
+struct BindEnvironment {
+  const catalog::Catalog& catalog;
+  const FunctionRegistry& functions;
+  const VirtualTableRegistry* virtual_tables = nullptr;
+  std::span<const std::string> search_path;
+};
+
+// Binds a SelectStmt, InsertStmt, UpdateStmt or DeleteStmt. The type of a parameter is inferred if
+// its element of `parameter_oids` is missing, 0 or unknown.
+BoundStatement bind_statement(const Node& statement, const BindEnvironment& environment,
+                              std::span<const Oid> parameter_oids = {});
+
+// An expression of the catalog, with a frame of its own.
+struct StandaloneExpression {
+  Expression expression;
+  std::vector<types::Type> variable_types;
+  std::vector<catalog::AttributeNumber> columns;  // The referenced columns, ascending.
+};
+
+// Binds the DEFAULT of `column`, converted to its type. Rejects column references.
+StandaloneExpression bind_default_expression(const Node& expression, const catalog::Column& column,
+                                             const BindEnvironment& environment);
+
+// Binds a CHECK, row filter or USING expression, converted to `type` as in an assignment. Variable
+// i is table.columns[i]. `clause_name` appears in errors, for example "check constraints".
+StandaloneExpression bind_table_expression(const Node& expression, const catalog::Table& table,
+                                           types::Type type, std::string_view clause_name,
+                                           const BindEnvironment& environment);
+
+// Resolves a TypeName node with its modifiers and array bounds. Throws 42704 for an unknown type.
+types::Type resolve_type_name(const Node& type_name);
+
+// Returns SQL text that parse_expression reads back as `expression`, with unqualified column
+// names. References to `old_column_name` are written as `new_column_name`.
+std::string format_expression(const Node& expression, std::string_view old_column_name = {},
+                              std::string_view new_column_name = {});
+
+}  // namespace walshift::sql

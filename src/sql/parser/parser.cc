@@ -1,0 +1,197 @@
+#include "sql/parser/parser.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+#include <pg_query.h>
+#include <simdjson.h>
+
+#include <charconv>
+
+#include "common/error.h"
+#include "sql/parser/lexer.h"
+
+namespace walshift::sql {
+namespace {
+
+// libpg_query recurses over the tree without a stack check, so an estimate guards the call.
+constexpr size_t kMaximumEstimatedDepth = 5000;
+constexpr size_t kMaximumTreeDepth = 1000;
+// A tree level takes up to three JSON levels, as in {"List": {"items": [...]}}.
+constexpr size_t kMaximumJsonDepth = 3 * kMaximumTreeDepth + 8;
+// A JSON parser keeps its buffers, so larger documents do not use the thread's parser.
+constexpr size_t kMaximumReusedJsonBytes = 16 << 10;
+
+[[noreturn]] void throw_too_deep() {
+  throw Error(sql_state::kStatementTooComplex, "statement is nested more than {} levels deep",
+              kMaximumTreeDepth);
+}
+
+// libpg_query 15 omits a negative integer constant from its JSON, as it does a zero. Reads that
+// value from `text`, which starts at the constant, or at the name of its option if `is_option`.
+int64_t read_omitted_integer(std::string_view text, bool is_option) {
+  Lexer lexer(text);
+  Token token = lexer.read_token();
+  while (is_option && (token.kind == TokenKind::kWord || token.text == "=" || token.text == "." ||
+                       token.kind == TokenKind::kQuotedIdentifier)) {
+    token = lexer.read_token();
+  }
+  if (token.text != "-") {
+    return 0;
+  }
+  while (token.text == "-" || token.text == "(") {
+    token = lexer.read_token();
+  }
+  int64_t magnitude = 0;
+  std::from_chars(token.text.begin(), token.text.end(), magnitude);
+  return -magnitude;
+}
+
+simdjson::padded_string parse_to_json(std::string_view text) {
+  if (text.find('\0') != std::string_view::npos || !simdjson::validate_utf8(text)) {
+    throw Error(sql_state::kCharacterNotInRepertoire,
+                "invalid byte sequence for encoding \"UTF8\"");
+  }
+  if (text.size() > kMaximumTreeDepth &&
+      estimate_nesting_depth(text, kMaximumEstimatedDepth) > kMaximumEstimatedDepth) {
+    throw_too_deep();
+  }
+  const PgQueryParseResult result = pg_query_parse(std::string(text).c_str());
+  const absl::Cleanup free_result = [&] { pg_query_free_parse_result(result); };
+  if (result.error == nullptr) {
+    return simdjson::padded_string(std::string_view(result.parse_tree));
+  }
+  Error error(sql_state::kSyntaxError, "{}", result.error->message);
+  if (result.error->cursorpos > 0) {
+    throw std::move(error).with_field(ErrorField::kPosition,
+                                      std::to_string(result.error->cursorpos));
+  }
+  throw error;
+}
+
+}  // namespace
+
+// Converts libpg_query's JSON for `text` to nodes.
+class TreeBuilder {
+ public:
+  explicit TreeBuilder(std::string_view text) : text_(text) {}
+
+  void build_node(simdjson::dom::element element, size_t depth, Node& node) const {
+    if (depth > kMaximumTreeDepth) {
+      throw_too_deep();
+    }
+    node.is_present_ = true;
+    if (element.is_object()) {
+      build_object(element.get_object().value_unsafe(), depth, node);
+    } else if (element.is_array()) {
+      const simdjson::dom::array array = element.get_array().value_unsafe();
+      node.children_.reserve(array.size());
+      for (const simdjson::dom::element child : array) {
+        build_node(child, depth + 1, node.children_.emplace_back());
+      }
+    } else {
+      build_scalar(element, node);
+    }
+  }
+
+ private:
+  static void build_scalar(simdjson::dom::element element, Node& node) {
+    if (element.is_string()) {
+      node.string_ = element.get_string().value_unsafe();
+    } else if (element.is_bool()) {
+      node.integer_ = element.get_bool().value_unsafe();
+    } else if (element.is_int64()) {
+      node.integer_ = element.get_int64().value_unsafe();
+    } else {
+      node.is_present_ = false;
+    }
+  }
+
+  void build_object(simdjson::dom::object object, size_t depth, Node& node) const {
+    if (object.size() == 1 && absl::ascii_isupper(object.begin().key().front())) {
+      node.type_ = object.begin().key();
+      object = object.begin().value().get_object().value();
+    } else if (object.size() == 0 && node.field_name_.empty()) {
+      node.is_present_ = false;
+    }
+    if (node.has_type("String") || node.has_type("List") || node.has_type("Integer") ||
+        node.has_type("Float") || node.has_type("Boolean")) {
+      if (object.size() == 1) {
+        build_node(object.begin().value(), depth, node);
+      }
+      return;
+    }
+    node.children_.reserve(object.size());
+    for (const auto [key, value] : object) {
+      Node& child = node.children_.emplace_back();
+      child.field_name_ = key;
+      build_node(value, depth + 1, child);
+    }
+    restore_omitted_integer(node);
+  }
+
+  void restore_omitted_integer(Node& node) const {
+    const bool is_option = node.has_type("DefElem");
+    if ((!is_option && !node.has_type("A_Const")) || node["location"].get_integer() < 0) {
+      return;
+    }
+    const std::string_view text = text_.substr(node["location"].get_integer());
+    for (Node& child : node.children_) {
+      if (is_option && child.has_type("Integer") && child.integer_ == 0) {
+        child.integer_ = read_omitted_integer(text, true);
+      } else if (child.field_name_ == "ival" && child.empty()) {
+        Node& value = child.children_.emplace_back();
+        value.is_present_ = true;
+        value.field_name_ = "ival";
+        value.integer_ = read_omitted_integer(text, false);
+      }
+    }
+  }
+
+  std::string_view text_;
+};
+
+std::vector<Statement> parse_sql(std::string_view text) {
+  const simdjson::padded_string json = parse_to_json(text);
+  thread_local simdjson::dom::parser reused_parser;
+  simdjson::dom::parser temporary_parser;
+  auto& parser = json.size() <= kMaximumReusedJsonBytes ? reused_parser : temporary_parser;
+  simdjson::dom::element document;
+  simdjson::error_code error =
+      parser.allocate(std::max(json.size(), kMaximumReusedJsonBytes), kMaximumJsonDepth);
+  if (error == simdjson::SUCCESS) {
+    error = parser.parse(json).get(document);
+  }
+  if (error == simdjson::DEPTH_ERROR) {
+    throw_too_deep();
+  }
+  if (error != simdjson::SUCCESS) {
+    throw Error(sql_state::kInternalError, "cannot read the parse tree: {}",
+                simdjson::error_message(error));
+  }
+
+  Node entries;
+  TreeBuilder(text).build_node(document["stmts"].value(), 0, entries);
+  const auto owner = std::make_shared<const Node>(std::move(entries));
+  std::vector<Statement> statements;
+  statements.reserve(owner->size());
+  for (const Node& entry : *owner) {
+    const size_t offset = entry["stmt_location"].get_integer();
+    const size_t length = entry["stmt_len"] ? entry["stmt_len"].get_integer() : text.size();
+    statements.push_back(
+        {{owner, &entry["stmt"]}, std::string(text.substr(offset, length)), offset});
+  }
+  return statements;
+}
+
+std::shared_ptr<const Node> parse_expression(std::string_view text) {
+  // The line break ends a trailing comment.
+  const std::vector<Statement> statements = parse_sql(fmt::format("VALUES ({}\n)", text));
+  const std::shared_ptr<const Node>& root = statements.front().root;
+  const Node& rows = (*root)["valuesLists"];
+  if (statements.size() != 1 || rows.size() != 1 || rows.at(0).size() != 1) {
+    throw Error(sql_state::kSyntaxError, "\"{}\" is not a single expression", text);
+  }
+  return {root, &rows.at(0).at(0)};
+}
+
+}  // namespace walshift::sql
