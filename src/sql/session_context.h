@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/error.h"
+#include "common/identifiers.h"
+
+namespace walshift::transaction {
+class Transaction;
+}
+namespace walshift::types {
+struct FormatOptions;
+}
+
+namespace walshift::sql {
+
+class Engine;
+
+enum class NoticeSeverity : uint8_t { kNotice, kWarning };
+
+// The session state behind currval() and lastval().
+struct SequenceValues {
+  std::map<Oid, int64_t> current_values;
+  std::optional<int64_t> last_value;
+};
+
+// What statements and SQL functions may ask of the client session. The server implements it.
+// Not thread-safe: only the session's own task calls it.
+class SessionContext {
+ public:
+  virtual ~SessionContext() = default;
+
+  virtual Engine& get_engine() = 0;
+
+  // Returns the current transaction, which exists whenever a statement is prepared or executed.
+  virtual transaction::Transaction& get_transaction() = 0;
+
+  // Returns the value as SHOW prints it, or nullopt if no setting is named `name`.
+  virtual std::optional<std::string> find_setting(std::string_view name) const = 0;
+  // Acts as SET, or as SET LOCAL if `is_local`. Throws if `name` or `value` is invalid.
+  virtual void set_setting(std::string_view name, std::string_view value, bool is_local) = 0;
+
+  // Both results are valid until a setting changes. The schema names need not exist.
+  virtual const std::vector<std::string>& get_search_path() const = 0;
+  virtual const types::FormatOptions& get_format_options() const = 0;
+
+  virtual const std::string& get_user_name() const = 0;
+  virtual const std::string& get_database_name() const = 0;
+  virtual int32_t get_process_id() const = 0;
+
+  virtual WallTime get_transaction_start_time() const = 0;
+  virtual WallTime get_statement_start_time() const = 0;
+
+  virtual void send_notice(NoticeSeverity severity, const Error& notice) = 0;
+
+  SequenceValues& get_sequence_values() { return sequence_values_; }
+
+ private:
+  SequenceValues sequence_values_;
+};
+
+}  // namespace walshift::sql
