@@ -1,0 +1,100 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/file.h"
+#include "common/identifiers.h"
+
+namespace rocksdb {
+class DB;
+class Snapshot;
+}  // namespace rocksdb
+
+namespace walshift::storage {
+
+class Batch;
+
+// Appends `value` with `patch` applied to `output`.
+using PatchFunction = void (*)(std::string_view value, std::string_view patch, std::string& output);
+
+struct StoreOptions {
+  Path directory;
+  size_t memory_budget_bytes = size_t{512} << 20;  // For the block cache and the memtables.
+  PatchFunction apply_patch = nullptr;
+};
+
+// A fixed state of a store, which must outlive it. Null reads the newest state.
+using SnapshotPtr = std::shared_ptr<const rocksdb::Snapshot>;
+
+// The keys from `begin` up to, and excluding, `end`.
+struct KeyRange {
+  std::string begin;
+  std::string end;
+};
+
+// Returns the smallest key above all keys that start with `prefix`, which needs a byte below 0xFF.
+std::string get_prefix_end(std::string_view prefix);
+
+inline KeyRange make_prefix_range(std::string_view prefix) {
+  return {std::string(prefix), get_prefix_end(prefix)};
+}
+
+enum class Direction { kForward, kBackward };
+
+// A value and the end LSN of the record that last wrote it.
+struct VersionedValue {
+  Lsn lsn = kInvalidLsn;
+  std::string_view bytes;
+};
+
+// Reads a range of a snapshot. Returned views are valid until `advance`. Not thread-safe.
+class Iterator {
+ public:
+  virtual ~Iterator() = default;
+  virtual bool is_valid() const = 0;
+  virtual std::string_view get_key() const = 0;
+  virtual VersionedValue get_value() const = 0;
+  virtual void advance() = 0;
+};
+
+// The ordered key-value store: RocksDB without its own WAL. After a crash it has the state after
+// some complete batch, at least the last one before `flush`. Thread-safe, with one writer at a
+// time. A read that misses the cache runs on the I/O pool. Failures throw 53100, 58030 or XX001.
+class Store {
+ public:
+  explicit Store(const StoreOptions& options);
+  ~Store();
+
+  // Atomically writes `batch` and `applied_lsn`, and clears `batch`.
+  void write_batch(Batch& batch, Lsn applied_lsn);
+
+  // Returns the LSN of the last batch, or kInvalidLsn for a new store.
+  Lsn get_applied_lsn() const;
+
+  SnapshotPtr create_snapshot() const;
+
+  // Sets `value` and returns the LSN that wrote it, or returns nullopt if `key` is absent.
+  std::optional<Lsn> read_value(const SnapshotPtr& snapshot, std::string_view key,
+                                std::string& value) const;
+
+  std::unique_ptr<Iterator> create_iterator(SnapshotPtr snapshot, KeyRange range,
+                                            Direction direction = Direction::kForward) const;
+
+  // Blocks the thread until all batches written so far are durable.
+  void flush();
+
+  // Creates a consistent copy, by hard links, in `output_directory`, which must not exist.
+  void export_checkpoint(const Path& output_directory);
+
+ private:
+  class Writer;
+
+  std::unique_ptr<rocksdb::DB> database_;
+  std::unique_ptr<Writer> writer_;
+};
+
+}  // namespace walshift::storage

@@ -1,0 +1,117 @@
+#include "transaction/commit_record.h"
+
+namespace walshift::transaction {
+namespace {
+
+enum Field : unsigned { kTableOid = 1, kKey = 2, kValue = 4, kOldKey = 8, kOldRow = 16 };
+
+constexpr std::pair<Field, std::string_view Entry::*> kStringFields[] = {
+    {kKey, &Entry::key},
+    {kValue, &Entry::value},
+    {kOldKey, &Entry::old_key},
+    {kOldRow, &Entry::old_row}};
+
+unsigned get_field_mask(EntryType type) {
+  switch (type) {
+    case EntryType::kPut:
+    case EntryType::kPatch:
+      return kKey | kValue;
+    case EntryType::kErase:
+      return kKey;
+    case EntryType::kCatalogChange:
+    case EntryType::kTruncate:
+    case EntryType::kMessage:
+      return kValue;
+    case EntryType::kInsert:
+      return kTableOid | kKey | kValue;
+    case EntryType::kUpdate:
+      return kTableOid | kKey | kValue | kOldRow;
+    case EntryType::kKeyUpdate:
+      return kTableOid | kKey | kValue | kOldKey | kOldRow;
+    case EntryType::kDelete:
+      return kTableOid | kKey | kOldRow;
+  }
+  throw Error(sql_state::kDataCorrupted, "commit record has unknown entry type {}",
+              static_cast<int>(type));
+}
+
+}  // namespace
+
+void encode_header(const CommitHeader& header, std::string& output) {
+  ByteWriter writer(output);
+  writer.write_varint(header.xid);
+  writer.write_fixed(header.commit_time);
+}
+
+void encode_entry(const Entry& entry, std::string& output) {
+  ByteWriter writer(output);
+  const unsigned field_mask = get_field_mask(entry.type);
+  writer.write_fixed(entry.type);
+  if (field_mask & kTableOid) {
+    writer.write_varint(entry.table_oid);
+  }
+  for (const auto& [field, member] : kStringFields) {
+    if (field_mask & field) {
+      writer.write_string(entry.*member);
+    }
+  }
+}
+
+std::string encode_truncation(const Truncation& truncation) {
+  std::string value;
+  ByteWriter writer(value);
+  writer.write_fixed(truncation.is_cascade);
+  writer.write_fixed(truncation.restarts_identity);
+  for (const Oid oid : truncation.table_oids) {
+    writer.write_fixed(oid);
+  }
+  return value;
+}
+
+Truncation decode_truncation(std::string_view value) {
+  ByteReader reader(value);
+  Truncation truncation{{}, reader.read_fixed<bool>(), reader.read_fixed<bool>()};
+  while (!reader.is_at_end()) {
+    truncation.table_oids.push_back(reader.read_fixed<Oid>());
+  }
+  return truncation;
+}
+
+std::string encode_message(const LogicalMessage& message) {
+  std::string value;
+  ByteWriter writer(value);
+  writer.write_fixed(message.is_transactional);
+  writer.write_string(message.prefix);
+  writer.write_bytes(message.content);
+  return value;
+}
+
+LogicalMessage decode_message(std::string_view value) {
+  ByteReader reader(value);
+  return {reader.read_fixed<bool>(), reader.read_string(), reader.get_remaining()};
+}
+
+CommitRecordReader::CommitRecordReader(std::string_view payload, bool is_rich) : reader_(payload) {
+  if (is_rich) {
+    header_ = {reader_.read_varint(), reader_.read_fixed<WallTime>()};
+  }
+}
+
+std::optional<Entry> CommitRecordReader::read_entry() {
+  if (reader_.is_at_end()) {
+    return std::nullopt;
+  }
+  Entry entry{reader_.read_fixed<EntryType>()};
+  const unsigned field_mask = get_field_mask(entry.type);
+  if (field_mask & kTableOid) {
+    entry.table_oid = static_cast<Oid>(reader_.read_varint());
+  }
+  for (const auto& [field, member] : kStringFields) {
+    if (field_mask & field) {
+      entry.*member = reader_.read_string();
+    }
+  }
+  return entry;
+}
+
+}  // namespace walshift::transaction

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/clock.h"
+#include "common/identifiers.h"
+
+// The payload of a transaction's WAL record is a sequence of entries, preceded in a rich record
+// by a CommitHeader. A lean record has the net effect per key; a rich one has statement order.
+namespace walshift::transaction {
+
+struct CommitHeader {
+  Xid xid = 0;
+  WallTime commit_time = 0;
+};
+
+// Each comment lists the fields of Entry that the type uses.
+enum class EntryType : uint8_t {
+  // In both kinds of record. In a rich one, the first three are not row changes to decode.
+  kPut,            // key, value
+  kPatch,          // key, value (a row patch)
+  kErase,          // key
+  kCatalogChange,  // value (catalog::encode_changes); in effect for the entries after it
+
+  // In rich records only. Rows are in the encoding of types/row_codec.h.
+  kInsert,     // table_oid, key, value (the row)
+  kUpdate,     // table_oid, key, value (a patch of old_row), old_row
+  kKeyUpdate,  // table_oid, key, value (the whole new row), old_key, old_row
+  kDelete,     // table_oid, key, old_row
+  kTruncate,   // value (see decode_truncation)
+  kMessage,    // value (see decode_message)
+};
+
+struct Entry {
+  EntryType type = EntryType::kPut;
+  Oid table_oid = kInvalidOid;
+  std::string_view key;
+  std::string_view value;
+  std::string_view old_key;
+  std::string_view old_row;
+};
+
+struct Truncation {
+  std::vector<Oid> table_oids;
+  bool is_cascade = false;
+  bool restarts_identity = false;
+};
+
+struct LogicalMessage {
+  // A message that is not transactional is the only entry of its record, whose xid is 0.
+  bool is_transactional = true;
+  std::string_view prefix;
+  std::string_view content;
+};
+
+void encode_header(const CommitHeader& header, std::string& output);
+void encode_entry(const Entry& entry, std::string& output);
+std::string encode_truncation(const Truncation& truncation);
+Truncation decode_truncation(std::string_view value);
+std::string encode_message(const LogicalMessage& message);
+LogicalMessage decode_message(std::string_view value);
+
+// Parses a payload without allocating. Views point into `payload`. Throws XX001 if it is malformed.
+// A copy continues from the same entry.
+class CommitRecordReader {
+ public:
+  CommitRecordReader(std::string_view payload, bool is_rich);
+
+  // All zero for a lean record.
+  const CommitHeader& get_header() const { return header_; }
+
+  // Returns nullopt after the last entry.
+  std::optional<Entry> read_entry();
+
+ private:
+  ByteReader reader_;
+  CommitHeader header_;
+};
+
+}  // namespace walshift::transaction

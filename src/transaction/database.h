@@ -1,0 +1,78 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "catalog/history.h"
+#include "runtime/wait.h"
+#include "transaction/transaction.h"
+#include "wal/wal.h"
+
+namespace walshift::transaction {
+
+class Applier;
+
+// Opens a store that can apply the row patches of commit records.
+std::unique_ptr<storage::Store> open_store(storage::StoreOptions options);
+
+// Other transactions of this node can import `snapshot` by `name` while this object lives.
+struct ExportedSnapshot {
+  std::string name;
+  SnapshotPtr snapshot;
+};
+
+// The tables of one node: starts transactions, and applies committed WAL to the store.
+// Thread-safe. `wal` and `store` must outlive it, and it must outlive its transactions.
+class Database {
+ public:
+  // Loads the catalog history from `store`, which must come from open_store. All durable state is
+  // in the store, so Store::flush is all that a checkpoint needs.
+  Database(wal::Wal& wal, storage::Store& store);
+  ~Database();
+
+  std::unique_ptr<Transaction> begin(const TransactionOptions& options);
+
+  // For the applier thread. apply_record takes the committed records in log order, and skips those
+  // that the store already has or that are not for it. publish makes them visible; `lsn` is the
+  // end of the last one. A failure of either leaves the node unable to continue.
+  void apply_record(const wal::Record& record);
+  void publish(Lsn lsn);
+
+  // The last `lsn` given to publish. During redo, get_snapshot can be ahead of it.
+  const runtime::Watermark& get_applied_watermark() const { return applied_watermark_; }
+  SnapshotPtr get_snapshot() const;
+  catalog::CatalogPtr get_catalog() const { return get_snapshot()->catalog; }
+
+  const catalog::History& get_catalog_history() const { return catalog_history_; }
+
+  // Lets a later publish discard the catalogs that no WAL from `lsn` onward needs.
+  void discard_catalog_history(Lsn lsn);
+
+  std::shared_ptr<const ExportedSnapshot> export_snapshot(SnapshotPtr snapshot);
+
+  // Throws 42704 if no snapshot is exported as `name`.
+  SnapshotPtr find_exported_snapshot(const std::string& name) const;
+
+ private:
+  friend class Transaction;
+
+  // Throws 25006 if a later term has been seen.
+  std::shared_ptr<PrimaryState> get_primary_state(Term term);
+
+  wal::Wal& wal_;
+  storage::Store& store_;
+  catalog::History catalog_history_;
+  const std::unique_ptr<Applier> applier_;
+  runtime::Watermark applied_watermark_;
+  std::atomic<uint64_t> catalog_version_ = 0;  // Of snapshot_.
+
+  mutable std::mutex mutex_;
+  SnapshotPtr snapshot_;
+  std::shared_ptr<PrimaryState> primary_state_;
+  std::map<std::string, std::weak_ptr<const ExportedSnapshot>> exported_snapshots_;
+};
+
+}  // namespace walshift::transaction

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+
+namespace walshift::transaction {
+
+// PostgreSQL's table lock modes, with its numbering and conflicts.
+enum class LockMode : uint8_t {
+  kAccessShare = 1,
+  kRowShare,
+  kRowExclusive,
+  kShareUpdateExclusive,
+  kShare,
+  kShareRowExclusive,
+  kExclusive,
+  kAccessExclusive,
+};
+
+// What to do when a lock is taken: wait, throw 55P03 (NOWAIT) or skip the row (SKIP LOCKED).
+enum class WaitPolicy : uint8_t { kWait, kError, kSkip };
+
+}  // namespace walshift::transaction

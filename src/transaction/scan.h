@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "catalog/objects.h"
+#include "storage/store.h"
+#include "types/value.h"
+
+namespace walshift::transaction {
+
+// values[i] belongs to Table::columns[i] and has its type. A dropped column is null.
+using RowValues = std::vector<types::Value>;
+
+struct TableRow {
+  std::string key;  // Identifies the row in the store.
+  RowValues values;
+};
+
+struct ScanBound {
+  types::Value value;
+  bool is_inclusive = true;
+};
+
+// Selects the rows whose first columns in `index` equal `equal_values`, and whose next column is
+// within the bounds. Values have exactly the columns' types. A null in `equal_values` matches
+// nulls; a bound is not null and excludes them. The default selects the whole table.
+struct ScanRange {
+  const catalog::Index* index = nullptr;  // Null is the same as the primary key.
+  std::vector<types::Value> equal_values;
+  std::optional<ScanBound> lower_bound;
+  std::optional<ScanBound> upper_bound;
+  storage::Direction direction = storage::Direction::kForward;
+};
+
+// Returns rows in index order, as of the statement that opened it. The table must outlive it.
+// After the transaction ends, or rolls back to an earlier savepoint, it may only be destroyed.
+class Scan {
+ public:
+  virtual ~Scan() = default;
+
+  // Overwrites `row`, reusing its memory. Returns false at the end. Calls yield_if_due.
+  virtual bool read_row(TableRow& row) = 0;
+};
+
+// Returns the key of the row whose primary key columns, in index order, are `key_values`.
+std::string make_row_key(const catalog::Table& table, std::span<const types::Value> key_values);
+
+}  // namespace walshift::transaction

@@ -1,0 +1,183 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "transaction/commit_record.h"
+#include "transaction/lock_mode.h"
+#include "transaction/scan.h"
+#include "transaction/snapshot.h"
+
+namespace walshift::transaction {
+
+class Database;
+class PrimaryState;
+struct LockRequest;
+struct Workspace;
+
+enum class IsolationLevel { kReadCommitted, kRepeatableRead };
+
+struct TransactionOptions {
+  // The node's writable term. With 0, as on a standby, writes throw 25006 and reads take no locks.
+  Term term = 0;
+  IsolationLevel isolation_level = IsolationLevel::kReadCommitted;
+  bool is_read_only = false;  // Writes throw 25006.
+};
+
+// The newest version of a row, locked by the transaction.
+struct LockedRow {
+  RowValues values;
+
+  // Another transaction wrote this version after the statement's snapshot, so a condition that was
+  // checked on a scanned row must be checked again. Only under READ COMMITTED.
+  bool is_newer_than_snapshot = false;
+
+  // The current statement wrote this version: UPDATE and DELETE skip it; an upsert raises 21000.
+  bool is_written_by_statement = false;
+
+  // For Transaction. Valid until it ends.
+  std::string_view key;
+  std::string_view encoded_row;
+  LockRequest* new_lock = nullptr;
+};
+
+// What a statement reads: a snapshot, and the transaction's writes from before the statement.
+struct StatementView {
+  SnapshotPtr snapshot;
+  size_t write_count = 0;
+  Lsn dependency_lsn = kInvalidLsn;
+};
+
+struct Savepoint {
+  size_t write_count = 0;
+  size_t lock_count = 0;
+  size_t catalog_change_count = 0;
+};
+
+// A transaction, which buffers its changes until commit. For one task at a time. After a method
+// throws, only rollback_to_savepoint, wait_for_dependencies and rollback may follow.
+//
+// Each statement calls begin_statement, plans with get_catalog, calls lock_table for each table
+// that it reads or writes, and plans again if that changed get_catalog.
+class Transaction {
+ public:
+  Transaction(Database& database, const TransactionOptions& options);
+  ~Transaction();  // Rolls back.
+
+  const TransactionOptions& get_options() const { return options_; }
+  Database& get_database() const { return database_; }
+
+  // These throw 25001 where PostgreSQL does: after the first query.
+  void set_isolation_level(IsolationLevel isolation_level);
+  void set_read_only(bool is_read_only);
+  void import_snapshot(SnapshotPtr snapshot);
+
+  // A lock wait longer than `timeout` throws 55P03. Zero disables the limit.
+  void set_lock_timeout(Duration timeout) { lock_timeout_ = timeout; }
+
+  // Takes the statement's snapshot. Pass false for a statement that does not fix the snapshot of
+  // REPEATABLE READ, such as LOCK TABLE.
+  void begin_statement(bool is_query = true);
+
+  // A portal saves its view when it is suspended, and restores it when it continues.
+  const StatementView& get_view() const { return view_; }
+  void restore_view(StatementView view) { view_ = std::move(view); }
+
+  // Returns the snapshot's catalog with this transaction's changes. Usable before any statement.
+  const catalog::CatalogPtr& get_catalog();
+
+  // Returns a name for Database::find_exported_snapshot, valid until this transaction ends.
+  std::string export_snapshot();
+
+  // Locks are held until the commit is visible. They refresh get_catalog, or under REPEATABLE READ
+  // throw 40001 if a write would be based on an outdated definition. `object_id` is an Oid or any
+  // other value that the callers agree on. Every lock wait can throw 40P01.
+  void lock_table(Oid table_oid, LockMode mode, WaitPolicy policy = WaitPolicy::kWait);
+  void lock_object(uint64_t object_id, LockMode mode, WaitPolicy policy = WaitPolicy::kWait);
+
+  // Reads of the statement's view. `key` is from make_row_key.
+  bool read_row(const catalog::Table& table, std::string_view key, RowValues& values);
+  std::unique_ptr<Scan> open_scan(const catalog::Table& table, const ScanRange& range = {});
+
+  // Returns nullopt, and keeps no lock, if the row does not exist or is skipped. Needs no earlier
+  // read. Under REPEATABLE READ, throws 40001 if the snapshot's version is not the newest.
+  std::optional<LockedRow> lock_row(const catalog::Table& table, std::string_view key,
+                                    WaitPolicy policy = WaitPolicy::kWait);
+
+  // Undoes lock_row for a row that was not written, because it fails the statement's condition.
+  void unlock_row(const LockedRow& row);
+
+  // For ON CONFLICT: finds the newest row that equals `values` in the unique `index`. If there is
+  // none, that key stays locked, so that insert_row cannot conflict on `index`.
+  bool has_conflicting_row(const catalog::Table& table, const catalog::Index& index,
+                           const RowValues& values);
+  std::optional<LockedRow> lock_conflicting_row(const catalog::Table& table,
+                                                const catalog::Index& index,
+                                                const RowValues& values);
+
+  // These maintain all indexes and throw 23505. The caller checks the other constraints.
+  void insert_row(const catalog::Table& table, const RowValues& values);
+  void update_row(const catalog::Table& table, const LockedRow& row, const RowValues& new_values);
+  void delete_row(const catalog::Table& table, const LockedRow& row);
+
+  // A locked row can be a version whose commit is not confirmed yet (early lock release). Call this
+  // before sending the client anything derived from one: RETURNING, FOR UPDATE, or any error. It
+  // costs one comparison if there is no such version, and also works after rollback.
+  void wait_for_dependencies();
+
+  // Also allocates storage ids and sequence counter ids.
+  Oid allocate_oid();
+
+  // Updates get_catalog. The commit deletes the storage that the catalog no longer references.
+  void change_catalog(std::span<const catalog::Change> changes);
+
+  // Fills the new secondary `index` from `table`, locked in kShare mode or higher. Throws 23505.
+  void build_index(const catalog::Table& table, const catalog::Index& index);
+
+  // Copies each row, changed by `convert_row`, to `new_table`, whose storage ids are all new.
+  // Consumers see no changes. Needs the kAccessExclusive lock. Throws 23505.
+  void rewrite_table(const catalog::Table& old_table, const catalog::Table& new_table,
+                     const std::function<void(RowValues&)>& convert_row);
+
+  // Tells consumers of a TRUNCATE. The caller empties the tables, by assigning new storage ids.
+  void log_truncation(const Truncation& truncation);
+
+  // Returns the end LSN of a non-transactional message, which commits at once; for a transactional
+  // one, the current end of the WAL. A lean WAL omits messages.
+  Lsn emit_message(const LogicalMessage& message);
+
+  // nextval (throws 2200H) and setval (throws 22003). A rollback does not undo them.
+  int64_t advance_sequence(const catalog::Sequence& sequence);
+  void set_sequence(const catalog::Sequence& sequence, int64_t value, bool is_called);
+
+  // Returns the last value that the sequence gave out or skipped, or nullopt if there is none.
+  std::optional<int64_t> read_sequence(const catalog::Sequence& sequence);
+
+  // Assigns the xid on the first call.
+  Xid get_xid();
+
+  // A savepoint stays valid after a rollback to it, and needs no release.
+  Savepoint create_savepoint() const;
+  void rollback_to_savepoint(const Savepoint& savepoint);
+
+  // Returns when the changes are quorum-committed and visible: the record's end LSN, or kInvalidLsn
+  // without changes. Ignores cancellation once the record is appended. Throws 40001 if the node's
+  // term ended without the commit, or a fatal 08007 if a fatal interrupt left the outcome unknown.
+  Lsn commit();
+
+  // Does not wait. Has no effect after commit or rollback.
+  void rollback();
+
+ private:
+  struct LockedKey;
+
+  Database& database_;
+  TransactionOptions options_;
+  Duration lock_timeout_{};
+  StatementView view_;
+};
+
+}  // namespace walshift::transaction
