@@ -1,0 +1,72 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/clock.h"
+#include "protocol/message.h"
+#include "runtime/socket.h"
+
+namespace walshift::protocol {
+
+// Limits of a message body before and after authentication.
+inline constexpr size_t kMaxStartupMessageSize = 10'000;
+inline constexpr size_t kMaxMessageSize = size_t{256} << 20;
+
+// The server's end of a client connection, with an input and an output buffer. One task uses it.
+// A lost connection throws a fatal 08006, and broken framing a fatal 08P01. A wait can be
+// interrupted (runtime/task.h), after which both buffers are still consistent.
+class Connection {
+ public:
+  explicit Connection(runtime::Socket socket) : socket_(std::move(socket)) {}
+
+  // Returns the next message, or nullopt at `deadline`. Does not flush. The body is valid until
+  // the next read.
+  std::optional<Message> read_message(TimePoint deadline = kNoDeadline);
+
+  // Like read_message, but never waits.
+  std::optional<Message> try_read_message();
+
+  // Like read_message, for the first packets of a connection, which have no type byte.
+  std::optional<std::string_view> read_startup_packet(TimePoint deadline);
+
+  void set_max_message_size(size_t size) { max_message_size_ = size; }
+
+  // Callers append whole messages to this buffer.
+  std::string& get_output() { return output_; }
+  size_t get_unsent_size() const { return output_.size() - sent_size_; }
+
+  // Sends the output buffer. Returns false if `deadline` passes first.
+  bool flush(TimePoint deadline = kNoDeadline);
+
+  // Sends what the socket accepts without waiting. Returns true if nothing remains.
+  bool try_flush();
+
+  // Bounds the output buffer while a long result is produced.
+  void flush_if_full() {
+    if (get_unsent_size() >= kFlushThreshold) {
+      flush();
+    }
+  }
+
+  runtime::Socket& get_socket() { return socket_; }
+
+ private:
+  static constexpr size_t kFlushThreshold = 64 << 10;
+
+  // `type_size` is 1 for a message and 0 for a startup packet. A frame includes its header.
+  std::optional<std::string_view> extract_frame(size_t type_size);
+  std::optional<std::string_view> read_frame(size_t type_size, TimePoint deadline);
+  void reserve_input();
+
+  runtime::Socket socket_;
+  size_t max_message_size_ = kMaxStartupMessageSize;
+  std::string input_;  // The unread bytes are [input_start_, input_end_).
+  size_t input_start_ = 0;
+  size_t input_end_ = 0;
+  std::string output_;
+  size_t sent_size_ = 0;
+};
+
+}  // namespace walshift::protocol

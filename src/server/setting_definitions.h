@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace walshift::server {
+
+// The settings that code refers to. The others are reached by name.
+enum class Setting : uint8_t {
+  kApplicationName,
+  kAuthenticationTimeout,
+  kCheckpointTimeout,
+  kClientMinMessages,
+  kClusterName,
+  kDataDirectory,
+  kDefaultTransactionIsolation,
+  kDefaultTransactionReadOnly,
+  kEffectiveWalLevel,
+  kIdleInTransactionSessionTimeout,
+  kIdleReplicationSlotTimeout,
+  kInHotStandby,
+  kLockTimeout,
+  kLogicalSlotScope,  // "cluster" or "local"
+  kMaxConnections,
+  kMaxReplicationSlots,
+  kMaxSlotWalKeepSize,
+  kMaxWalSize,
+  kMemoryBudget,
+  kPort,
+  kSearchPath,
+  kStatementTimeout,
+  kTimeZone,
+  kTransactionIsolation,
+  kTransactionReadOnly,
+  kWalSenderTimeout,
+  kWorkerThreads,
+};
+
+struct SettingValue {
+  std::string text;  // As SHOW prints it.
+  // 0 or 1 for a boolean, the index for an enum, milliseconds for a duration, bytes for a size.
+  int64_t number = 0;
+
+  bool operator==(const SettingValue&) const = default;
+};
+
+enum class SettingType { kBoolean, kInteger, kDuration, kSize, kEnum, kString };
+
+enum class SettingContext {
+  kInternal,  // Read-only.
+  kServer,    // Set in the configuration file.
+  kUser,      // Also set by a session.
+};
+
+struct SettingDefinition {
+  std::string_view name;
+  SettingContext context;
+  SettingType type;
+  std::string_view default_text;
+  std::string_view description;
+  // For a duration or size, the unit of a value without one. For an enum, its comma-separated
+  // values.
+  std::string_view type_argument;
+  // In the unit of SettingValue::number.
+  int64_t minimum = 0;
+  int64_t maximum = std::numeric_limits<int32_t>::max();
+  // For a string, validates it and returns its canonical form.
+  std::string (*normalize)(std::string_view text) = nullptr;
+};
+
+// Indexed by Setting.
+std::span<const SettingDefinition> get_setting_definitions();
+
+inline const SettingDefinition& get_definition(Setting setting) {
+  return get_setting_definitions()[static_cast<size_t>(setting)];
+}
+
+// Names are case-insensitive.
+std::optional<Setting> find_setting(std::string_view name);
+
+// Like find_setting, but throws 42704.
+Setting resolve_setting(std::string_view name);
+
+// Throws 22023 if `text` is not a valid value of `setting`.
+SettingValue parse_setting_value(Setting setting, std::string_view text);
+
+}  // namespace walshift::server
