@@ -1,0 +1,84 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "types/type.h"
+#include "types/value.h"
+
+namespace walshift::sql {
+
+class SessionContext;
+
+// One invocation. The types are those of ResolvedFunction. The spans are valid only during the
+// call; `session` outlives any RowGenerator or Accumulator.
+struct FunctionCall {
+  SessionContext& session;
+  std::span<const types::Value> arguments;
+  std::span<const types::Type> argument_types;
+  types::Type result_type;
+
+  const types::Value& operator[](size_t index) const { return arguments[index]; }
+};
+
+// Produces the result of a set-returning function: replaces the contents of `row` with one value
+// per result column and returns true, or returns false after the last row.
+using RowGenerator = std::function<bool(types::Row& row)>;
+
+RowGenerator make_row_generator(std::vector<types::Row> rows);
+
+// The state of an aggregate for one group. The caller implements DISTINCT, ORDER BY and FILTER.
+class Accumulator {
+ public:
+  virtual ~Accumulator() = default;
+
+  virtual void add_row(const FunctionCall& call) = 0;
+  // More rows may be added afterward, as in a window frame.
+  virtual types::Value get_result() const = 0;
+};
+
+enum class Volatility { kImmutable, kStable, kVolatile };
+
+struct FunctionParameter {
+  FunctionParameter(Oid type, std::string name = {},
+                    std::optional<types::Value> default_value = std::nullopt)
+      : type(type), name(std::move(name)), default_value(std::move(default_value)) {}
+
+  Oid type;  // May be polymorphic, such as kAnyElement.
+  std::string name;
+  std::optional<types::Value> default_value;
+};
+
+struct FunctionColumn {
+  std::string name;
+  Oid type;
+};
+
+// One overload of a function or operator. Exactly one of the three implementations is set.
+struct Function {
+  std::string name;  // For an operator, its symbol.
+  std::vector<FunctionParameter> parameters;
+  Oid result_type = types::kRecord;
+  // OUT parameters. A function that has them implements `generate`, even for a single row.
+  std::vector<FunctionColumn> output_columns;
+  Volatility volatility = Volatility::kImmutable;
+  // The caller skips a call with a NULL argument: the result is NULL or an empty set, and an
+  // aggregate ignores the row.
+  bool is_strict = true;
+  // The last parameter has the element type and matches one or more arguments, or also none if it
+  // has a default value. The implementation receives them as separate arguments.
+  bool is_variadic = false;
+
+  std::function<types::Value(const FunctionCall&)> evaluate;
+  std::function<RowGenerator(const FunctionCall&)> generate;
+  std::function<std::unique_ptr<Accumulator>()> make_accumulator;
+
+  bool is_set_returning() const { return generate != nullptr; }
+  bool is_aggregate() const { return make_accumulator != nullptr; }
+};
+
+}  // namespace walshift::sql

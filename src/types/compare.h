@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstddef>
+
+#include "types/type.h"
+#include "types/value.h"
+
+namespace walshift::types {
+
+// Returns a negative, zero or positive result. NULL equals NULL and follows all other values, as
+// in ORDER BY. Strings use the C collation.
+int compare_values(const Value& left, const Value& right, Oid type);
+
+// Values that compare equal have the same hash within one process.
+size_t hash_value(const Value& value, Oid type);
+
+}  // namespace walshift::types

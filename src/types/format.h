@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "types/time_zone.h"
+#include "types/type.h"
+#include "types/value.h"
+
+// PostgreSQL's text and binary formats (DateStyle ISO, IntervalStyle postgres, bytea_output hex).
+// A `value` must not be NULL. Thread-safe.
+namespace walshift::types {
+
+// Maps the values of regclass, regnamespace and regproc (`alias_type`) to and from names.
+class ObjectNameResolver {
+ public:
+  virtual ~ObjectNameResolver() = default;
+
+  // `name` may be quoted and qualified. Throws if there is no such object.
+  virtual Oid resolve_object_name(Oid alias_type, std::string_view name) const = 0;
+  virtual std::optional<std::string> find_object_name(Oid alias_type, Oid oid) const = 0;
+};
+
+// The session state that text formats and casts depend on.
+struct FormatOptions {
+  TimeZone time_zone;
+  int extra_float_digits = 1;
+  // Not owned. If null, objects are written and read only as numbers.
+  const ObjectNameResolver* object_names = nullptr;
+};
+
+void append_text(std::string& output, const Value& value, Oid type,
+                 const FormatOptions& options = {});
+std::string format_text(const Value& value, Oid type, const FormatOptions& options = {});
+void append_binary(std::string& output, const Value& value, Oid type);
+
+// Validate the input, including its UTF-8 encoding, and enforce the typmod as an assignment does.
+Value parse_text(std::string_view text, Type type, const FormatOptions& options = {});
+Value parse_binary(std::string_view bytes, Type type);
+
+// Accepts the spellings of PostgreSQL's boolean input.
+std::optional<bool> parse_bool(std::string_view text);
+
+}  // namespace walshift::types

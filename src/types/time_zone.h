@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <optional>
+#include <string_view>
+
+#include "common/clock.h"
+
+namespace walshift::types {
+
+// An immutable time zone that is cheap to copy. The default is UTC.
+class TimeZone {
+ public:
+  TimeZone() = default;
+
+  // Accepts a name of the system's time zone database in any letter case, or a POSIX offset such
+  // as "UTC+3" or "-05:30", which is positive west of Greenwich.
+  static std::optional<TimeZone> find_by_name(std::string_view name);
+
+  // Parses the value of the setting TimeZone: a name, or a number of hours east of Greenwich.
+  static std::optional<TimeZone> parse_setting(std::string_view value);
+
+  // Convert between timestamptz and timestamp. Infinite values are returned unchanged.
+  int64_t convert_to_local(WallTime time) const;
+  WallTime convert_to_utc(int64_t local_time) const;
+
+ private:
+  explicit TimeZone(absl::TimeZone zone) : zone_(zone) {}
+
+  absl::TimeZone zone_;
+};
+
+}  // namespace walshift::types
