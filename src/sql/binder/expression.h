@@ -21,11 +21,8 @@ enum class ExpressionKind : uint8_t {
   kConstant,   // `value`
   kParameter,  // $(`index` + 1)
   kVariable,   // frame[`index`]
-  kCall,       // `function`(arguments): functions, operators and casts
-  kRelabel,    // arguments[0], unchanged, as another type with the same representation
-  kTextCast,   // text output of arguments[0], parsed as `type`
-  kArrayCast,  // arguments[1] applied to each element of arguments[0], stored in frame[`index`]
-  kTypmod,     // arguments[0] adjusted to type.typmod; `is_explicit` permits truncation
+  kCall,       // `function`(arguments): functions and operators
+  kCast,       // types::cast_value of arguments[0] to `type`; `is_explicit` permits truncation
   kAnd,        // two or more arguments
   kOr,         // two or more arguments
   kNot,
