@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -15,8 +16,8 @@ inline constexpr size_t kMaxStartupMessageSize = 10'000;
 inline constexpr size_t kMaxMessageSize = size_t{256} << 20;
 
 // The server's end of a client connection, with an input and an output buffer. One task uses it.
-// A lost connection throws a fatal 08006, and broken framing a fatal 08P01. A wait can be
-// interrupted (runtime/task.h), after which both buffers are still consistent.
+// A lost connection throws a fatal 08006, and broken framing a fatal 08P01. Only fatal interrupts
+// end a wait.
 class Connection {
  public:
   explicit Connection(runtime::Socket socket) : socket_(std::move(socket)) {}
@@ -26,7 +27,10 @@ class Connection {
   std::optional<Message> read_message(TimePoint deadline = kNoDeadline);
 
   // Like read_message, but never waits.
-  std::optional<Message> try_read_message();
+  std::optional<Message> try_read_message() { return read_message(TimePoint::min()); }
+
+  // Returns true if read_message would return without reading from the socket.
+  bool has_buffered_message() const { return get_buffered_frame_size(1) != 0; }
 
   // Like read_message, for the first packets of a connection, which have no type byte.
   std::optional<std::string_view> read_startup_packet(TimePoint deadline);
@@ -37,8 +41,9 @@ class Connection {
   std::string& get_output() { return output_; }
   size_t get_unsent_size() const { return output_.size() - sent_size_; }
 
-  // Sends the output buffer. Returns false if `deadline` passes first.
-  bool flush(TimePoint deadline = kNoDeadline);
+  // Sends the output buffer. A missed `deadline` counts as a lost connection. After any failure
+  // the socket is shut down, because a partial message may have been sent.
+  void flush(TimePoint deadline = kNoDeadline);
 
   // Sends what the socket accepts without waiting. Returns true if nothing remains.
   bool try_flush();
@@ -56,9 +61,11 @@ class Connection {
   static constexpr size_t kFlushThreshold = 64 << 10;
 
   // `type_size` is 1 for a message and 0 for a startup packet. A frame includes its header.
-  std::optional<std::string_view> extract_frame(size_t type_size);
+  size_t get_buffered_frame_size(size_t type_size) const;  // 0 if the frame is incomplete.
   std::optional<std::string_view> read_frame(size_t type_size, TimePoint deadline);
-  void reserve_input();
+  std::span<char> reserve_input();
+  void add_input(size_t size);
+  void clear_output();
 
   runtime::Socket socket_;
   size_t max_message_size_ = kMaxStartupMessageSize;

@@ -1,0 +1,129 @@
+#include "protocol/connection.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace walshift::protocol {
+namespace {
+
+constexpr size_t kLengthSize = sizeof(uint32_t);
+constexpr size_t kInitialInputSize = 8 << 10;
+
+// A buffer that a large message has grown beyond this size is freed once it is empty.
+constexpr size_t kMaxRetainedBufferSize = 256 << 10;
+
+}  // namespace
+
+std::optional<Message> Connection::read_message(TimePoint deadline) {
+  const std::optional<std::string_view> frame = read_frame(1, deadline);
+  if (!frame) {
+    return std::nullopt;
+  }
+  return Message{static_cast<FrontendType>(frame->front()), frame->substr(1 + kLengthSize)};
+}
+
+std::optional<std::string_view> Connection::read_startup_packet(TimePoint deadline) {
+  const std::optional<std::string_view> frame = read_frame(0, deadline);
+  if (!frame) {
+    return std::nullopt;
+  }
+  return frame->substr(kLengthSize);
+}
+
+size_t Connection::get_buffered_frame_size(size_t type_size) const {
+  const size_t buffered_size = input_end_ - input_start_;
+  if (buffered_size < type_size + kLengthSize) {
+    return 0;
+  }
+  const size_t length = ByteReader({input_.data() + input_start_ + type_size, kLengthSize})
+                            .read_big_endian<uint32_t>();
+  if (length < kLengthSize || length - kLengthSize > max_message_size_) [[unlikely]] {
+    throw Error(sql_state::kProtocolViolation, "invalid message length {}: the limit is {} bytes",
+                length, max_message_size_)
+        .mark_fatal();
+  }
+  return buffered_size >= type_size + length ? type_size + length : 0;
+}
+
+std::optional<std::string_view> Connection::read_frame(size_t type_size, TimePoint deadline) {
+  while (true) {
+    if (const size_t frame_size = get_buffered_frame_size(type_size)) {
+      const std::string_view frame(input_.data() + input_start_, frame_size);
+      input_start_ += frame_size;
+      return frame;
+    }
+    if (deadline == kNoDeadline) {
+      add_input(socket_.read_some(reserve_input()));
+    } else if (const std::optional<size_t> size = socket_.try_read(reserve_input())) {
+      add_input(*size);
+    } else if (get_monotonic_time() >= deadline) {
+      return std::nullopt;
+    } else {
+      runtime::Task::get_current().check_interrupts(runtime::Interrupts::kFatalOnly);
+      socket_.wait_readable(deadline);
+    }
+  }
+}
+
+// The buffer grows with the bytes received, never with the length that a client only announces.
+std::span<char> Connection::reserve_input() {
+  if (input_start_ != 0) {
+    input_end_ -= input_start_;
+    std::memmove(input_.data(), input_.data() + input_start_, input_end_);
+    input_start_ = 0;
+  }
+  if (input_end_ == 0 && input_.size() > kMaxRetainedBufferSize) {
+    std::string().swap(input_);
+  }
+  if (input_end_ == input_.size()) {
+    input_.resize(std::max(kInitialInputSize, 2 * input_.size()));
+  }
+  return std::span(input_).subspan(input_end_);
+}
+
+void Connection::add_input(size_t size) {
+  if (size == 0) {
+    throw Error(sql_state::kConnectionFailure, "client closed the connection").mark_fatal();
+  }
+  input_end_ += size;
+}
+
+void Connection::flush(TimePoint deadline) {
+  if (get_unsent_size() == 0) {
+    return;
+  }
+  try {
+    socket_.write_all(std::string_view(output_).substr(sent_size_), deadline);
+  } catch (const Error&) {
+    socket_.shut_down();
+    clear_output();
+    throw;
+  }
+  clear_output();
+}
+
+bool Connection::try_flush() {
+  if (get_unsent_size() != 0) {
+    sent_size_ += socket_.try_write(std::string_view(output_).substr(sent_size_));
+  }
+  if (get_unsent_size() == 0) {
+    clear_output();
+    return true;
+  }
+  // A caller that appends as fast as the client reads never empties the buffer.
+  if (sent_size_ >= get_unsent_size()) {
+    output_.erase(0, sent_size_);
+    sent_size_ = 0;
+  }
+  return false;
+}
+
+void Connection::clear_output() {
+  sent_size_ = 0;
+  output_.clear();
+  if (output_.capacity() > kMaxRetainedBufferSize) {
+    output_.shrink_to_fit();
+  }
+}
+
+}  // namespace walshift::protocol

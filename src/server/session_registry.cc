@@ -1,0 +1,50 @@
+#include "server/session_registry.h"
+
+#include <limits>
+
+#include "common/crypto.h"
+
+namespace walshift::server {
+
+void SessionRegistry::add_session(SessionStatus& status) {
+  status.cancel_key = generate_random_bytes(sizeof(int32_t));
+  const std::lock_guard lock(mutex_);
+  if (sessions_.size() >= max_session_count_) {
+    throw Error(sql_state::kTooManyConnections, "sorry, too many clients already")
+        .with_detail(fmt::format("max_connections is {}.", max_session_count_));
+  }
+  do {
+    last_process_id_ = last_process_id_ % std::numeric_limits<int32_t>::max() + 1;
+  } while (sessions_.contains(last_process_id_));
+  status.process_id = last_process_id_;
+  sessions_[status.process_id] = &status;
+}
+
+void SessionRegistry::remove_session(const SessionStatus& status) {
+  const std::lock_guard lock(mutex_);
+  sessions_.erase(status.process_id);
+}
+
+bool SessionRegistry::visit_session(int32_t process_id, const Visitor& visitor) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = sessions_.find(process_id);
+  if (entry == sessions_.end()) {
+    return false;
+  }
+  visitor(*entry->second);
+  return true;
+}
+
+void SessionRegistry::visit_sessions(const Visitor& visitor) const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [process_id, status] : sessions_) {
+    visitor(*status);
+  }
+}
+
+void cancel_statement(const SessionStatus& status) {
+  status.task->interrupt(
+      Error(sql_state::kQueryCanceled, "canceling statement due to user request"));
+}
+
+}  // namespace walshift::server

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "common/identifiers.h"
+#include "runtime/socket.h"
+
+namespace walshift::server {
+
+enum class SessionState { kIdle, kActive, kIdleInTransaction, kIdleInFailedTransaction };
+
+// The progress of a replication stream, for pg_stat_replication.
+struct StreamStatus {
+  std::atomic<bool> is_streaming = false;
+  std::atomic<Lsn> sent_lsn = kInvalidLsn;
+  std::atomic<Lsn> write_lsn = kInvalidLsn;
+  std::atomic<Lsn> flush_lsn = kInvalidLsn;
+  std::atomic<Lsn> replay_lsn = kInvalidLsn;
+};
+
+// The part of a session that other threads see.
+struct SessionStatus {
+  // Constant once the session is registered.
+  int32_t process_id = 0;
+  std::string cancel_key;
+  std::shared_ptr<runtime::Task> task;
+  std::string user_name;
+  std::string database_name;
+  runtime::Address client_address;
+  WallTime start_time = 0;
+  bool is_replication = false;
+
+  // The term in which the session has seen this node as the primary, or 0.
+  std::atomic<Term> primary_term = 0;
+  std::atomic<bool> is_committing = false;
+  std::atomic<SessionState> state = SessionState::kIdle;
+  std::atomic<WallTime> transaction_start_time = 0;  // 0 outside a transaction.
+  std::atomic<WallTime> statement_start_time = 0;
+  StreamStatus stream;
+
+  mutable std::mutex mutex;  // Guards the fields below.
+  std::string application_name;
+  std::string query;
+};
+
+// The authenticated sessions of a node. Thread-safe.
+class SessionRegistry {
+ public:
+  explicit SessionRegistry(size_t max_session_count) : max_session_count_(max_session_count) {}
+
+  // Assigns process_id and cancel_key. `status` must live until remove_session. Throws 53300.
+  void add_session(SessionStatus& status);
+  void remove_session(const SessionStatus& status);
+
+  // `visitor` runs under the registry's mutex, and must not wait. visit_session returns false if
+  // there is no such session.
+  using Visitor = std::function<void(const SessionStatus&)>;
+  bool visit_session(int32_t process_id, const Visitor& visitor) const;
+  void visit_sessions(const Visitor& visitor) const;
+
+ private:
+  const size_t max_session_count_;
+  mutable std::mutex mutex_;
+  std::map<int32_t, const SessionStatus*> sessions_;
+  int32_t last_process_id_ = 0;
+};
+
+// Cancels the statement that the session is running, if any.
+void cancel_statement(const SessionStatus& status);
+
+}  // namespace walshift::server

@@ -1,0 +1,73 @@
+#include "server/settings.h"
+
+#include "common/error.h"
+
+namespace walshift::server {
+
+Settings::Settings() {
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    defaults_.push_back(
+        parse_setting_value(static_cast<Setting>(defaults_.size()), definition.default_text));
+  }
+}
+
+const SettingValue& Settings::get_value(Setting setting) const {
+  for (const auto* values : {&overrides_.local_values, &overrides_.session_values}) {
+    if (const auto entry = values->find(setting); entry != values->end()) {
+      return entry->second;
+    }
+  }
+  return get_default(setting);
+}
+
+const SettingValue& Settings::get_default(Setting setting) const {
+  return defaults_[static_cast<size_t>(setting)];
+}
+
+void Settings::set_default(Setting setting, std::string_view text) {
+  defaults_[static_cast<size_t>(setting)] = parse_setting_value(setting, text);
+  ++version_;
+}
+
+void Settings::set_value(Setting setting, SettingValue value, bool is_local) {
+  begin_change();
+  overrides_.local_values.erase(setting);
+  (is_local ? overrides_.local_values : overrides_.session_values)[setting] = std::move(value);
+}
+
+void Settings::set_overrides(Overrides overrides) {
+  if (overrides != overrides_) {
+    begin_change();
+    overrides_ = std::move(overrides);
+  }
+}
+
+void Settings::begin_change() {
+  if (!overrides_before_transaction_) {
+    overrides_before_transaction_ = overrides_;
+  }
+  ++version_;
+}
+
+void Settings::end_transaction(bool is_committed) {
+  if (!overrides_before_transaction_) {
+    return;
+  }
+  if (!is_committed) {
+    overrides_ = std::move(*overrides_before_transaction_);
+  }
+  overrides_.local_values.clear();
+  overrides_before_transaction_.reset();
+  ++version_;
+}
+
+void check_user_setting(Setting setting) {
+  const SettingDefinition& definition = get_definition(setting);
+  if (definition.context != SettingContext::kUser) {
+    throw Error(
+        sql_state::kCantChangeRuntimeParam, "parameter \"{}\" cannot be changed{}", definition.name,
+        definition.context == SettingContext::kServer ? " without restarting the server" : "");
+  }
+}
+
+}  // namespace walshift::server

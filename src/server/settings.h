@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "common/clock.h"
+#include "server/setting_definitions.h"
+
+namespace walshift::server {
+
+// The values of all settings: the node's, or a session's copy of them, in which SET is
+// transactional. Not thread-safe, except that const methods may run concurrently.
+class Settings {
+ public:
+  // What SET and SET LOCAL have assigned.
+  struct Overrides {
+    std::map<Setting, SettingValue> session_values;
+    std::map<Setting, SettingValue> local_values;
+
+    bool operator==(const Overrides&) const = default;
+  };
+
+  // Starts with the built-in defaults.
+  Settings();
+
+  // The reference is valid until the next change.
+  const SettingValue& get_value(Setting setting) const;
+  const std::string& get_text(Setting setting) const { return get_value(setting).text; }
+  int64_t get_number(Setting setting) const { return get_value(setting).number; }
+  Duration get_duration(Setting setting) const { return get_number(setting) * 1ms; }
+
+  // The default is the value that RESET restores.
+  const SettingValue& get_default(Setting setting) const;
+  void set_default(Setting setting, std::string_view text);
+
+  void set_value(Setting setting, SettingValue value, bool is_local);
+
+  // For savepoints and RESET ALL.
+  const Overrides& get_overrides() const { return overrides_; }
+  void set_overrides(Overrides overrides);
+
+  void end_transaction(bool is_committed);
+
+  // Changes whenever a value may have changed.
+  uint64_t get_version() const { return version_; }
+
+ private:
+  void begin_change();
+
+  std::vector<SettingValue> defaults_;
+  Overrides overrides_;
+  std::optional<Overrides> overrides_before_transaction_;
+  uint64_t version_ = 1;
+};
+
+// Throws 55P02 unless a session may change `setting`.
+void check_user_setting(Setting setting);
+
+}  // namespace walshift::server

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "server/settings.h"
+#include "transaction/transaction.h"
+
+namespace walshift::server {
+
+class Session;
+
+// The transaction state of a session: BEGIN, COMMIT, savepoints, and the implicit transaction
+// around statements outside a block. Only the session's task uses it.
+class TransactionBlock {
+ public:
+  enum class State { kIdle, kImplicit, kExplicit, kFailed };
+
+  explicit TransactionBlock(Session& session) : session_(session) {}
+
+  State get_state() const { return state_; }
+  bool is_explicit() const { return state_ == State::kExplicit || state_ == State::kFailed; }
+
+  // Throws 25P02 in a failed block.
+  void check_not_failed() const;
+
+  // Starts an implicit transaction if there is none.
+  transaction::Transaction& get_transaction();
+
+  // Makes the current transaction explicit.
+  void begin();
+
+  // Both close the transaction's portals and do nothing in state kIdle. The state is kIdle
+  // afterwards, also if commit throws.
+  void commit();
+  void rollback();
+
+  // Handles an error: an explicit block becomes failed, and an implicit transaction rolls back.
+  // Returns when the error may be sent to the client.
+  void fail();
+
+  // The last two throw 3B001 for an unknown name.
+  void create_savepoint(std::string name);
+  void release_savepoint(std::string_view name);
+  void rollback_to_savepoint(std::string_view name);
+  bool has_savepoints() const { return !savepoints_.empty(); }
+
+ private:
+  struct NamedSavepoint {
+    std::string name;
+    transaction::Savepoint savepoint;
+    Settings::Overrides setting_overrides;
+    uint64_t portal_count;
+  };
+
+  size_t find_savepoint_index(std::string_view name) const;
+  void end_transaction(bool is_committed);
+
+  Session& session_;
+  State state_ = State::kIdle;
+  std::unique_ptr<transaction::Transaction> transaction_;
+  std::vector<NamedSavepoint> savepoints_;
+};
+
+}  // namespace walshift::server
