@@ -81,7 +81,12 @@ class Wal {
   TermHistory get_term_history() const;
 
   // Whether opening found the log shorter than it had been synced: corruption, not a torn tail.
+  // This stays true across restarts until it is cleared.
   bool has_lost_durable_records() const;
+  void clear_lost_durable_records();
+
+  // Whether the last write failed for lack of space. The flusher retries it.
+  bool is_disk_full() const { return is_disk_full_; }
 
   // Returns the records from `start_lsn` up to `limit_lsn` or the end of the log, flushed or not:
   // at most `max_size` bytes, but at least one record if there is any. Both LSNs are record
@@ -101,6 +106,8 @@ class Wal {
  private:
   LogPosition get_position_unlocked(const runtime::Watermark& watermark) const;
   AppendResult append_unlocked(const RecordEncoder& encoder);
+  void publish_insertion_unlocked();
+  Batch fetch_batch(Lsn start_lsn, Lsn limit_lsn, size_t disk_read_size) const;
   void run_flusher();
   void flush_pending_records();
 
@@ -120,6 +127,7 @@ class Wal {
   bool is_stopping_ = false;
 
   std::atomic<bool> log_logical_info_ = false;
+  std::atomic<bool> is_disk_full_ = false;
   std::atomic<uint64_t> barrier_rejection_count_ = 0;
   std::atomic<uint64_t> truncation_count_ = 0;
   runtime::Watermark insert_watermark_;

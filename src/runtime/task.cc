@@ -1,0 +1,122 @@
+#include "runtime/task.h"
+
+#include <pthread.h>
+
+#include <condition_variable>
+
+namespace walshift::runtime {
+namespace {
+
+// Short enough that a long query adds little to the latency of the commits on its event loop.
+constexpr Duration kTimeSlice = 200us;
+constexpr uint32_t kCallsPerClockRead = 32;
+
+class ThreadTask final : public Task {
+ public:
+  void park(TimePoint deadline) override {
+    std::unique_lock lock(mutex_);
+    const auto is_notified = [&] { return is_notified_; };
+    if (deadline == kNoDeadline) {
+      condition_.wait(lock, is_notified);
+    } else {
+      condition_.wait_until(lock, deadline, is_notified);
+    }
+    is_notified_ = false;
+  }
+
+  void unpark() override {
+    {
+      const std::lock_guard lock(mutex_);
+      is_notified_ = true;
+    }
+    condition_.notify_one();
+  }
+
+  void yield() override {}
+  bool is_coroutine() const override { return false; }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  bool is_notified_ = false;
+};
+
+thread_local Task* current_coroutine = nullptr;
+thread_local uint32_t slice_call_count = 0;
+thread_local TimePoint slice_deadline;
+
+}  // namespace
+
+Task& Task::get_current() {
+  if (current_coroutine != nullptr) {
+    return *current_coroutine;
+  }
+  thread_local const auto thread_task = std::make_shared<ThreadTask>();
+  return *thread_task;
+}
+
+void Task::set_current(Task* task) {
+  current_coroutine = task;
+  slice_call_count = 0;
+}
+
+void Task::interrupt(Error error) {
+  {
+    const std::lock_guard lock(interrupt_mutex_);
+    if (!interrupt_ || !interrupt_->is_fatal()) {
+      interrupt_ = std::move(error);
+    }
+    has_interrupt_ = true;
+  }
+  unpark();
+}
+
+void Task::clear_interrupts() {
+  statement_deadline_ = kNoDeadline;
+  if (has_interrupt_) {
+    const std::lock_guard lock(interrupt_mutex_);
+    if (!interrupt_->is_fatal()) {
+      interrupt_.reset();
+      has_interrupt_ = false;
+    }
+  }
+}
+
+void Task::check_interrupts(Interrupts interrupts) {
+  if (interrupts != Interrupts::kNone && has_interrupt_) [[unlikely]] {
+    const std::lock_guard lock(interrupt_mutex_);
+    if (interrupt_->is_fatal()) {
+      throw Error(*interrupt_);
+    }
+    if (interrupts == Interrupts::kAll) {
+      has_interrupt_ = false;
+      throw *std::exchange(interrupt_, std::nullopt);
+    }
+  }
+  if (interrupts == Interrupts::kAll && statement_deadline_ != kNoDeadline &&
+      get_monotonic_time() >= statement_deadline_) {
+    statement_deadline_ = kNoDeadline;
+    throw Error(sql_state::kQueryCanceled, "canceling statement due to statement timeout");
+  }
+}
+
+void yield_if_due(Interrupts interrupts) {
+  if (++slice_call_count % kCallsPerClockRead != 0) {
+    return;
+  }
+  Task& task = Task::get_current();
+  if (slice_call_count == kCallsPerClockRead) {
+    slice_deadline = make_deadline(kTimeSlice);
+  } else if (get_monotonic_time() >= slice_deadline) {
+    task.yield();
+  }
+  task.check_interrupts(interrupts);
+}
+
+void sleep_for(Duration duration, Interrupts interrupts) {
+  Task::get_current().wait_until([] { return false; }, make_deadline(duration), interrupts);
+}
+
+void set_thread_name(const std::string& name) { pthread_setname_np(pthread_self(), name.c_str()); }
+
+}  // namespace walshift::runtime

@@ -1,0 +1,124 @@
+#include "wal/record.h"
+
+#include <cstring>
+
+#include "common/bytes.h"
+#include "common/check.h"
+#include "common/checksum.h"
+#include "wal/batch.h"
+
+namespace walshift::wal {
+namespace {
+
+constexpr size_t kChecksumOffset = 4;
+constexpr size_t kTypeOffset = 8;
+
+uint32_t compute_content_checksum(RecordType type, std::string_view payload) {
+  return static_cast<uint32_t>(compute_checksum(payload, static_cast<uint64_t>(type)));
+}
+
+// Makes a record invalid at any LSN but its own (Fibonacci hashing).
+uint32_t bind_checksum(uint32_t content_checksum, Lsn start_lsn) {
+  return content_checksum ^ static_cast<uint32_t>((start_lsn * 0x9E3779B97F4A7C15) >> 32);
+}
+
+}  // namespace
+
+std::string_view get_record_type_name(RecordType type) {
+  switch (type) {
+    case RecordType::kTermStart:
+      return "term_start";
+    case RecordType::kLeanTransaction:
+      return "lean_transaction";
+    case RecordType::kRichTransaction:
+      return "rich_transaction";
+    case RecordType::kSequence:
+      return "sequence";
+    case RecordType::kStatus:
+      return "status";
+    case RecordType::kSlot:
+      return "slot";
+  }
+  return "unknown";
+}
+
+RecordEncoder::RecordEncoder(RecordType type, std::string_view payload)
+    : type_(type), payload_(payload), content_checksum_(compute_content_checksum(type, payload)) {
+  if (payload.size() > kMaxPayloadSize) {
+    throw Error(sql_state::kProgramLimitExceeded,
+                "WAL record of {} bytes exceeds the limit of {} bytes", payload.size(),
+                kMaxPayloadSize);
+  }
+}
+
+void RecordEncoder::write_to(char* output, Lsn start_lsn) const {
+  const auto size = static_cast<uint32_t>(get_size());
+  const uint32_t checksum = bind_checksum(content_checksum_, start_lsn);
+  std::memcpy(output, &size, sizeof(size));
+  std::memcpy(output + kChecksumOffset, &checksum, sizeof(checksum));
+  output[kTypeOffset] = static_cast<char>(type_);
+  payload_.copy(output + kRecordHeaderSize, payload_.size());
+}
+
+std::string RecordEncoder::encode_at(Lsn start_lsn) const {
+  std::string bytes(get_size(), '\0');
+  write_to(bytes.data(), start_lsn);
+  return bytes;
+}
+
+size_t peek_record_size(std::string_view bytes) {
+  return bytes.size() < kRecordHeaderSize ? 0 : ByteReader(bytes).read_fixed<uint32_t>();
+}
+
+size_t measure_valid_records(std::string_view bytes, Lsn start_lsn) {
+  size_t offset = 0;
+  while (true) {
+    const std::string_view remaining = bytes.substr(offset);
+    const size_t size = peek_record_size(remaining);
+    if (size < kRecordHeaderSize || size > remaining.size()) {
+      return offset;
+    }
+    const Record record = *RecordIterator(remaining, start_lsn + offset).read_record();
+    if (ByteReader(remaining.substr(kChecksumOffset)).read_fixed<uint32_t>() !=
+        bind_checksum(compute_content_checksum(record.type, record.payload), record.start_lsn)) {
+      return offset;
+    }
+    offset += size;
+  }
+}
+
+std::optional<Record> RecordIterator::read_record() {
+  if (bytes_.empty()) {
+    return std::nullopt;
+  }
+  const size_t size = peek_record_size(bytes_);
+  WALSHIFT_CHECK(size >= kRecordHeaderSize && size <= bytes_.size());
+  const Record record{lsn_, lsn_ + size, static_cast<RecordType>(bytes_[kTypeOffset]),
+                      bytes_.substr(kRecordHeaderSize, size - kRecordHeaderSize)};
+  bytes_.remove_prefix(size);
+  lsn_ += size;
+  return record;
+}
+
+std::string_view limit_records(std::string_view bytes, size_t max_size) {
+  if (bytes.size() <= max_size) {
+    return bytes;
+  }
+  RecordIterator records(bytes, 0);
+  size_t size = records.read_record()->end_lsn;
+  for (auto record = records.read_record(); record && record->end_lsn <= max_size;
+       record = records.read_record()) {
+    size = record->end_lsn;
+  }
+  return bytes.substr(0, size);
+}
+
+std::string encode_term_start(Term term) {
+  std::string payload;
+  ByteWriter(payload).write_fixed(term);
+  return payload;
+}
+
+Term decode_term_start(std::string_view payload) { return ByteReader(payload).read_fixed<Term>(); }
+
+}  // namespace walshift::wal

@@ -1,0 +1,143 @@
+#include "wal/segment.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "common/bytes.h"
+#include "common/checksum.h"
+
+namespace walshift::wal {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kHeaderSize = 20;
+constexpr size_t kTrailerSize = 20;
+constexpr size_t kScanSize = size_t{1} << 20;
+
+// A sync that extends the file must also commit the file system's journal. Writing zeros ahead
+// leaves that cost to one sync in many, and keeps an idle node's files small.
+constexpr size_t kPreallocationSize = size_t{256} << 10;
+
+Path get_segment_path(const Path& directory, Lsn start_lsn) {
+  return directory / fmt::format("{:016X}.wal", start_lsn);
+}
+
+std::string encode_header(uint32_t format_version, Lsn start_lsn) {
+  std::string header;
+  ByteWriter writer(header);
+  writer.write_fixed(format_version);
+  writer.write_fixed(start_lsn);
+  writer.write_fixed(compute_checksum(header));
+  return header;
+}
+
+// Starts with a record size of 0, and ends with a nonzero byte, by which it is found.
+std::string encode_trailer(Lsn synced_lsn) {
+  std::string trailer = encode_header(0, synced_lsn);
+  trailer.back() |= 1;
+  return trailer;
+}
+
+}  // namespace
+
+std::vector<Lsn> Segment::list_segments(const Path& directory) {
+  std::vector<Lsn> start_lsns;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    const std::string name = entry.path().filename();
+    Lsn start_lsn = kInvalidLsn;
+    std::from_chars(name.data(), name.data() + name.size(), start_lsn, 16);
+    if (entry.path() == get_segment_path(directory, start_lsn)) {
+      start_lsns.push_back(start_lsn);
+    }
+  }
+  std::ranges::sort(start_lsns);
+  return start_lsns;
+}
+
+void Segment::create(const Path& directory, Lsn start_lsn) {
+  write_file_atomically(get_segment_path(directory, start_lsn),
+                        encode_header(kFormatVersion, start_lsn));
+}
+
+void Segment::remove(const Path& directory, Lsn start_lsn) {
+  // Syncing each removal keeps their order, so that a crash cannot leave a gap in the log.
+  std::filesystem::remove(get_segment_path(directory, start_lsn));
+  sync_directory(directory);
+}
+
+Segment::Segment(const Path& directory, Lsn start_lsn, File::Mode mode)
+    : file_(get_segment_path(directory, start_lsn), mode),
+      start_lsn_(start_lsn),
+      file_size_(file_.get_size()) {
+  const Path path = get_segment_path(directory, start_lsn);
+  const std::string header = read_bytes(0, kHeaderSize);
+  const auto format_version = ByteReader(header).read_fixed<uint32_t>();
+  if (header != encode_header(format_version, start_lsn)) {
+    throw Error(sql_state::kDataCorrupted, "WAL segment \"{}\" has an invalid header",
+                path.native());
+  }
+  check_format_version(path, format_version, kFormatVersion);
+}
+
+Batch Segment::read_records(Lsn start_lsn, size_t max_size) const {
+  const uint64_t offset = get_offset(start_lsn);
+  auto bytes =
+      std::make_shared<std::string>(read_bytes(offset, std::max(max_size, kRecordHeaderSize)));
+  const size_t first_size = peek_record_size(*bytes);
+  if (first_size > bytes->size() && offset + first_size <= file_.get_size()) {
+    *bytes = read_bytes(offset, first_size);
+  }
+  bytes->resize(measure_valid_records(*bytes, start_lsn));
+  return {start_lsn, *bytes, bytes};
+}
+
+Lsn Segment::find_end_lsn() const {
+  Lsn end_lsn = start_lsn_;
+  while (const size_t size = read_records(end_lsn, kScanSize).bytes.size()) {
+    end_lsn += size;
+  }
+  return end_lsn;
+}
+
+Lsn Segment::find_synced_lsn() const {
+  const size_t window_size = std::min<uint64_t>(file_size_, kPreallocationSize + kTrailerSize);
+  const std::string window = read_bytes(file_size_ - window_size, window_size);
+  const size_t trailer_end = window.find_last_not_of('\0') + 1;
+  if (trailer_end < kTrailerSize) {
+    return kInvalidLsn;
+  }
+  const auto trailer = std::string_view(window).substr(trailer_end - kTrailerSize, kTrailerSize);
+  const auto synced_lsn = ByteReader(trailer.substr(sizeof(uint32_t))).read_fixed<Lsn>();
+  return trailer == encode_trailer(synced_lsn) ? synced_lsn : kInvalidLsn;
+}
+
+void Segment::write_records(Lsn start_lsn, std::string_view records, Lsn synced_lsn) {
+  uint64_t offset = get_offset(start_lsn);
+  if (records.size() > kPreallocationSize) {
+    // Too large to be worth copying for the sake of one system call.
+    file_.write_at(offset, records);
+    offset += std::exchange(records, {}).size();
+  }
+  write_buffer_.assign(records).append(encode_trailer(synced_lsn));
+  if (offset + write_buffer_.size() > file_size_) {
+    write_buffer_.append(kPreallocationSize, '\0');
+  }
+  file_.write_at(offset, write_buffer_);
+  file_size_ = std::max(file_size_, offset + write_buffer_.size());
+}
+
+void Segment::truncate(Lsn end_lsn) {
+  file_size_ = get_offset(end_lsn);
+  file_.truncate(file_size_);
+  file_.sync();
+}
+
+uint64_t Segment::get_offset(Lsn lsn) const { return kHeaderSize + (lsn - start_lsn_); }
+
+std::string Segment::read_bytes(uint64_t offset, size_t max_size) const {
+  std::string bytes(max_size, '\0');
+  bytes.resize(file_.read_at(offset, bytes.data(), bytes.size()));
+  return bytes;
+}
+
+}  // namespace walshift::wal

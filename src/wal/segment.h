@@ -1,0 +1,54 @@
+#pragma once
+
+#include <vector>
+
+#include "common/file.h"
+#include "wal/batch.h"
+
+namespace walshift::wal {
+
+// One WAL file, named after its first LSN: a header, whole records, a trailer, then zeros.
+//
+// The trailer states how far the log had been synced when it was written, and the next write
+// replaces it. With it, recovery tells corruption of synced records from a torn write.
+//
+// Reading is thread-safe; one thread at a time writes.
+class Segment {
+ public:
+  // Returns the start LSNs of the segments in `directory`, ascending.
+  static std::vector<Lsn> list_segments(const Path& directory);
+  static void create(const Path& directory, Lsn start_lsn);
+  static void remove(const Path& directory, Lsn start_lsn);
+
+  Segment(const Path& directory, Lsn start_lsn, File::Mode mode);
+
+  // Returns the valid records from `start_lsn`: at most `max_size` bytes, or one larger record.
+  // The batch is empty if no valid record starts there.
+  Batch read_records(Lsn start_lsn, size_t max_size) const;
+
+  // Returns the end of the last valid record.
+  Lsn find_end_lsn() const;
+
+  // Returns the LSN in the trailer, or kInvalidLsn if a torn write has destroyed it.
+  Lsn find_synced_lsn() const;
+
+  // Writes `records` at `start_lsn`, and a trailer with `synced_lsn`.
+  void write_records(Lsn start_lsn, std::string_view records, Lsn synced_lsn);
+  void sync() { file_.sync(); }
+
+  // Durably removes all that follows `end_lsn`, and syncs what precedes it.
+  void truncate(Lsn end_lsn);
+
+  Lsn get_start_lsn() const { return start_lsn_; }
+
+ private:
+  uint64_t get_offset(Lsn lsn) const;
+  std::string read_bytes(uint64_t offset, size_t max_size) const;
+
+  File file_;
+  Lsn start_lsn_;
+  uint64_t file_size_;
+  std::string write_buffer_;
+};
+
+}  // namespace walshift::wal

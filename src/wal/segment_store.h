@@ -1,0 +1,51 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "wal/retention.h"
+#include "wal/segment.h"
+
+namespace walshift::wal {
+
+// The segment files of one log. Every method blocks on the disk. Reading and removal are
+// thread-safe; one thread at a time calls the other methods.
+class SegmentStore {
+ public:
+  // Finds the end of the log and removes what follows it.
+  SegmentStore(Path directory, size_t segment_size);
+
+  // After an exception the log's end is unchanged, and the call may be repeated.
+  void write_records(std::string_view records);
+  void sync();
+
+  // Syncs a trailer that covers the whole log. Between flushes it covers all but the last group.
+  void seal();
+  void truncate(Lsn end_lsn);
+
+  // Reads at least one record, and at most `max_size` bytes if more. Throws 58P01 or XX001.
+  Batch read_records(Lsn start_lsn, size_t max_size) const;
+
+  void remove_unretained_segments(RetentionRegistry& retention);
+
+  Lsn get_oldest_lsn() const;
+  Lsn get_end_lsn() const { return end_lsn_; }
+
+  // A marker file records the loss of synced records, so that another restart cannot hide it.
+  bool has_lost_synced_records() const;
+  void clear_lost_synced_records();
+
+ private:
+  const Path directory_;
+  const size_t segment_size_;
+
+  mutable std::mutex mutex_;
+  std::set<Lsn> start_lsns_;  // Guarded by mutex_.
+
+  std::optional<Segment> last_segment_;
+  Lsn end_lsn_ = kInvalidLsn;
+  Lsn synced_lsn_ = kInvalidLsn;
+};
+
+}  // namespace walshift::wal

@@ -1,0 +1,51 @@
+#include "wal/tail_cache.h"
+
+#include <algorithm>
+
+namespace walshift::wal {
+
+constexpr size_t kBlockSize = size_t{256} << 10;
+
+char* TailCache::extend(size_t size) {
+  if (blocks_.empty() || blocks_.back().capacity - blocks_.back().size < size) {
+    const size_t capacity = std::max(size, kBlockSize);
+    blocks_.push_back({end_lsn_, 0, capacity, std::make_shared_for_overwrite<char[]>(capacity)});
+  }
+  Block& block = blocks_.back();
+  char* const output = block.bytes.get() + block.size;
+  block.size += size;
+  end_lsn_ += size;
+  return output;
+}
+
+std::optional<Batch> TailCache::find_batch(Lsn start_lsn, Lsn limit_lsn) const {
+  const auto next = std::ranges::upper_bound(blocks_, start_lsn, {}, &Block::start_lsn);
+  if (next == blocks_.begin()) {
+    return std::nullopt;
+  }
+  const Block& block = *std::prev(next);
+  const std::string_view bytes(block.bytes.get(), block.size);
+  return Batch{start_lsn, bytes.substr(start_lsn - block.start_lsn, limit_lsn - start_lsn),
+               block.bytes};
+}
+
+void TailCache::truncate(Lsn end_lsn) {
+  while (!blocks_.empty() && blocks_.back().start_lsn >= end_lsn) {
+    blocks_.pop_back();
+  }
+  if (!blocks_.empty()) {
+    // A reader may still hold the removed bytes, so their space is not reused.
+    Block& block = blocks_.back();
+    block.capacity = block.size = end_lsn - block.start_lsn;
+  }
+  end_lsn_ = end_lsn;
+}
+
+void TailCache::evict(Lsn flush_lsn) {
+  while (!blocks_.empty() && end_lsn_ - blocks_.front().start_lsn > capacity_ &&
+         blocks_.front().start_lsn + blocks_.front().size <= flush_lsn) {
+    blocks_.pop_front();
+  }
+}
+
+}  // namespace walshift::wal

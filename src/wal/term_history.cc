@@ -1,0 +1,47 @@
+#include "wal/term_history.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace walshift::wal {
+
+void TermHistory::add_term(Term term, Lsn start_lsn) {
+  WALSHIFT_CHECK(entries_.empty() ||
+                 (term > entries_.back().term && start_lsn > entries_.back().start_lsn));
+  entries_.push_back({term, start_lsn});
+}
+
+void TermHistory::truncate(Lsn end_lsn) {
+  std::erase_if(entries_, [&](const Entry& entry) { return entry.start_lsn >= end_lsn; });
+}
+
+Term TermHistory::get_term_at(Lsn end_lsn) const {
+  const auto next = std::ranges::lower_bound(entries_, end_lsn, {}, &Entry::start_lsn);
+  return next == entries_.begin() ? 0 : std::prev(next)->term;
+}
+
+Lsn TermHistory::find_common_end(Lsn end_lsn, const TermHistory& other, Lsn other_end_lsn) const {
+  // Within their last common term, one log is a prefix of the other.
+  const auto [entry, other_entry] = std::ranges::mismatch(entries_, other.entries_);
+  return std::min({end_lsn, other_end_lsn, entry == entries_.end() ? kMaxLsn : entry->start_lsn,
+                   other_entry == other.entries_.end() ? kMaxLsn : other_entry->start_lsn});
+}
+
+void TermHistory::encode(ByteWriter& writer) const {
+  writer.write_varint(entries_.size());
+  for (const Entry& entry : entries_) {
+    writer.write_varint(entry.term);
+    writer.write_varint(entry.start_lsn);
+  }
+}
+
+TermHistory TermHistory::decode(ByteReader& reader) {
+  TermHistory history;
+  for (uint64_t count = reader.read_varint(); count > 0; --count) {
+    history.entries_.push_back({reader.read_varint(), reader.read_varint()});
+  }
+  return history;
+}
+
+}  // namespace walshift::wal

@@ -1,0 +1,289 @@
+#include "wal/wal.h"
+
+#include "common/check.h"
+#include "wal/segment_store.h"
+#include "wal/tail_cache.h"
+
+namespace walshift::wal {
+namespace {
+
+constexpr std::string_view kHistoryFileName = "terms";
+constexpr uint32_t kHistoryFormatVersion = 1;
+constexpr Duration kDiskFullRetryInterval = 200ms;
+constexpr Duration kSealDelay = 100ms;
+
+void save_history(const Path& directory, const TermHistory& history) {
+  std::string payload;
+  ByteWriter writer(payload);
+  history.encode(writer);
+  write_state_file(directory / kHistoryFileName, kHistoryFormatVersion, payload);
+}
+
+TermHistory load_history(const Path& directory) {
+  const Path path = directory / kHistoryFileName;
+  const auto payload = read_state_file(path, kHistoryFormatVersion);
+  if (!payload) {
+    throw Error(sql_state::kDataCorrupted, "term history \"{}\" is missing", path.native());
+  }
+  ByteReader reader(*payload);
+  return TermHistory::decode(reader);
+}
+
+std::unique_ptr<SegmentStore> open_segments(const WalOptions& options) {
+  if (!std::filesystem::exists(options.directory)) {
+    Wal::initialize(options.directory, kFirstLsn, {});
+  }
+  return std::make_unique<SegmentStore>(options.directory, options.segment_size);
+}
+
+}  // namespace
+
+void Wal::initialize(const Path& directory, Lsn start_lsn, TermHistory history) {
+  const Path temporary_directory = directory.native() + ".tmp";
+  std::filesystem::remove_all(temporary_directory);
+  std::filesystem::create_directories(temporary_directory);
+  history.truncate(start_lsn);
+  save_history(temporary_directory, history);
+  Segment::create(temporary_directory, start_lsn);
+  std::filesystem::rename(temporary_directory, directory);
+  sync_directory(std::filesystem::absolute(directory).parent_path());
+}
+
+Wal::Wal(WalOptions options)
+    : directory_(options.directory),
+      segments_(open_segments(options)),
+      saved_history_(load_history(directory_)),
+      tail_(std::make_unique<TailCache>(segments_->get_end_lsn(), options.tail_cache_size)),
+      history_(saved_history_),
+      insert_watermark_(segments_->get_end_lsn()),
+      flush_watermark_(segments_->get_end_lsn()),
+      retention_(segments_->get_oldest_lsn()) {
+  history_.truncate(segments_->get_end_lsn());
+  flusher_ = std::thread([this] { run_flusher(); });
+}
+
+Wal::~Wal() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  flush_requested_.notify_one();
+  flusher_.join();
+}
+
+AppendResult Wal::begin_term(Term term) {
+  const std::string payload = encode_term_start(term);
+  const std::lock_guard lock(mutex_);
+  history_.add_term(term, tail_->get_end_lsn());
+  open_term_ = term;
+  return append_unlocked(RecordEncoder(RecordType::kTermStart, payload));
+}
+
+void Wal::end_term() {
+  const std::lock_guard lock(mutex_);
+  open_term_ = 0;
+}
+
+AppendResult Wal::append(RecordType type, std::string_view payload, Term term) {
+  const RecordEncoder encoder(type, payload);
+  const std::lock_guard lock(mutex_);
+  if (open_term_ == 0 || term != open_term_) {
+    return {AppendStatus::kWrongTerm};
+  }
+  if (is_barrier_raised_ && type == RecordType::kLeanTransaction) {
+    ++barrier_rejection_count_;
+    return {AppendStatus::kRejectedByBarrier};
+  }
+  return append_unlocked(encoder);
+}
+
+AppendResult Wal::append_unlocked(const RecordEncoder& encoder) {
+  const Lsn start_lsn = tail_->get_end_lsn();
+  encoder.write_to(tail_->extend(encoder.get_size()), start_lsn);
+  publish_insertion_unlocked();
+  return {AppendStatus::kAppended, start_lsn, tail_->get_end_lsn()};
+}
+
+void Wal::publish_insertion_unlocked() {
+  insert_watermark_.advance_to(tail_->get_end_lsn());
+  flush_requested_.notify_one();
+}
+
+bool Wal::append_replicated(LogPosition previous, std::string_view records) {
+  if (const size_t size = measure_valid_records(records, previous.lsn); size != records.size()) {
+    throw Error(sql_state::kDataCorrupted, "replicated WAL record at {} is corrupt",
+                format_lsn(previous.lsn + size));
+  }
+  const std::lock_guard lock(mutex_);
+  if (open_term_ != 0 || previous != get_position_unlocked(insert_watermark_)) {
+    return false;
+  }
+  RecordIterator iterator(records, previous.lsn);
+  while (const auto record = iterator.read_record()) {
+    if (record->type == RecordType::kTermStart) {
+      history_.add_term(decode_term_start(record->payload), record->start_lsn);
+    }
+  }
+  if (!records.empty()) {
+    records.copy(tail_->extend(records.size()), records.size());
+    publish_insertion_unlocked();
+  }
+  return true;
+}
+
+void Wal::truncate(Lsn end_lsn) {
+  const std::lock_guard flush_lock(flush_mutex_);
+  {
+    const std::lock_guard lock(mutex_);
+    WALSHIFT_CHECK(open_term_ == 0 && end_lsn <= tail_->get_end_lsn());
+    ++truncation_count_;
+    tail_->truncate(end_lsn);
+    history_.truncate(end_lsn);
+    insert_watermark_.rewind_to(end_lsn);
+    flush_watermark_.rewind_to(end_lsn);
+  }
+  if (end_lsn < segments_->get_end_lsn()) {
+    segments_->truncate(end_lsn);
+  }
+}
+
+LogPosition Wal::get_position_unlocked(const runtime::Watermark& watermark) const {
+  const Lsn lsn = watermark.get_lsn();
+  return {history_.get_term_at(lsn), lsn};
+}
+
+LogPosition Wal::get_insert_position() const {
+  const std::lock_guard lock(mutex_);
+  return get_position_unlocked(insert_watermark_);
+}
+
+LogPosition Wal::get_flush_position() const {
+  const std::lock_guard lock(mutex_);
+  return get_position_unlocked(flush_watermark_);
+}
+
+bool Wal::contains(LogPosition position) const {
+  const std::lock_guard lock(mutex_);
+  return position.lsn <= tail_->get_end_lsn() &&
+         history_.get_term_at(position.lsn) == position.term;
+}
+
+Term Wal::get_term_at(Lsn end_lsn) const {
+  const std::lock_guard lock(mutex_);
+  return history_.get_term_at(end_lsn);
+}
+
+TermHistory Wal::get_term_history() const {
+  const std::lock_guard lock(mutex_);
+  return history_;
+}
+
+bool Wal::has_lost_durable_records() const { return segments_->has_lost_synced_records(); }
+
+void Wal::clear_lost_durable_records() { segments_->clear_lost_synced_records(); }
+
+Batch Wal::read_batch(Lsn start_lsn, Lsn limit_lsn, size_t max_size) const {
+  Batch batch = fetch_batch(start_lsn, limit_lsn, max_size);
+  batch.bytes = limit_records(batch.bytes, max_size);
+  return batch;
+}
+
+Batch Wal::fetch_batch(Lsn start_lsn, Lsn limit_lsn, size_t disk_read_size) const {
+  std::unique_lock lock(mutex_);
+  limit_lsn = std::min(limit_lsn, tail_->get_end_lsn());
+  if (start_lsn >= limit_lsn) {
+    return {.start_lsn = start_lsn};
+  }
+  std::optional<Batch> batch = tail_->find_batch(start_lsn, limit_lsn);
+  const Lsn file_limit_lsn = std::min(limit_lsn, flush_watermark_.get_lsn());
+  lock.unlock();
+  if (!batch) {
+    runtime::run_blocking([&] {
+      batch =
+          segments_->read_records(start_lsn, std::min(disk_read_size, file_limit_lsn - start_lsn));
+    });
+  }
+  return *std::move(batch);
+}
+
+std::optional<Batch> Wal::read_batch_after(LogPosition previous, Lsn limit_lsn,
+                                           size_t max_size) const {
+  const uint64_t truncation_count = truncation_count_;
+  if (!contains(previous)) {
+    return std::nullopt;
+  }
+  try {
+    // After a truncation the bytes may start inside a record, so check before parsing them.
+    Batch batch = fetch_batch(previous.lsn, limit_lsn, max_size);
+    if (truncation_count == truncation_count_) {
+      batch.bytes = limit_records(batch.bytes, max_size);
+      return batch;
+    }
+  } catch (const Error&) {
+    if (truncation_count == truncation_count_) {
+      throw;
+    }
+  }
+  return std::nullopt;
+}
+
+void Wal::remove_unretained_segments() { segments_->remove_unretained_segments(retention_); }
+
+void Wal::run_flusher() {
+  runtime::set_thread_name("wal-flush");
+  const auto has_pending_records = [&] {
+    return tail_->get_end_lsn() > flush_watermark_.get_lsn();
+  };
+  const auto has_work = [&] { return is_stopping_ || has_pending_records(); };
+  bool is_sealed = false;
+  while (true) {
+    std::unique_lock lock(mutex_);
+    if (is_sealed) {
+      flush_requested_.wait(lock, has_work);
+    } else {
+      flush_requested_.wait_for(lock, kSealDelay, has_work);
+    }
+    const bool is_idle = !has_pending_records();
+    if (is_stopping_ && ((is_idle && is_sealed) || is_disk_full_)) {
+      return;
+    }
+    lock.unlock();
+    try {
+      const std::lock_guard flush_lock(flush_mutex_);
+      is_idle ? segments_->seal() : flush_pending_records();
+      is_sealed = is_idle;
+      is_disk_full_ = false;
+    } catch (const Error& error) {
+      if (error.get_state() != sql_state::kDiskFull) {
+        log_fatal("{}", error.what());
+      }
+      if (!is_disk_full_.exchange(true)) {
+        log_warning("{}; retrying until there is space", error.what());
+      }
+      std::this_thread::sleep_for(kDiskFullRetryInterval);
+    }
+  }
+}
+
+void Wal::flush_pending_records() {
+  std::unique_lock lock(mutex_);
+  const Lsn end_lsn = tail_->get_end_lsn();
+  auto changed_history = history_ == saved_history_ ? std::nullopt : std::optional(history_);
+  lock.unlock();
+
+  // The history goes first: recovery drops the terms that it finds beyond the end of the log.
+  if (changed_history) {
+    save_history(directory_, *changed_history);
+    saved_history_ = *std::move(changed_history);
+  }
+  while (segments_->get_end_lsn() < end_lsn) {
+    segments_->write_records(read_batch(segments_->get_end_lsn(), end_lsn, SIZE_MAX).bytes);
+  }
+  runtime::pause_at_injection_point("wal_before_sync");
+  segments_->sync();
+  flush_watermark_.advance_to(end_lsn);
+  lock.lock();
+  tail_->evict(end_lsn);
+}
+
+}  // namespace walshift::wal
