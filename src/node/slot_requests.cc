@@ -1,0 +1,263 @@
+#include "node/slot_service.h"
+#include "transaction/database.h"
+
+// The sessions' side of SlotService.
+namespace walshift::node {
+namespace {
+
+using runtime::Interrupts;
+using slot::Operation;
+using slot::Outcome;
+using slot::Scope;
+
+// How long a session waits for a command that cannot be undone, before it reports 08007.
+constexpr Duration kCommitTimeout = 10s;
+
+// How long a session waits for a release, which takes effect later if there is no quorum now.
+constexpr Duration kReleaseTimeout = 1s;
+
+Error make_unknown_outcome_error(std::string_view name, std::string cause) {
+  return Error(sql_state::kTransactionResolutionUnknown,
+               "the outcome of the operation on replication slot \"{}\" is unknown", name)
+      .with_detail(std::move(cause))
+      .with_hint("Reconnect and query pg_replication_slots.")
+      .mark_fatal();
+}
+
+}  // namespace
+
+// Shared with the state machine, because the session can stop waiting first.
+struct SlotService::PendingResult {
+  const std::shared_ptr<runtime::Task> task = runtime::Task::get_current().shared_from_this();
+  std::atomic<bool> is_complete = false;
+  slot::Result result;
+  transaction::SnapshotPtr snapshot;
+
+  bool wait_for_completion(TimePoint deadline = kNoDeadline,
+                           Interrupts interrupts = Interrupts::kAll) {
+    return task->wait_until([this] { return is_complete.load(); }, deadline, interrupts);
+  }
+};
+
+std::shared_ptr<SlotService::PendingResult> SlotService::submit_command(Scope scope,
+                                                                        slot::Command command) {
+  auto pending = std::make_shared<PendingResult>();
+  const std::lock_guard lock(mutex_);
+  event_snapshot_ = database_.get_snapshot();
+  state_machine_.submit_command(
+      scope, std::move(command),
+      [this, weak_pending = std::weak_ptr(pending)](const slot::Result& result) {
+        if (const auto waiter = weak_pending.lock()) {
+          waiter->result = result;
+          waiter->snapshot = event_snapshot_;
+          waiter->is_complete = true;
+          waiter->task->unpark();
+        }
+      });
+  event_snapshot_.reset();
+  state_changed_.notify_all();
+  return pending;
+}
+
+// Executes a command that cannot be undone, so a cancellation no longer applies.
+slot::Result SlotService::commit_command(Scope scope, const slot::Command& command) {
+  const auto pending = submit_command(scope, command);
+  try {
+    if (pending->wait_for_completion(make_deadline(kCommitTimeout), Interrupts::kFatalOnly)) {
+      if (scope == Scope::kLocal) {
+        save_local_slots();
+      }
+      return pending->result;
+    }
+  } catch (const Error& error) {
+    throw make_unknown_outcome_error(command.name, error.get_message());
+  }
+  throw make_unknown_outcome_error(
+      command.name, fmt::format("No quorum confirmed it within {} s.", kCommitTimeout / 1s));
+}
+
+void SlotService::release_slot(Scope scope, slot::SessionId session, const std::string& name) {
+  submit_command(scope, {.operation = Operation::kRelease, .session = session, .name = name})
+      ->wait_for_completion(make_deadline(kReleaseTimeout), Interrupts::kNone);
+}
+
+// Other nodes do not know this node's local slots, and can give a cluster slot the same name.
+// Guessing which one a consumer means could skip transactions.
+Scope SlotService::resolve_scope(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  if (state_machine_.get_slot_set(Scope::kLocal).find_slot(name) == nullptr) {
+    return Scope::kCluster;
+  }
+  if (state_machine_.get_slot_set(Scope::kCluster).find_slot(name) != nullptr) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "both a local and a cluster replication slot are named \"{}\"", name)
+        .with_hint("Dropping the slot on this node drops the local one.");
+  }
+  return Scope::kLocal;
+}
+
+slot::Slot SlotService::create_slot(int32_t process_id, const SlotCreation& creation) {
+  slot::validate_slot_name(creation.name);
+  const Scope scope =
+      creation.source_name.empty() ? creation.scope : resolve_scope(creation.source_name);
+  const slot::SessionId session{options_.node_id, process_id};
+  if (creation.is_temporary) {
+    const std::lock_guard lock(mutex_);
+    temporary_slot_owners_.insert(process_id);
+  }
+  try {
+    const auto pending = submit_command(scope, {.operation = Operation::kCreate,
+                                                .session = session,
+                                                .name = creation.name,
+                                                .plugin = creation.plugin,
+                                                .source_name = creation.source_name,
+                                                .is_temporary = creation.is_temporary});
+    pending->wait_for_completion();
+    slot::unwrap_result(pending->result);
+    runtime::pause_at_injection_point("creation_before_persist");
+    if (creation.before_persist) {
+      creation.before_persist(pending->snapshot);
+    }
+    runtime::check_interrupts();
+    slot::Slot slot = slot::unwrap_result(commit_command(
+        scope, {.operation = Operation::kPersist, .session = session, .name = creation.name}));
+    runtime::pause_at_injection_point("creation_after_persist");
+    // A cancellation that came too late must not fail the statement, because the slot exists.
+    runtime::Task::get_current().clear_interrupts();
+    return slot;
+  } catch (const std::exception&) {
+    release_slot(scope, session, creation.name);
+    throw;
+  }
+}
+
+void SlotService::drop_slot(int32_t process_id, const std::string& name, bool wait_if_active) {
+  const slot::SessionId session{options_.node_id, process_id};
+  while (true) {
+    std::unique_lock lock(mutex_);
+    const Scope scope = state_machine_.get_slot_set(Scope::kLocal).find_slot(name) != nullptr
+                            ? Scope::kLocal
+                            : Scope::kCluster;
+    lock.unlock();
+    runtime::check_interrupts();
+    const slot::Result result =
+        commit_command(scope, {.operation = Operation::kDrop, .session = session, .name = name});
+    if (result.outcome != Outcome::kInUse || !wait_if_active) {
+      slot::unwrap_result(result);
+      return;
+    }
+    lock.lock();
+    state_changed_.wait_until(lock, [&] {
+      const slot::Slot* slot = state_machine_.get_slot_set(scope).find_slot(name);
+      return slot == nullptr || !slot->is_active();
+    });
+  }
+}
+
+bool SlotService::wait_for_primary(TimePoint deadline) {
+  return submit_command(Scope::kCluster, {.operation = Operation::kSync})
+      ->wait_for_completion(deadline);
+}
+
+void SlotService::synchronize_slots() { wait_for_primary(kNoDeadline); }
+
+void SlotService::end_session(int32_t process_id) {
+  std::unique_lock lock(mutex_);
+  if (temporary_slot_owners_.erase(process_id) == 0) {
+    return;
+  }
+  lock.unlock();
+  for (const Scope scope : {Scope::kCluster, Scope::kLocal}) {
+    submit_command(
+        scope, {.operation = Operation::kEndSession, .session = {options_.node_id, process_id}});
+  }
+}
+
+std::vector<slot::Slot> SlotService::list_slots() const {
+  std::vector<slot::Slot> slots;
+  const std::lock_guard lock(mutex_);
+  for (const Scope scope : {Scope::kLocal, Scope::kCluster}) {
+    for (const auto& [name, slot] : state_machine_.get_slot_set(scope).get_slots()) {
+      if (slot.state == slot::State::kReady) {
+        slots.push_back(slot);
+      }
+    }
+  }
+  return slots;
+}
+
+slot::Slot SlotService::get_slot(const std::string& name) {
+  const Scope scope = resolve_scope(name);
+  if (scope == Scope::kCluster) {
+    synchronize_slots();
+  }
+  const std::lock_guard lock(mutex_);
+  const slot::Slot* slot = state_machine_.get_slot_set(scope).find_slot(name);
+  return slot != nullptr && slot->state == slot::State::kReady
+             ? *slot
+             : slot::unwrap_result({Outcome::kNotFound, {.name = name}});
+}
+
+SlotService::Acquisition::Acquisition(SlotService& service, int32_t process_id,
+                                      const std::string& name)
+    : service_(service),
+      session_{service.options_.node_id, process_id},
+      slot_{.name = name, .scope = service.resolve_scope(name)} {
+  const auto pending = service_.submit_command(slot_.scope, make_command(Operation::kAcquire));
+  try {
+    pending->wait_for_completion();
+  } catch (const Error&) {
+    service_.release_slot(slot_.scope, session_, name);
+    throw;
+  }
+  slot_ = slot::unwrap_result(pending->result);
+}
+
+SlotService::Acquisition::~Acquisition() {
+  service_.release_slot(slot_.scope, session_, slot_.name);
+}
+
+slot::Command SlotService::Acquisition::make_command(Operation operation) const {
+  return {.operation = operation,
+          .session = session_,
+          .name = slot_.name,
+          .restart_lsn = slot_.restart_lsn,
+          .confirmed_lsn = slot_.confirmed_lsn};
+}
+
+void SlotService::Acquisition::check_validity() {
+  if (checked_version_ == service_.version_) {
+    return;
+  }
+  const std::lock_guard lock(service_.mutex_);
+  const slot::Slot* slot = service_.state_machine_.get_slot_set(slot_.scope).find_slot(slot_.name);
+  if (slot == nullptr || slot->holder != session_) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "this session no longer holds replication slot \"{}\"", slot_.name)
+        .with_detail("The primary lost contact with this node and revoked the acquisition.")
+        .with_hint("Start the consumer again.");
+  }
+  if (!slot->is_valid()) {
+    slot::unwrap_result({Outcome::kInvalidated, *slot});
+  }
+  checked_version_ = service_.version_;
+}
+
+void SlotService::Acquisition::advance(Lsn restart_lsn, Lsn confirmed_lsn) {
+  slot_.restart_lsn = restart_lsn;
+  slot_.confirmed_lsn = confirmed_lsn;
+  service_.submit_command(slot_.scope, make_command(Operation::kAdvance));
+}
+
+void SlotService::Acquisition::advance_durably(Lsn restart_lsn, Lsn confirmed_lsn) {
+  slot_.restart_lsn = restart_lsn;
+  slot_.confirmed_lsn = confirmed_lsn;
+  const slot::Result result =
+      service_.commit_command(slot_.scope, make_command(Operation::kAdvance));
+  if (result.slot.holder != session_ || !result.slot.is_valid()) {
+    checked_version_ = 0;
+    check_validity();
+  }
+}
+
+}  // namespace walshift::node

@@ -1,0 +1,226 @@
+#include "node/slot_service.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "transaction/database.h"
+#include "wal/wal.h"
+
+// The node's side of the service. The sessions' side is in slot_requests.cc.
+namespace walshift::node {
+namespace {
+
+constexpr std::string_view kLocalSlotsFileName = "local_slots";
+constexpr uint32_t kLocalSlotsFormatVersion = 1;
+
+constexpr Duration kMaintenanceInterval = 100ms;
+constexpr Duration kCheckpointWaitTimeout = 2s;
+
+// How long a peer may be unreachable before its sessions lose their slots.
+constexpr Duration kRevocationTimeout = 1s;
+
+// Slots are invalidated to keep this much of the disk free: a fraction of it, up to a maximum.
+constexpr uint64_t kDiskReserveDivisor = 10;
+constexpr uint64_t kMaxDiskReserve = uint64_t{1} << 30;
+
+// Invalidating a slot that lags less than this would free next to nothing.
+constexpr uint64_t kMinimumReclaimableSize = uint64_t{32} << 20;
+
+std::optional<Lsn> get_end_lsn(const wal::AppendResult& result) {
+  return result.status == wal::AppendStatus::kAppended ? std::optional(result.end_lsn)
+                                                       : std::nullopt;
+}
+
+uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
+
+}  // namespace
+
+SlotService::SlotService(SlotServiceOptions options, wal::Wal& wal, transaction::Database& database,
+                         replication::Replicator& replicator)
+    : options_(std::move(options)),
+      wal_(wal),
+      database_(database),
+      replicator_(replicator),
+      retention_hold_(wal.get_retention().acquire_hold(wal::HolderKind::kSlot, "slots",
+                                                       wal.get_retention().get_oldest_lsn())),
+      state_machine_(options_.node_id, replicator.get_incarnation(), *this) {
+  if (!options_.checkpoint_state.empty()) {
+    state_machine_.restore_replicated_state(options_.checkpoint_state);
+  }
+  if (const auto bytes =
+          read_state_file(options_.directory / kLocalSlotsFileName, kLocalSlotsFormatVersion)) {
+    state_machine_.restore_local_slots(*bytes, retention_hold_->get_lsn());
+  }
+  is_rich_ = state_machine_.is_rich();
+}
+
+SlotService::~SlotService() = default;
+
+void SlotService::start() {
+  maintenance_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    runtime::set_thread_name("slots");
+    const auto task = runtime::Task::get_current().shared_from_this();
+    const std::stop_callback wake_on_stop(stop_token, [&] { task->unpark(); });
+    while (!stop_token.stop_requested()) {
+      try {
+        run_maintenance();
+      } catch (const std::exception& error) {
+        log_warning("slot maintenance failed: {}", error.what());
+      }
+      task->park(make_deadline(kMaintenanceInterval));
+    }
+  });
+}
+
+void SlotService::stop() { maintenance_thread_ = {}; }
+
+void SlotService::apply_record(const wal::Record& record) {
+  const std::lock_guard lock(mutex_);
+  event_snapshot_ = database_.get_snapshot();
+  if (record.type == wal::RecordType::kTermStart) {
+    state_machine_.apply_term_start(wal::decode_term_start(record.payload), record.end_lsn);
+  } else if (record.type == wal::RecordType::kStatus) {
+    is_rich_ = ByteReader(record.payload).read_fixed<bool>();
+    state_machine_.apply_status_record(is_rich_, record.end_lsn);
+    log_info("effective_wal_level is {} from LSN {}", get_effective_wal_level(),
+             format_lsn(record.end_lsn));
+  } else {
+    state_machine_.apply_slot_record(record.payload, record.end_lsn);
+  }
+  event_snapshot_.reset();
+  ++version_;
+  state_changed_.notify_all();
+}
+
+void SlotService::on_leadership_changed(const replication::Leadership& leadership) {
+  const std::lock_guard lock(mutex_);
+  state_machine_.change_leadership(leadership.is_primary ? leadership.term : 0);
+}
+
+void SlotService::on_message_received(std::string_view payload) {
+  try {
+    const std::lock_guard lock(mutex_);
+    state_machine_.receive_message(payload);
+  } catch (const Error& error) {
+    log_warning("ignoring a malformed slot command from a peer: {}", error.what());
+  }
+}
+
+void SlotService::prepare_checkpoint() {
+  runtime::run_blocking([this] { run_maintenance(); });
+  if (!is_rich_) {
+    return;
+  }
+  // The first round trip applies the invalidations, and the second one the off record they cause.
+  const TimePoint deadline = make_deadline(kCheckpointWaitTimeout);
+  if (wait_for_primary(deadline)) {
+    wait_for_primary(deadline);
+  }
+}
+
+std::string SlotService::capture_state() const {
+  const std::lock_guard lock(mutex_);
+  return state_machine_.encode_replicated_state();
+}
+
+void SlotService::on_checkpoint_durable() { save_local_slots(); }
+
+void SlotService::run_maintenance() {
+  const slot::Limits limits = compute_limits();
+  {
+    const std::lock_guard lock(mutex_);
+    state_machine_.run_maintenance(limits);
+    ++version_;
+  }
+  save_local_slots();
+}
+
+slot::Limits SlotService::compute_limits() {
+  slot::Limits limits{.idle_timeout = options_.limits.idle_timeout};
+  const Lsn applied_lsn = database_.get_applied_watermark().get_lsn();
+  // During redo and catch-up, the slots' positions and holders are outdated.
+  if (applied_lsn < replicator_.get_catch_up_lsn().value_or(kMaxLsn)) {
+    return {};
+  }
+  if (options_.limits.max_wal_keep_size) {
+    limits.minimum_restart_lsn =
+        subtract_saturating(applied_lsn, *options_.limits.max_wal_keep_size);
+  }
+  const auto space = std::filesystem::space(options_.directory);
+  const uint64_t disk_reserve = std::min(kMaxDiskReserve, space.capacity / kDiskReserveDivisor);
+  if (space.available < disk_reserve) {
+    const Lsn required_lsn =
+        wal_.get_retention().get_oldest_lsn() + (disk_reserve - space.available);
+    limits.minimum_restart_lsn =
+        std::max(limits.minimum_restart_lsn,
+                 std::min(required_lsn, subtract_saturating(applied_lsn, kMinimumReclaimableSize)));
+  }
+
+  const replication::Status status = replicator_.get_status();
+  const TimePoint now = get_monotonic_time();
+  const std::lock_guard lock(mutex_);
+  for (const replication::PeerStatus& peer : status.peers) {
+    if (peer.is_reachable || peer.id == options_.node_id) {
+      unreachable_since_.erase(peer.id);
+    } else if (now - unreachable_since_.try_emplace(peer.id, now).first->second >=
+               kRevocationTimeout) {
+      limits.lost_node_ids.push_back(peer.id);
+    }
+  }
+  return limits;
+}
+
+void SlotService::save_local_slots() {
+  runtime::run_blocking([this] {
+    const std::lock_guard file_lock(file_mutex_);
+    std::unique_lock lock(mutex_);
+    const auto update_retention = [this] {
+      retention_hold_->advance_to(std::min(state_machine_.get_retained_lsn(), get_applied_lsn()));
+    };
+    // Also before the write, which fails on a full disk.
+    update_retention();
+    if (auto bytes = state_machine_.begin_local_save()) {
+      lock.unlock();
+      write_state_file(options_.directory / kLocalSlotsFileName, kLocalSlotsFormatVersion, *bytes);
+      lock.lock();
+      state_machine_.finish_local_save(std::move(*bytes));
+      update_retention();
+    }
+  });
+}
+
+std::optional<Lsn> SlotService::append_status_record(Term term, bool is_on) {
+  const char payload = is_on ? 1 : 0;
+  return get_end_lsn(wal_.append(wal::RecordType::kStatus, {&payload, 1}, term));
+}
+
+std::optional<Lsn> SlotService::append_slot_record(Term term, std::string_view payload) {
+  return get_end_lsn(wal_.append(wal::RecordType::kSlot, payload, term));
+}
+
+void SlotService::set_log_logical_info(bool is_set) { wal_.set_log_logical_info(is_set); }
+
+void SlotService::set_barrier(bool is_set) { wal_.set_barrier(is_set); }
+
+void SlotService::enable_writes(Term term) { options_.on_writable(term); }
+
+void SlotService::send_to_primary(std::string payload) {
+  replicator_.send_to_primary(std::move(payload));
+}
+
+Lsn SlotService::get_applied_lsn() {
+  return event_snapshot_ ? event_snapshot_->lsn : database_.get_applied_watermark().get_lsn();
+}
+
+WallTime SlotService::get_current_time() { return get_wall_time(); }
+
+bool SlotService::is_held(std::string_view injection_point) {
+  // The state machine asks again at each event; only the first question counts as a hit.
+  const bool is_point_held = injection_point == held_injection_point_
+                                 ? injection::is_held(injection_point)
+                                 : injection::reach_point(injection_point);
+  held_injection_point_ = is_point_held ? injection_point : std::string_view();
+  return is_point_held;
+}
+
+}  // namespace walshift::node

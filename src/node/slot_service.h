@@ -1,0 +1,183 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <thread>
+#include <vector>
+
+#include "common/file.h"
+#include "replication/replicator.h"
+#include "runtime/wait.h"
+#include "slot/state_machine.h"
+#include "transaction/snapshot.h"
+#include "wal/record.h"
+#include "wal/retention.h"
+
+namespace walshift::transaction {
+class Database;
+}
+
+namespace walshift::node {
+
+struct SlotLimits {
+  std::optional<uint64_t> max_wal_keep_size;  // In bytes; nullopt is unlimited.
+  Duration idle_timeout{};                    // Zero disables it.
+};
+
+struct SlotServiceOptions {
+  NodeId node_id = kNoNode;
+  Path directory;  // Holds the file "local_slots". Must exist.
+  SlotLimits limits;
+
+  // From capture_state at the redo LSN; empty if the log is replayed from its beginning.
+  std::string checkpoint_state;
+
+  // Called when this node, as the primary of the given term, may accept writes. Runs inside
+  // apply_record or on_leadership_changed, and must neither block nor call the service.
+  std::function<void(Term)> on_writable;
+};
+
+struct SlotCreation {
+  std::string name;
+  std::string plugin;
+  std::string source_name;  // If set, the new slot is a copy and has the scope of its source.
+  slot::Scope scope = slot::Scope::kCluster;
+  bool is_temporary = false;
+
+  // Runs between the two phases; an exception aborts the creation. Except for a copy, the snapshot
+  // has exactly the transactions that the slot will not deliver.
+  std::function<void(const transaction::SnapshotPtr&)> before_persist;
+};
+
+// Runs the slot state machine against the real WAL, peers and clock, and gives sessions a blocking
+// interface to it. Thread-safe. The constructor's references must outlive the service.
+class SlotService final : private slot::Environment {
+ public:
+  // The exclusive, cluster-wide right to consume a slot. Not thread-safe.
+  class Acquisition {
+   public:
+    // Blocks until the acquisition is committed. Throws 42704, 55000 or 55006.
+    Acquisition(SlotService& service, int32_t process_id, const std::string& name);
+    Acquisition(const Acquisition&) = delete;
+    Acquisition& operator=(const Acquisition&) = delete;
+
+    // Releases the slot, and waits briefly so that other sessions find it released.
+    ~Acquisition();
+
+    // The slot as acquired, with the positions given to `advance` since.
+    const slot::Slot& get_slot() const { return slot_; }
+
+    // Throws 55000 if the slot was invalidated or the acquisition revoked. Usually lock-free.
+    void check_validity();
+
+    // Requests the new positions without waiting. `restart_lsn` is a record boundary.
+    void advance(Lsn restart_lsn, Lsn confirmed_lsn);
+
+    // Like `advance`, and returns once the positions are durable.
+    void advance_durably(Lsn restart_lsn, Lsn confirmed_lsn);
+
+   private:
+    slot::Command make_command(slot::Operation operation) const;
+
+    SlotService& service_;
+    const slot::SessionId session_;
+    slot::Slot slot_;
+    uint64_t checked_version_ = 0;
+  };
+
+  // Retains all existing WAL until `start`.
+  SlotService(SlotServiceOptions options, wal::Wal& wal, transaction::Database& database,
+              replication::Replicator& replicator);
+  ~SlotService() override;
+
+  // Start and stop the maintenance thread, which uses the replicator.
+  void start();
+  void stop();
+
+  // For the applier: call it for each term-start, status and slot record, after
+  // Database::publish(record.end_lsn) and before any later publish.
+  void apply_record(const wal::Record& record);
+
+  // The replicator's callbacks.
+  void on_leadership_changed(const replication::Leadership& leadership);
+  void on_message_received(std::string_view payload);
+
+  // For a CHECKPOINT statement, before the redo LSN is chosen: enforces the limits and waits,
+  // briefly if there is no quorum, until the resulting invalidations and off record are applied.
+  void prepare_checkpoint();
+
+  // Returns the state after the records applied so far. Call it between two records.
+  std::string capture_state() const;
+
+  // Stores the local slots and releases the WAL that no slot needs. Call it before WAL removal.
+  void on_checkpoint_durable();
+
+  // Returns true if effective_wal_level is logical. Lock-free.
+  bool is_rich() const { return is_rich_; }
+  std::string_view get_effective_wal_level() const { return is_rich_ ? "logical" : "replica"; }
+
+  // Omit slots whose creation has not finished.
+  std::vector<slot::Slot> list_slots() const;
+  slot::Slot get_slot(const std::string& name);  // Blocks. Throws 42704.
+
+  const SlotLimits& get_limits() const { return options_.limits; }
+
+  // The remaining methods block the calling task. `process_id` identifies its session. If the
+  // outcome cannot be learned, they throw a fatal 08007; any other error means no effect.
+  slot::Slot create_slot(int32_t process_id, const SlotCreation& creation);
+  void drop_slot(int32_t process_id, const std::string& name, bool wait_if_active);
+
+  // Waits until this node has applied every slot change that was committed before the call.
+  void synchronize_slots();
+
+  // Drops the temporary slots of the session. Does not block.
+  void end_session(int32_t process_id);
+
+ private:
+  struct PendingResult;
+
+  std::optional<Lsn> append_status_record(Term term, bool is_on) override;
+  std::optional<Lsn> append_slot_record(Term term, std::string_view payload) override;
+  void set_log_logical_info(bool is_set) override;
+  void set_barrier(bool is_set) override;
+  void enable_writes(Term term) override;
+  void send_to_primary(std::string payload) override;
+  Lsn get_applied_lsn() override;
+  WallTime get_current_time() override;
+  bool is_held(std::string_view injection_point) override;
+
+  std::shared_ptr<PendingResult> submit_command(slot::Scope scope, slot::Command command);
+  slot::Result commit_command(slot::Scope scope, const slot::Command& command);
+  void release_slot(slot::Scope scope, slot::SessionId session, const std::string& name);
+  slot::Scope resolve_scope(const std::string& name) const;
+  bool wait_for_primary(TimePoint deadline);
+  void run_maintenance();
+  slot::Limits compute_limits();
+  void save_local_slots();
+
+  const SlotServiceOptions options_;
+  wal::Wal& wal_;
+  transaction::Database& database_;
+  replication::Replicator& replicator_;
+  const std::unique_ptr<wal::RetentionHold> retention_hold_;
+
+  std::atomic<bool> is_rich_ = false;
+  std::atomic<uint64_t> version_ = 1;  // Changes with each event that can end an acquisition.
+
+  std::mutex file_mutex_;  // Serializes the writes of "local_slots". Taken before mutex_.
+  mutable std::mutex mutex_;
+  slot::StateMachine state_machine_;
+  transaction::SnapshotPtr event_snapshot_;  // Where a slot that starts in this event starts.
+  runtime::WaitQueue state_changed_;
+  std::set<int32_t> temporary_slot_owners_;
+  std::map<NodeId, TimePoint> unreachable_since_;
+  std::string_view held_injection_point_;
+
+  std::jthread maintenance_thread_;
+};
+
+}  // namespace walshift::node

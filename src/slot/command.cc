@@ -1,0 +1,114 @@
+#include "slot/command.h"
+
+#include <array>
+
+#include "slot/field_codec.h"
+
+namespace walshift::slot {
+namespace {
+
+constexpr std::array kOperationNames = {"create",      "persist", "acquire",    "advance",
+                                        "release",     "drop",    "invalidate", "end_session",
+                                        "revoke_node", "join",    "sync"};
+static_assert(kOperationNames.size() == static_cast<size_t>(Operation::kSync) + 1);
+
+auto tie_fields(auto& command) {
+  return std::tie(command.operation, command.session.node_id, command.session.process_id,
+                  command.name, command.plugin, command.source_name, command.is_temporary,
+                  command.restart_lsn, command.confirmed_lsn, command.invalidation, command.time,
+                  command.sequence_number, command.incarnation, command.previous_incarnation);
+}
+
+Error make_invalidation_error(const Slot& slot) {
+  std::string_view prevention = "create it with logical_slot_scope = cluster";
+  if (slot.invalidation == Invalidation::kWalRemoved) {
+    prevention = "raise max_slot_wal_keep_size or add disk space";
+  } else if (slot.invalidation == Invalidation::kIdleTimeout) {
+    prevention = "raise idle_replication_slot_timeout";
+  }
+  return Error(sql_state::kObjectNotInPrerequisiteState,
+               "can no longer access replication slot \"{}\"", slot.name)
+      .with_detail(
+          fmt::format("This replication slot has been invalidated due to \"{}\" at LSN {}.",
+                      get_invalidation_name(slot.invalidation), format_lsn(slot.invalidation_lsn)))
+      .with_hint(fmt::format("Drop the slot, create it again and reload the consumer from a new "
+                             "snapshot. To prevent this, {}.",
+                             prevention));
+}
+
+}  // namespace
+
+std::string encode_command(const Command& command) {
+  std::string payload;
+  ByteWriter writer(payload);
+  write_fields(writer, tie_fields(command));
+  return payload;
+}
+
+Command decode_command(std::string_view payload) {
+  Command command;
+  ByteReader reader(payload);
+  read_fields(reader, tie_fields(command));
+  if (command.operation > Operation::kSync) {
+    throw Error(sql_state::kDataCorrupted, "unknown slot operation {}",
+                static_cast<int>(command.operation));
+  }
+  return command;
+}
+
+std::string describe_command(const Command& command) {
+  std::string text = kOperationNames[static_cast<size_t>(command.operation)];
+  if (!command.name.empty()) {
+    text += " slot=" + command.name;
+  }
+  if (command.session.is_set()) {
+    text += fmt::format(" node={} pid={}", command.session.node_id, command.session.process_id);
+  }
+  if (command.operation == Operation::kAdvance) {
+    text += " confirmed_lsn=" + format_lsn(command.confirmed_lsn);
+  }
+  if (command.operation == Operation::kInvalidate) {
+    text += fmt::format(" reason={}", get_invalidation_name(command.invalidation));
+  }
+  return text;
+}
+
+Slot unwrap_result(Result result) {
+  const Slot& slot = result.slot;
+  switch (result.outcome) {
+    case Outcome::kSuccess:
+      break;
+    case Outcome::kNotFound:
+      throw Error(sql_state::kUndefinedObject, "replication slot \"{}\" does not exist", slot.name);
+    case Outcome::kDuplicateName:
+      throw Error(sql_state::kDuplicateObject, "replication slot \"{}\" already exists", slot.name);
+    case Outcome::kLimitReached:
+      throw Error(sql_state::kConfigurationLimitExceeded, "all {} replication slots are in use",
+                  kMaxSlotCount)
+          .with_hint("Drop a slot that is no longer needed.");
+    case Outcome::kInUse:
+      throw Error(sql_state::kObjectInUse, "replication slot \"{}\" is active for PID {}",
+                  slot.name, slot.get_active_session().process_id)
+          .with_detail(
+              fmt::format("That session runs on node {}.", slot.get_active_session().node_id));
+    case Outcome::kInvalidated:
+      throw make_invalidation_error(slot);
+    case Outcome::kLevelInsufficient:
+      throw Error(sql_state::kObjectNotInPrerequisiteState,
+                  "logical decoding on standby requires \"effective_wal_level\" >= \"logical\" on "
+                  "the primary")
+          .with_hint(
+              "Create the slot with logical_slot_scope = cluster, or create a slot on the primary "
+              "first.");
+    case Outcome::kAborted:
+      throw Error(sql_state::kSerializationFailure,
+                  "creation of replication slot \"{}\" was aborted", slot.name)
+          .with_detail(
+              "The primary changed or lost contact with this node, or logical decoding was turned "
+              "off.")
+          .with_hint("Retry the creation.");
+  }
+  return std::move(result.slot);
+}
+
+}  // namespace walshift::slot

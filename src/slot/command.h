@@ -1,0 +1,70 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "slot/slot.h"
+
+namespace walshift::slot {
+
+// The values are part of the WAL format.
+enum class Operation : uint8_t {
+  kCreate,      // Adds `name`, owned by `session`; at the position of `source_name` if that is set.
+  kPersist,     // Makes the slot that `session` is creating ready.
+  kAcquire,     // Makes `session` the holder.
+  kAdvance,     // Raises the positions if `session` is the holder.
+  kRelease,     // Undoes a kAcquire or an unpersisted kCreate of `session`, if it took effect.
+  kDrop,        // Removes the slot unless another session uses it.
+  kInvalidate,  // Applies `invalidation` unless the slot was used since the decision.
+  kEndSession,  // Removes what `session` owns and releases what it holds.
+  kRevokeNode,  // kEndSession for every session of `session.node_id`.
+  kJoin,        // The first command of an incarnation. Acts as kRevokeNode.
+  kSync,  // No effect. Is logged after the primary has reacted to the log up to `confirmed_lsn`.
+};
+
+// A slot operation. It is the payload of a kSlot record and of a message to the primary.
+struct Command {
+  Operation operation = Operation::kSync;
+  SessionId session;
+  std::string name;
+  std::string plugin;
+  std::string source_name;
+  bool is_temporary = false;
+  Lsn restart_lsn = kInvalidLsn;
+  Lsn confirmed_lsn = kInvalidLsn;
+  Invalidation invalidation = Invalidation::kNone;
+  WallTime time = 0;  // kInvalidate: the slot's inactive_since at the decision.
+
+  // Numbers the commands of one incarnation of `session.node_id` from 1. The sequence number is 0
+  // for the primary's own decisions, which are never retransmitted.
+  uint64_t sequence_number = 0;
+  uint64_t incarnation = 0;
+  uint64_t previous_incarnation = 0;  // kJoin only.
+};
+
+std::string encode_command(const Command& command);
+Command decode_command(std::string_view payload);
+
+// Returns one line for `walshift wal dump`.
+std::string describe_command(const Command& command);
+
+enum class Outcome : uint8_t {
+  kSuccess,
+  kNotFound,
+  kDuplicateName,
+  kLimitReached,
+  kInUse,
+  kInvalidated,
+  kLevelInsufficient,  // Local scope needs rich mode, which only a primary can turn on.
+  kAborted,            // A term change or a revocation removed the unfinished slot.
+};
+
+struct Result {
+  Outcome outcome = Outcome::kSuccess;
+  Slot slot;  // The slot that the outcome refers to; only the name if there is none.
+};
+
+// Returns the slot of a successful `result`, and throws the error of any other.
+Slot unwrap_result(Result result);
+
+}  // namespace walshift::slot

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/bytes.h"
+#include "common/clock.h"
+#include "common/identifiers.h"
+
+namespace walshift::slot {
+
+// The limit applies to each scope separately.
+inline constexpr size_t kMaxSlotCount = 10'000;
+
+enum class Scope : uint8_t { kCluster, kLocal };
+
+enum class State : uint8_t {
+  kRequested,  // Waits for the on record, and has no position yet.
+  kCreating,   // Has its start position, and is removed unless its owner persists it.
+  kReady,
+};
+
+enum class Invalidation : uint8_t { kNone, kWalLevelInsufficient, kWalRemoved, kIdleTimeout };
+
+// Returns the value of pg_replication_slots.invalidation_reason; empty for kNone.
+std::string_view get_invalidation_name(Invalidation invalidation);
+
+// Identifies a client session in the cluster.
+struct SessionId {
+  NodeId node_id = kNoNode;
+  int32_t process_id = 0;
+
+  bool is_set() const { return node_id != kNoNode; }
+  bool operator==(const SessionId&) const = default;
+};
+
+struct Slot {
+  std::string name;
+  std::string plugin;
+  Scope scope = Scope::kCluster;
+  State state = State::kRequested;
+  bool is_temporary = false;
+  SessionId owner;   // Set until the slot is ready; always set for a temporary slot.
+  SessionId holder;  // The session that has acquired the slot.
+
+  Lsn activation_lsn = kInvalidLsn;  // The end of the on record that the slot depends on.
+  Lsn restart_lsn = kInvalidLsn;     // A record boundary at or before confirmed_lsn.
+  Lsn confirmed_lsn = kInvalidLsn;   // Transactions that end after it are delivered.
+
+  Invalidation invalidation = Invalidation::kNone;
+  Lsn invalidation_lsn = kInvalidLsn;
+  WallTime inactive_since = 0;
+
+  bool is_valid() const { return invalidation == Invalidation::kNone; }
+  SessionId get_active_session() const { return owner.is_set() ? owner : holder; }
+  bool is_active() const { return get_active_session().is_set(); }
+  bool operator==(const Slot&) const = default;
+};
+
+void encode_slot(const Slot& slot, ByteWriter& writer);
+Slot decode_slot(ByteReader& reader);
+
+// Throws 42602, 42622 or 42939 unless PostgreSQL accepts `name` for a new slot.
+void validate_slot_name(std::string_view name);
+
+}  // namespace walshift::slot

@@ -1,0 +1,225 @@
+#include "slot/slot_set.h"
+
+#include <algorithm>
+
+namespace walshift::slot {
+namespace {
+
+bool is_available(const Slot& slot, SessionId session) {
+  return slot.state == State::kReady && !slot.holder.is_set() &&
+         (!slot.owner.is_set() || slot.owner == session);
+}
+
+bool is_being_created(const Slot& slot, SessionId session) {
+  return slot.state != State::kReady && slot.owner == session;
+}
+
+Outcome persist_slot(Slot& slot, const Command& command) {
+  if (slot.state != State::kCreating || slot.owner != command.session) {
+    return Outcome::kAborted;
+  }
+  if (!slot.is_valid()) {
+    return Outcome::kInvalidated;
+  }
+  slot.state = State::kReady;
+  slot.inactive_since = command.time;
+  if (!slot.is_temporary) {
+    slot.owner = {};
+  }
+  return Outcome::kSuccess;
+}
+
+Outcome acquire_slot(Slot& slot, SessionId session) {
+  if (!slot.is_valid()) {
+    return Outcome::kInvalidated;
+  }
+  if (!is_available(slot, session)) {
+    return Outcome::kInUse;
+  }
+  slot.holder = session;
+  return Outcome::kSuccess;
+}
+
+// Other commands can be logged between the decision to invalidate and its record.
+bool is_invalidation_current(const Slot& slot, const Command& command) {
+  if (!slot.is_valid() || slot.state == State::kRequested) {
+    return false;
+  }
+  if (command.invalidation == Invalidation::kIdleTimeout) {
+    return !slot.is_active() && slot.inactive_since == command.time;
+  }
+  return slot.restart_lsn < command.restart_lsn;
+}
+
+}  // namespace
+
+Result SlotSet::apply_command(const Command& command, LogPosition position) {
+  switch (command.operation) {
+    case Operation::kCreate:
+      return create_slot(command, position);
+    case Operation::kEndSession:
+    case Operation::kRevokeNode:
+    case Operation::kJoin:
+      end_sessions(command);
+      return {};
+    case Operation::kSync:
+      return {};
+    default:
+      break;
+  }
+
+  const auto entry = slots_.find(command.name);
+  if (entry == slots_.end()) {
+    return {command.operation == Operation::kPersist ? Outcome::kAborted : Outcome::kNotFound,
+            {.name = command.name}};
+  }
+  Slot& slot = entry->second;
+  Outcome outcome = Outcome::kSuccess;
+  bool is_removed = false;
+  switch (command.operation) {
+    case Operation::kPersist:
+      outcome = persist_slot(slot, command);
+      break;
+    case Operation::kAcquire:
+      outcome = acquire_slot(slot, command.session);
+      break;
+    case Operation::kAdvance:
+      if (slot.holder == command.session && slot.is_valid()) {
+        slot.restart_lsn = std::max(slot.restart_lsn, command.restart_lsn);
+        slot.confirmed_lsn = std::max(slot.confirmed_lsn, command.confirmed_lsn);
+      }
+      break;
+    case Operation::kRelease:
+      is_removed = is_being_created(slot, command.session);
+      if (slot.holder == command.session) {
+        slot.holder = {};
+        slot.inactive_since = command.time;
+      }
+      break;
+    case Operation::kDrop:
+      is_removed = is_available(slot, command.session);
+      outcome = is_removed ? Outcome::kSuccess : Outcome::kInUse;
+      break;
+    case Operation::kInvalidate:
+      if (is_invalidation_current(slot, command)) {
+        slot.invalidation = command.invalidation;
+        slot.invalidation_lsn = position.lsn;
+      }
+      break;
+    default:
+      break;
+  }
+  Result result{outcome, slot};
+  if (is_removed) {
+    slots_.erase(entry);
+  }
+  return result;
+}
+
+Result SlotSet::create_slot(const Command& command, LogPosition position) {
+  Slot slot{.name = command.name,
+            .plugin = command.plugin,
+            .scope = scope_,
+            .is_temporary = command.is_temporary,
+            .owner = command.session};
+  if (slots_.contains(command.name)) {
+    return {Outcome::kDuplicateName, slot};
+  }
+  if (slots_.size() >= kMaxSlotCount) {
+    return {Outcome::kLimitReached, slot};
+  }
+  if (!command.source_name.empty()) {
+    const Slot* source = find_slot(command.source_name);
+    if (source == nullptr || source->state != State::kReady) {
+      return {Outcome::kNotFound, {.name = command.source_name}};
+    }
+    if (!source->is_valid()) {
+      return {Outcome::kInvalidated, *source};
+    }
+    slot.state = State::kCreating;
+    slot.activation_lsn = source->activation_lsn;
+    slot.restart_lsn = source->restart_lsn;
+    slot.confirmed_lsn = source->confirmed_lsn;
+  } else if (position.activation_lsn != kInvalidLsn) {
+    slot.state = State::kCreating;
+    slot.activation_lsn = position.activation_lsn;
+    slot.restart_lsn = slot.confirmed_lsn = position.lsn;
+  }
+  slots_.emplace(slot.name, slot);
+  return {Outcome::kSuccess, slot};
+}
+
+void SlotSet::end_sessions(const Command& command) {
+  const auto has_ended = [&](SessionId session) {
+    return command.operation == Operation::kEndSession ? session == command.session
+                                                       : session.node_id == command.session.node_id;
+  };
+  std::erase_if(slots_, [&](const auto& entry) { return has_ended(entry.second.owner); });
+  for (auto& [name, slot] : slots_) {
+    if (has_ended(slot.holder)) {
+      slot.holder = {};
+      slot.inactive_since = command.time;
+    }
+  }
+}
+
+void SlotSet::apply_activation(Lsn lsn) {
+  for (auto& [name, slot] : slots_) {
+    if (slot.state == State::kRequested) {
+      slot.state = State::kCreating;
+      slot.activation_lsn = slot.restart_lsn = slot.confirmed_lsn = lsn;
+    }
+  }
+}
+
+void SlotSet::apply_deactivation(Lsn lsn) {
+  std::erase_if(slots_, [&](const auto& entry) {
+    return entry.second.state == State::kCreating && entry.second.activation_lsn < lsn;
+  });
+  for (auto& [name, slot] : slots_) {
+    if (slot.state == State::kReady && slot.is_valid() && slot.activation_lsn < lsn) {
+      slot.invalidation = Invalidation::kWalLevelInsufficient;
+      slot.invalidation_lsn = lsn;
+    }
+  }
+}
+
+void SlotSet::remove_slots_in_state(State state) {
+  std::erase_if(slots_, [&](const auto& entry) { return entry.second.state == state; });
+}
+
+const Slot* SlotSet::find_slot(std::string_view name) const {
+  const auto entry = slots_.find(name);
+  return entry == slots_.end() ? nullptr : &entry->second;
+}
+
+bool SlotSet::has_valid_slot() const {
+  return std::ranges::any_of(slots_, [](const auto& entry) { return entry.second.is_valid(); });
+}
+
+Lsn SlotSet::get_minimum_restart_lsn() const {
+  Lsn minimum = kMaxLsn;
+  for (const auto& [name, slot] : slots_) {
+    if (slot.is_valid() && slot.state != State::kRequested) {
+      minimum = std::min(minimum, slot.restart_lsn);
+    }
+  }
+  return minimum;
+}
+
+void SlotSet::encode_slots(ByteWriter& writer) const {
+  writer.write_varint(slots_.size());
+  for (const auto& [name, slot] : slots_) {
+    encode_slot(slot, writer);
+  }
+}
+
+void SlotSet::decode_slots(ByteReader& reader) {
+  slots_.clear();
+  for (uint64_t count = reader.read_varint(); count > 0; --count) {
+    const Slot slot = decode_slot(reader);
+    slots_.emplace(slot.name, slot);
+  }
+}
+
+}  // namespace walshift::slot

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "slot/command.h"
+
+namespace walshift::slot {
+
+// Where in the log a command takes effect.
+struct LogPosition {
+  Lsn lsn = kInvalidLsn;
+  Lsn activation_lsn = kInvalidLsn;  // kInvalidLsn while decoding is disabled.
+};
+
+// The slots of one scope. Every transition is deterministic, so nodes that replay the same log
+// have equal cluster slots and agree on each command's result. Not thread-safe.
+class SlotSet {
+ public:
+  using Map = std::map<std::string, Slot, std::less<>>;
+
+  explicit SlotSet(Scope scope) : scope_(scope) {}
+
+  Result apply_command(const Command& command, LogPosition position);
+
+  // Starts the requested slots at the on record that ends at `lsn`.
+  void apply_activation(Lsn lsn);
+
+  // Invalidates the ready slots and removes the creating slots that depend on an on record before
+  // the status record that ends at `lsn`.
+  void apply_deactivation(Lsn lsn);
+
+  void remove_slots_in_state(State state);
+
+  // Pointers and references are valid until the next change.
+  const Slot* find_slot(std::string_view name) const;
+  const Map& get_slots() const { return slots_; }
+
+  // Unfinished slots count.
+  bool has_valid_slot() const;
+
+  // Returns kMaxLsn if no slot needs WAL.
+  Lsn get_minimum_restart_lsn() const;
+
+  void encode_slots(ByteWriter& writer) const;
+  void decode_slots(ByteReader& reader);
+
+ private:
+  Result create_slot(const Command& command, LogPosition position);
+  void end_sessions(const Command& command);
+
+  Scope scope_;
+  Map slots_;
+};
+
+}  // namespace walshift::slot

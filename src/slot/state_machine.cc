@@ -1,0 +1,396 @@
+#include "slot/state_machine.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+#include "slot/field_codec.h"
+
+namespace walshift::slot {
+namespace {
+
+std::vector<Command> make_maintenance_commands(const SlotSet& slots, const Limits& limits,
+                                               WallTime now) {
+  std::vector<Command> commands;
+  for (const NodeId node_id : limits.lost_node_ids) {
+    if (std::ranges::any_of(slots.get_slots(), [&](const auto& entry) {
+          return entry.second.get_active_session().node_id == node_id;
+        })) {
+      commands.push_back({.operation = Operation::kRevokeNode, .session = {node_id}, .time = now});
+    }
+  }
+  for (const auto& [name, slot] : slots.get_slots()) {
+    if (!slot.is_valid() || slot.state == State::kRequested) {
+      continue;
+    }
+    const bool is_too_old = slot.restart_lsn < limits.minimum_restart_lsn;
+    const bool is_idle = limits.idle_timeout > 0s && !slot.is_active() &&
+                         now - slot.inactive_since >= limits.idle_timeout / 1us;
+    if (is_too_old || is_idle) {
+      commands.push_back(
+          {.operation = Operation::kInvalidate,
+           .name = name,
+           .restart_lsn = limits.minimum_restart_lsn,
+           .invalidation = is_too_old ? Invalidation::kWalRemoved : Invalidation::kIdleTimeout,
+           .time = slot.inactive_since});
+    }
+  }
+  return commands;
+}
+
+std::string encode_slot_set(const SlotSet& slots) {
+  std::string bytes;
+  ByteWriter writer(bytes);
+  slots.encode_slots(writer);
+  return bytes;
+}
+
+}  // namespace
+
+StateMachine::StateMachine(NodeId node_id, uint64_t incarnation, Environment& environment)
+    : node_id_(node_id),
+      incarnation_(incarnation),
+      environment_(environment),
+      saved_local_slots_(encode_slot_set(local_slots_)) {
+  unapplied_requests_.push_back({Scope::kCluster,
+                                 {.operation = Operation::kJoin,
+                                  .session = {node_id},
+                                  .sequence_number = ++last_sequence_number_,
+                                  .incarnation = incarnation}});
+}
+
+void StateMachine::submit_command(Scope scope, Command command, Completion completion) {
+  command.session.node_id = node_id_;
+  command.time = environment_.get_current_time();
+  if (command.operation == Operation::kSync) {
+    command.confirmed_lsn = applied_lsn_;
+  }
+  Request request{scope, command, std::move(completion)};
+  const SlotSet& other_slots = scope == Scope::kCluster ? local_slots_ : cluster_slots_;
+  if (command.operation == Operation::kCreate && other_slots.find_slot(command.name) != nullptr) {
+    complete_request(std::move(request), {Outcome::kDuplicateName, {.name = command.name}});
+  } else if (scope == Scope::kLocal) {
+    complete_request(std::move(request), apply_local_command(command));
+  } else {
+    request.command.incarnation = incarnation_;
+    request.command.sequence_number = ++last_sequence_number_;
+    transmit_command(unapplied_requests_.emplace_back(std::move(request)).command);
+  }
+  finish_event();
+}
+
+Result StateMachine::apply_local_command(const Command& command) {
+  const bool is_decoding_enabled = is_leading() ? phase_ == Phase::kRich : is_rich_;
+  if (command.operation == Operation::kCreate && !is_decoding_enabled && !is_leading()) {
+    return {Outcome::kLevelInsufficient, {.name = command.name}};
+  }
+  return local_slots_.apply_command(
+      command, {environment_.get_applied_lsn(), is_decoding_enabled ? status_lsn_ : kInvalidLsn});
+}
+
+void StateMachine::complete_request(Request request, const Result& result) {
+  if (!request.completion) {
+    return;
+  }
+  if (request.command.operation == Operation::kCreate && result.outcome == Outcome::kSuccess &&
+      result.slot.state == State::kRequested) {
+    waiting_creations_.push_back(std::move(request));
+  } else {
+    request.completion(result);
+  }
+}
+
+void StateMachine::complete_creations() {
+  for (Request& request : std::exchange(waiting_creations_, {})) {
+    const Slot* slot = get_slot_set(request.scope).find_slot(request.command.name);
+    const Result result = slot != nullptr
+                              ? Result{Outcome::kSuccess, *slot}
+                              : Result{Outcome::kAborted, {.name = request.command.name}};
+    complete_request(std::move(request), result);
+  }
+}
+
+void StateMachine::transmit_command(Command& command) {
+  if (command.operation == Operation::kJoin) {
+    const auto channel = applied_channels_.find(node_id_);
+    command.previous_incarnation =
+        channel == applied_channels_.end() ? 0 : channel->second.incarnation;
+    command.time = environment_.get_current_time();
+  }
+  if (primary_term_ != 0) {
+    append_forwarded_command(command);
+  } else {
+    environment_.send_to_primary(encode_command(command));
+  }
+}
+
+void StateMachine::retransmit_commands() {
+  for (Request& request : unapplied_requests_) {
+    transmit_command(request.command);
+  }
+}
+
+void StateMachine::receive_message(std::string_view payload) {
+  append_forwarded_command(decode_command(payload));
+}
+
+void StateMachine::append_forwarded_command(const Command& command) {
+  if (!is_leading()) {
+    return;
+  }
+  // A join is a compare-and-swap, so a delayed one cannot replace a later incarnation.
+  Channel& channel = appended_channels_[command.session.node_id];
+  const bool is_next = command.operation == Operation::kJoin
+                           ? command.previous_incarnation == channel.incarnation
+                           : command.incarnation == channel.incarnation &&
+                                 command.sequence_number == channel.sequence_number + 1;
+  const bool is_early = command.operation == Operation::kSync &&
+                        (applied_lsn_ < command.confirmed_lsn || !is_switch_complete());
+  if (!is_next || is_early) {
+    return;
+  }
+  if (const auto end_lsn =
+          environment_.append_slot_record(primary_term_, encode_command(command))) {
+    channel = {command.incarnation, command.sequence_number};
+    if (command.operation == Operation::kCreate) {
+      appended_creation_lsn_ = *end_lsn;
+    }
+  }
+}
+
+void StateMachine::change_leadership(Term primary_term) {
+  if (primary_term != primary_term_) {
+    primary_term_ = primary_term;
+    local_slots_.remove_slots_in_state(State::kRequested);
+    start_leading();
+  }
+  retransmit_commands();
+  finish_event();
+}
+
+void StateMachine::start_leading() {
+  if (!is_leading()) {
+    return;
+  }
+  appended_channels_ = applied_channels_;
+  appended_status_lsn_ = appended_creation_lsn_ = appended_maintenance_lsn_ = kInvalidLsn;
+  phase_ = is_rich_ ? Phase::kRich : Phase::kLean;
+  environment_.set_log_logical_info(is_rich_);
+  environment_.set_barrier(is_rich_);
+}
+
+void StateMachine::apply_term_start(Term term, Lsn end_lsn) {
+  applied_lsn_ = end_lsn;
+  applied_term_ = term;
+  for (SlotSet* slots : {&cluster_slots_, &local_slots_}) {
+    slots->remove_slots_in_state(State::kRequested);
+    slots->remove_slots_in_state(State::kCreating);
+  }
+  start_leading();
+  retransmit_commands();
+  finish_event();
+}
+
+void StateMachine::apply_status_record(bool is_on, Lsn end_lsn) {
+  WALSHIFT_CHECK(is_on != is_rich_);
+  applied_lsn_ = status_lsn_ = end_lsn;
+  is_rich_ = is_on;
+  for (SlotSet* slots : {&cluster_slots_, &local_slots_}) {
+    if (is_on) {
+      slots->apply_activation(end_lsn);
+    } else {
+      slots->apply_deactivation(end_lsn);
+    }
+  }
+  finish_event();
+}
+
+void StateMachine::apply_slot_record(std::string_view payload, Lsn end_lsn) {
+  applied_lsn_ = end_lsn;
+  const Command command = decode_command(payload);
+  const Result result =
+      cluster_slots_.apply_command(command, {end_lsn, is_rich_ ? status_lsn_ : kInvalidLsn});
+  if (command.sequence_number != 0) {
+    applied_channels_[command.session.node_id] = {command.incarnation, command.sequence_number};
+  }
+  if (command.session.node_id == node_id_ && command.incarnation == incarnation_) {
+    WALSHIFT_CHECK(!unapplied_requests_.empty() &&
+                   unapplied_requests_.front().command.sequence_number == command.sequence_number);
+    complete_request(std::move(unapplied_requests_.front()), result);
+    unapplied_requests_.pop_front();
+  }
+  finish_event();
+}
+
+void StateMachine::finish_event() {
+  complete_creations();
+  if (!is_leading()) {
+    return;
+  }
+  while (advance_switch()) {
+  }
+  // The status record that the surviving slots call for, if any, is in the log by now.
+  if (writable_term_ != primary_term_) {
+    writable_term_ = primary_term_;
+    environment_.enable_writes(primary_term_);
+  }
+}
+
+bool StateMachine::is_rich_mode_needed() const {
+  return cluster_slots_.has_valid_slot() || local_slots_.has_valid_slot();
+}
+
+bool StateMachine::is_switch_complete() const {
+  return phase_ == Phase::kLean || phase_ == Phase::kRich || phase_ == Phase::kFlagCleared;
+}
+
+// A switch always runs to its end, whatever happens to the slots that caused it. Only the stable
+// phases kLean and kRich evaluate slot presence.
+bool StateMachine::advance_switch() {
+  const Phase previous_phase = phase_;
+  const bool is_status_applied = applied_lsn_ >= appended_status_lsn_;
+  switch (phase_) {
+    case Phase::kLean:
+      if (is_rich_mode_needed() && !environment_.is_held("activation_before_flag")) {
+        environment_.set_log_logical_info(true);
+        phase_ = Phase::kFlagSet;
+      }
+      break;
+    case Phase::kFlagSet:
+      if (!environment_.is_held("activation_before_barrier")) {
+        environment_.set_barrier(true);
+        phase_ = Phase::kBarrierSet;
+      }
+      break;
+    case Phase::kBarrierSet:
+      if (!environment_.is_held("activation_before_record")) {
+        append_status_record(true, Phase::kOnAppended);
+      }
+      break;
+    case Phase::kOnAppended:
+      if (is_status_applied) {
+        phase_ = Phase::kRich;
+      }
+      break;
+    case Phase::kRich:
+      // A create record that is appended but not applied would precede the off record.
+      if (!is_rich_mode_needed() && applied_lsn_ >= appended_creation_lsn_ &&
+          !environment_.is_held("deactivation_before_record")) {
+        append_status_record(false, Phase::kOffAppended);
+      }
+      break;
+    case Phase::kOffAppended:
+      if (!environment_.is_held("deactivation_before_barrier")) {
+        environment_.set_barrier(false);
+        phase_ = Phase::kBarrierLifted;
+      }
+      break;
+    case Phase::kBarrierLifted:
+      if (!environment_.is_held("deactivation_before_flag")) {
+        environment_.set_log_logical_info(false);
+        phase_ = Phase::kFlagCleared;
+      }
+      break;
+    case Phase::kFlagCleared:
+      if (is_status_applied) {
+        phase_ = Phase::kLean;
+      }
+      break;
+  }
+  return phase_ != previous_phase;
+}
+
+void StateMachine::append_status_record(bool is_on, Phase next_phase) {
+  if (const auto end_lsn = environment_.append_status_record(primary_term_, is_on)) {
+    appended_status_lsn_ = *end_lsn;
+    phase_ = next_phase;
+  }
+}
+
+void StateMachine::run_maintenance(const Limits& limits) {
+  if (!unapplied_requests_.empty()) {
+    const uint64_t oldest = unapplied_requests_.front().command.sequence_number;
+    if (std::exchange(stalled_sequence_number_, oldest) == oldest) {
+      retransmit_commands();
+    }
+  }
+  const WallTime now = environment_.get_current_time();
+  for (const Command& command : make_maintenance_commands(local_slots_, limits, now)) {
+    apply_local_command(command);
+  }
+  if (is_leading() && applied_lsn_ >= appended_maintenance_lsn_) {
+    for (const Command& command : make_maintenance_commands(cluster_slots_, limits, now)) {
+      appended_maintenance_lsn_ =
+          environment_.append_slot_record(primary_term_, encode_command(command))
+              .value_or(kInvalidLsn);
+    }
+  } else if (!is_leading() && unapplied_requests_.empty()) {
+    // A standby's disk can be smaller than the primary's, so it enforces its own size limit.
+    for (const Command& command :
+         make_maintenance_commands(cluster_slots_, {limits.minimum_restart_lsn}, now)) {
+      submit_command(Scope::kCluster, command);
+    }
+  }
+  finish_event();
+}
+
+std::string StateMachine::encode_replicated_state() const {
+  std::string bytes = encode_slot_set(cluster_slots_);
+  ByteWriter writer(bytes);
+  write_fields(writer, std::tie(applied_lsn_, applied_term_, is_rich_, status_lsn_));
+  for (const auto& [node_id, channel] : applied_channels_) {
+    write_fields(writer, std::tie(node_id, channel.incarnation, channel.sequence_number));
+  }
+  return bytes;
+}
+
+void StateMachine::restore_replicated_state(std::string_view bytes) {
+  ByteReader reader(bytes);
+  cluster_slots_.decode_slots(reader);
+  read_fields(reader, std::tie(applied_lsn_, applied_term_, is_rich_, status_lsn_));
+  while (!reader.is_at_end()) {
+    NodeId node_id = kNoNode;
+    Channel channel;
+    read_fields(reader, std::tie(node_id, channel.incarnation, channel.sequence_number));
+    applied_channels_[node_id] = channel;
+  }
+}
+
+std::optional<std::string> StateMachine::begin_local_save() {
+  std::string bytes = encode_slot_set(local_slots_);
+  if (bytes == saved_local_slots_) {
+    return std::nullopt;
+  }
+  // If the write fails, either version can be on disk.
+  saved_local_slots_.clear();
+  saving_restart_lsn_ = local_slots_.get_minimum_restart_lsn();
+  saved_restart_lsn_ = std::min(saved_restart_lsn_, saving_restart_lsn_);
+  return bytes;
+}
+
+void StateMachine::finish_local_save(std::string bytes) {
+  saved_local_slots_ = std::move(bytes);
+  saved_restart_lsn_ = saving_restart_lsn_;
+}
+
+void StateMachine::restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn) {
+  ByteReader reader(bytes);
+  local_slots_.decode_slots(reader);
+  saved_local_slots_ = bytes;
+  saved_restart_lsn_ = local_slots_.get_minimum_restart_lsn();
+  apply_local_command({.operation = Operation::kRevokeNode,
+                       .session = {node_id_},
+                       .time = environment_.get_current_time()});
+  // Redo does not repeat an off record that precedes the checkpoint.
+  local_slots_.apply_deactivation(status_lsn_);
+  for (const Command& command : make_maintenance_commands(local_slots_, {oldest_wal_lsn}, 0)) {
+    apply_local_command(command);
+  }
+}
+
+Lsn StateMachine::get_retained_lsn() const {
+  return std::min({cluster_slots_.get_minimum_restart_lsn(), local_slots_.get_minimum_restart_lsn(),
+                   saved_restart_lsn_});
+}
+
+}  // namespace walshift::slot

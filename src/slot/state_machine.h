@@ -1,0 +1,178 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "slot/slot_set.h"
+
+namespace walshift::slot {
+
+// The effects and inputs of the state machine. No method may block or call the state machine.
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  // Return the record's end LSN, or nullopt if the WAL no longer accepts records of `term`.
+  virtual std::optional<Lsn> append_status_record(Term term, bool is_on) = 0;
+  virtual std::optional<Lsn> append_slot_record(Term term, std::string_view payload) = 0;
+
+  // Writers read this flag when they encode a transaction.
+  virtual void set_log_logical_info(bool is_set) = 0;
+
+  // After a call with true has returned, the WAL rejects every lean transaction.
+  virtual void set_barrier(bool is_set) = 0;
+
+  // The end of recovery is complete: the primary of `term` may accept writes.
+  virtual void enable_writes(Term term) = 0;
+
+  // Messages may be lost, delayed, reordered or duplicated.
+  virtual void send_to_primary(std::string payload) = 0;
+
+  // Returns a record boundary at or after every record passed to the state machine.
+  virtual Lsn get_applied_lsn() = 0;
+
+  virtual WallTime get_current_time() = 0;
+
+  // Returns true while a test holds the mode switch at `injection_point`.
+  virtual bool is_held(std::string_view injection_point) = 0;
+};
+
+// The inputs of the periodic maintenance.
+struct Limits {
+  Lsn minimum_restart_lsn = kInvalidLsn;  // Slots that need older WAL are invalidated.
+  Duration idle_timeout{};                // Zero disables it.
+  std::vector<NodeId> lost_node_ids;      // Nodes whose sessions count as ended.
+};
+
+// Owns one node's WAL level and slots. Cluster slots change only when a committed record is
+// applied; local slots change at once. Does no I/O and reads no clock. Not thread-safe.
+class StateMachine {
+ public:
+  // Runs inside the event that decides the result, and must not call the state machine.
+  using Completion = std::function<void(const Result&)>;
+
+  // `incarnation` is nonzero and differs for each run. `environment` must outlive this object.
+  StateMachine(NodeId node_id, uint64_t incarnation, Environment& environment);
+
+  // Executes `command` for a session of this node. Cluster commands take effect exactly once and
+  // in submission order, across failovers. kCreate completes when the slot has its start position.
+  void submit_command(Scope scope, Command command, Completion completion = {});
+
+  // Logs a command that another node submitted. Ignored unless this node is the primary.
+  void receive_message(std::string_view payload);
+
+  // `primary_term` is the term in which this node is the primary, or 0.
+  void change_leadership(Term primary_term);
+
+  // Committed records, in log order.
+  void apply_term_start(Term term, Lsn end_lsn);
+  void apply_status_record(bool is_on, Lsn end_lsn);
+  void apply_slot_record(std::string_view payload, Lsn end_lsn);
+
+  // Retransmits stalled commands and enforces `limits`. Call periodically.
+  void run_maintenance(const Limits& limits);
+
+  // The state that follows from the applied log, for checkpoints. Restore it before any record.
+  std::string encode_replicated_state() const;
+  void restore_replicated_state(std::string_view bytes);
+
+  // Returns the local slots to store, or nullopt if the stored ones are current. Call
+  // finish_local_save once they are durable; until then the previous positions retain WAL too.
+  std::optional<std::string> begin_local_save();
+  void finish_local_save(std::string bytes);
+
+  // Call after restore_replicated_state. Invalidates the slots that start before `oldest_wal_lsn`.
+  void restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn);
+
+  // Returns true if the last applied status record is an on record.
+  bool is_rich() const { return is_rich_; }
+
+  // Returns true if this node has a valid slot of either scope, finished or not.
+  bool is_rich_mode_needed() const;
+
+  const SlotSet& get_slot_set(Scope scope) const {
+    return scope == Scope::kCluster ? cluster_slots_ : local_slots_;
+  }
+
+  // Returns the oldest LSN that a slot needs now or after a crash, or kMaxLsn.
+  Lsn get_retained_lsn() const;
+
+ private:
+  // The last logged command of a node.
+  struct Channel {
+    uint64_t incarnation = 0;
+    uint64_t sequence_number = 0;
+  };
+
+  struct Request {
+    Scope scope;
+    Command command;
+    Completion completion;
+  };
+
+  // The primary's progress through the mode switch, in order.
+  enum class Phase {
+    kLean,
+    kFlagSet,
+    kBarrierSet,
+    kOnAppended,
+    kRich,
+    kOffAppended,
+    kBarrierLifted,
+    kFlagCleared
+  };
+
+  // A primary acts only after it has applied its own term-start record, and so all earlier ones.
+  bool is_leading() const { return primary_term_ != 0 && primary_term_ == applied_term_; }
+  bool is_switch_complete() const;
+
+  void start_leading();
+  void finish_event();
+  bool advance_switch();
+  void append_status_record(bool is_on, Phase next_phase);
+
+  void transmit_command(Command& command);
+  void retransmit_commands();
+  void append_forwarded_command(const Command& command);
+  Result apply_local_command(const Command& command);
+  void complete_request(Request request, const Result& result);
+  void complete_creations();
+
+  const NodeId node_id_;
+  const uint64_t incarnation_;
+  Environment& environment_;
+
+  // Replicated state.
+  Lsn applied_lsn_ = kInvalidLsn;  // The end of the last term-start, status or slot record.
+  Term applied_term_ = 0;
+  bool is_rich_ = false;
+  Lsn status_lsn_ = kInvalidLsn;  // The end of the last status record.
+  std::map<NodeId, Channel> applied_channels_;
+  SlotSet cluster_slots_{Scope::kCluster};
+
+  SlotSet local_slots_{Scope::kLocal};
+  std::string saved_local_slots_;
+  Lsn saved_restart_lsn_ = kMaxLsn;
+  Lsn saving_restart_lsn_ = kMaxLsn;
+
+  std::deque<Request> unapplied_requests_;
+  std::vector<Request> waiting_creations_;  // Their slots are in state kRequested.
+  uint64_t last_sequence_number_ = 0;
+  uint64_t stalled_sequence_number_ = 0;  // The oldest unapplied one at the last maintenance.
+
+  // State of the primary.
+  Term primary_term_ = 0;
+  Term writable_term_ = 0;
+  Phase phase_ = Phase::kLean;
+  std::map<NodeId, Channel> appended_channels_;
+  Lsn appended_status_lsn_ = kInvalidLsn;
+  Lsn appended_creation_lsn_ = kInvalidLsn;
+  Lsn appended_maintenance_lsn_ = kInvalidLsn;
+};
+
+}  // namespace walshift::slot
