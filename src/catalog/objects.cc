@@ -1,0 +1,73 @@
+#include "catalog/objects.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+
+namespace walshift::catalog {
+namespace {
+
+template <typename Key, typename Member>
+const Index* find_index_by(const Table& table, const Key& key, Member member) {
+  if (table.primary_key && (*table.primary_key).*member == key) {
+    return &*table.primary_key;
+  }
+  const auto match = std::ranges::find(table.indexes, key, member);
+  return match == table.indexes.end() ? nullptr : &*match;
+}
+
+}  // namespace
+
+const Column* Table::find_column(std::string_view column_name) const {
+  const auto match = std::ranges::find_if(columns, [&](const Column& column) {
+    return !column.is_dropped && column.name == column_name;
+  });
+  return match == columns.end() ? nullptr : &*match;
+}
+
+const Index* Table::find_index(Oid index_oid) const {
+  return find_index_by(*this, index_oid, &Index::oid);
+}
+
+const Index* Table::find_index(std::string_view index_name) const {
+  return find_index_by(*this, index_name, &Index::name);
+}
+
+const Index* Table::find_replica_identity_index() const {
+  if (replica_identity == ReplicaIdentity::kIndex) {
+    return find_index(replica_identity_index_oid);
+  }
+  return replica_identity == ReplicaIdentity::kDefault && primary_key ? &*primary_key : nullptr;
+}
+
+std::vector<const Index*> Table::list_indexes() const {
+  std::vector<const Index*> result;
+  if (primary_key) {
+    result.push_back(&*primary_key);
+  }
+  for (const Index& index : indexes) {
+    result.push_back(&index);
+  }
+  return result;
+}
+
+bool Table::is_replica_identity_column(AttributeNumber number) const {
+  const Index* index = find_replica_identity_index();
+  return replica_identity == ReplicaIdentity::kFull ||
+         (index != nullptr && absl::c_linear_search(index->columns, number));
+}
+
+const PublicationTable* Publication::find_table(Oid table_oid) const {
+  const auto match = std::ranges::find(tables, table_oid, &PublicationTable::table_oid);
+  return match == tables.end() ? nullptr : &*match;
+}
+
+bool Publication::includes_schema(Oid schema_oid) const {
+  return has_all_tables || absl::c_linear_search(schema_oids, schema_oid);
+}
+
+bool Publication::includes_table(const Table& table) const {
+  return includes_schema(table.schema_oid) || find_table(table.oid) != nullptr;
+}
+
+}  // namespace walshift::catalog

@@ -1,0 +1,59 @@
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+
+#include "catalog/catalog.h"
+
+namespace walshift::catalog {
+namespace {
+
+// Returns the error detail if `entry` conflicts with the replica identity of `table`, or nullptr.
+const char* find_identity_conflict(const Table& table, const PublicationTable& entry) {
+  for (const AttributeNumber number : entry.row_filter_columns) {
+    if (!table.is_replica_identity_column(number)) {
+      return "Column used in the publication WHERE expression is not part of the replica identity.";
+    }
+  }
+  const auto is_omitted = [&](AttributeNumber number) {
+    return !absl::c_linear_search(entry.columns, number);
+  };
+  const Index* index = table.find_replica_identity_index();
+  if (!entry.columns.empty() &&
+      (table.replica_identity == ReplicaIdentity::kFull ||
+       (index != nullptr && std::ranges::any_of(index->columns, is_omitted)))) {
+    return "Column list used by the publication does not cover the replica identity.";
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+void check_replica_identity(const Catalog& catalog, const Table& table, RowOperation operation) {
+  const bool is_update = operation == RowOperation::kUpdate;
+  const std::string_view verb = is_update ? "update" : "delete from";
+  bool is_published = false;
+  for (const auto& [oid, publication] : catalog.get_publications()) {
+    const PublishedActions& actions = publication->actions;
+    if (!(is_update ? actions.has_update : actions.has_delete) ||
+        !publication->includes_table(table)) {
+      continue;
+    }
+    is_published = true;
+    const PublicationTable* entry = publication->find_table(table.oid);
+    if (const char* detail = entry != nullptr ? find_identity_conflict(table, *entry) : nullptr) {
+      throw Error(sql_state::kInvalidColumnReference, "cannot {} table \"{}\"", verb, table.name)
+          .with_detail(detail);
+    }
+  }
+  if (is_published && table.replica_identity != ReplicaIdentity::kFull &&
+      table.find_replica_identity_index() == nullptr) {
+    throw Error(
+        sql_state::kObjectNotInPrerequisiteState,
+        "cannot {} table \"{}\" because it does not have a replica identity and publishes {}", verb,
+        table.name, is_update ? "updates" : "deletes")
+        .with_hint(fmt::format("To enable {} the table, set REPLICA IDENTITY using ALTER TABLE.",
+                               is_update ? "updating" : "deleting from"));
+  }
+}
+
+}  // namespace walshift::catalog
