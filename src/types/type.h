@@ -114,6 +114,8 @@ constexpr bool is_float_type(Oid oid) { return oid == kFloat4 || oid == kFloat8;
 constexpr bool is_string_type(Oid oid) {
   return oid == kText || oid == kVarchar || oid == kBpchar || oid == kName;
 }
+// The catalog arrays whose subscripts start at 0.
+constexpr bool is_vector_type(Oid oid) { return oid == kInt2Vector || oid == kOidVector; }
 constexpr bool is_oid_alias_type(Oid oid) {
   return oid == kRegclass || oid == kRegtype || oid == kRegproc || oid == kRegnamespace;
 }

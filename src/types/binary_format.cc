@@ -1,0 +1,164 @@
+#include "common/bytes.h"
+#include "types/cast.h"
+#include "types/interval.h"
+#include "types/numeric.h"
+
+namespace walshift::types {
+namespace {
+
+constexpr int32_t kNullSize = -1;
+
+void append_member(std::string& output, const Value& value, Oid type) {
+  std::string bytes;
+  if (!value.is_null()) {
+    append_binary(bytes, value, type);
+  }
+  ByteWriter(output).write_big_endian(value.is_null() ? kNullSize
+                                                      : static_cast<int32_t>(bytes.size()));
+  output += bytes;
+}
+
+void append_array(std::string& output, const Array& array, Oid element_type) {
+  ByteWriter writer(output);
+  writer.write_big_endian<int32_t>(array.elements.empty() ? 0 : 1);
+  writer.write_big_endian<int32_t>(std::ranges::any_of(array.elements, &Value::is_null) ? 1 : 0);
+  writer.write_big_endian(element_type);
+  if (!array.elements.empty()) {
+    writer.write_big_endian(static_cast<int32_t>(array.elements.size()));
+    writer.write_big_endian(array.lower_bound);
+  }
+  for (const Value& element : array.elements) {
+    append_member(output, element, element_type);
+  }
+}
+
+Value read_array(ByteReader& reader, Oid element_type) {
+  const auto dimension_count = reader.read_big_endian<uint32_t>();
+  reader.read_big_endian<int32_t>();  // The has-nulls flag is redundant.
+  if (const auto actual_type = reader.read_big_endian<Oid>(); actual_type != element_type) {
+    throw Error(sql_state::kDatatypeMismatch,
+                "binary data has array element type {} instead of expected {}", actual_type,
+                element_type);
+  }
+  if (dimension_count == 0) {
+    return Value::from_array({});
+  }
+  if (dimension_count > 1) {
+    throw_unsupported("a multidimensional array");
+  }
+  const auto element_count = reader.read_big_endian<uint32_t>();
+  const auto lower_bound = reader.read_big_endian<int32_t>();
+  std::vector<Value> elements;
+  while (elements.size() < element_count) {
+    const auto size = reader.read_big_endian<int32_t>();
+    elements.push_back(size == kNullSize ? Value()
+                                         : parse_binary(reader.read_bytes(size), element_type));
+  }
+  return Value::from_array(std::move(elements), lower_bound);
+}
+
+Value read_value(ByteReader& reader, Oid type) {
+  switch (type) {
+    case kBool:
+      return Value::from_bool(reader.read_fixed<bool>());
+    case kChar:
+      return Value::from_integer(reader.read_fixed<uint8_t>());
+    case kInt2:
+      return Value::from_integer(reader.read_big_endian<int16_t>());
+    case kInt4:
+      return Value::from_integer(reader.read_big_endian<int32_t>());
+    case kInt8:
+    case kXid8:
+    case kPgLsn:
+      return Value::from_integer(reader.read_big_endian<int64_t>());
+    case kOid:
+    case kXid:
+    case kRegclass:
+    case kRegnamespace:
+    case kRegproc:
+    case kRegtype:
+      return Value::from_integer(reader.read_big_endian<uint32_t>());
+    case kFloat4:
+      return Value::from_float(std::bit_cast<float>(reader.read_big_endian<uint32_t>()));
+    case kFloat8:
+      return Value::from_float(std::bit_cast<double>(reader.read_big_endian<uint64_t>()));
+    case kNumeric:
+      return read_numeric_binary(reader);
+    case kDate: {
+      const auto date = reader.read_big_endian<int32_t>();
+      return Value::from_integer(is_finite_date(date) ? check_date_range(date) : date);
+    }
+    case kTime: {
+      const auto time = reader.read_big_endian<int64_t>();
+      if (time < 0 || time > kMicrosecondsPerDay) {
+        throw Error(sql_state::kDatetimeFieldOverflow, "time out of range: {} microseconds", time);
+      }
+      return Value::from_integer(time);
+    }
+    case kTimestamp:
+    case kTimestamptz: {
+      const auto time = reader.read_big_endian<int64_t>();
+      return Value::from_integer(is_finite_timestamp(time) ? check_timestamp_range(time) : time);
+    }
+    case kInterval: {
+      const auto microseconds = reader.read_big_endian<int64_t>();
+      const auto days = reader.read_big_endian<int32_t>();
+      return Interval{reader.read_big_endian<int32_t>(), days, microseconds}.to_value();
+    }
+    case kUuid:
+      return Value::from_bytes(reader.read_bytes(16));
+    case kBytea:
+      return Value::from_bytes(reader.read_bytes(reader.get_remaining().size()));
+    default:
+      // The binary format of a string is its text.
+      return is_array_type(type)
+                 ? read_array(reader, get_element_type(type))
+                 : parse_text(reader.read_bytes(reader.get_remaining().size()), type);
+  }
+}
+
+}  // namespace
+
+void append_binary(std::string& output, const Value& value, Oid type) {
+  ByteWriter writer(output);
+  if (value.get_kind() == Value::Kind::kInteger) {
+    for (int index = get_type_info(type).length - 1; index >= 0; --index) {
+      output += static_cast<char>(value.get_integer() >> (8 * index));
+    }
+  } else if (type == kFloat4) {
+    writer.write_big_endian(std::bit_cast<uint32_t>(static_cast<float>(value.get_float())));
+  } else if (type == kFloat8) {
+    writer.write_big_endian(std::bit_cast<uint64_t>(value.get_float()));
+  } else if (type == kNumeric) {
+    append_numeric_binary(output, value);
+  } else if (type == kInterval) {
+    const Interval interval = Interval::from_value(value);
+    writer.write_big_endian(interval.microseconds);
+    writer.write_big_endian(interval.days);
+    writer.write_big_endian(interval.months);
+  } else if (type == kRecord) {
+    const Record& record = value.get_record();
+    writer.write_big_endian(static_cast<int32_t>(record.fields.size()));
+    for (size_t i = 0; i < record.fields.size(); ++i) {
+      writer.write_big_endian(record.field_types[i]);
+      append_member(output, record.fields[i], record.field_types[i]);
+    }
+  } else if (value.get_kind() == Value::Kind::kArray) {
+    append_array(output, value.get_array(), get_element_type(type));
+  } else {
+    output += value.get_bytes();
+  }
+}
+
+Value parse_binary(std::string_view bytes, Type type) {
+  ByteReader reader(bytes, sql_state::kProtocolViolation);
+  Value value = read_value(reader, type.oid);
+  if (!reader.is_at_end()) {
+    throw Error(sql_state::kInvalidBinaryRepresentation,
+                "incorrect binary data format: {} excess bytes for type {}",
+                reader.get_remaining().size(), format_type(type));
+  }
+  return apply_typmod(std::move(value), type, CastContext::kAssignment);
+}
+
+}  // namespace walshift::types

@@ -1,0 +1,94 @@
+#include "types/datetime.h"
+
+#include <fmt/compile.h>
+
+#include "common/error.h"
+
+namespace walshift::types {
+namespace {
+
+constexpr int64_t kMinDate = absl::CivilDay(-4713, 11, 24) - kEpochDay;
+constexpr int64_t kEndDate = absl::CivilDay(5874898, 1, 1) - kEpochDay;
+constexpr int64_t kEndTimestamp = (absl::CivilDay(294277, 1, 1) - kEpochDay) * kMicrosecondsPerDay;
+
+void append_zone_offset(std::string& output, int64_t offset_seconds) {
+  const int64_t seconds = std::abs(offset_seconds);
+  output += fmt::format(FMT_COMPILE("{}{:02}"), offset_seconds < 0 ? '-' : '+', seconds / 3600);
+  if (seconds % 3600 != 0) {
+    output += fmt::format(":{:02}", seconds / 60 % 60);
+  }
+  if (seconds % 60 != 0) {
+    output += fmt::format(":{:02}", seconds % 60);
+  }
+}
+
+}  // namespace
+
+int64_t check_timestamp_range(__int128 time) {
+  if (time < __int128{kMinDate} * kMicrosecondsPerDay || time >= kEndTimestamp) {
+    throw Error(sql_state::kDatetimeFieldOverflow, "timestamp out of range");
+  }
+  return static_cast<int64_t>(time);
+}
+
+int64_t check_date_range(int64_t date) {
+  if (date < kMinDate || date >= kEndDate) {
+    throw Error(sql_state::kDatetimeFieldOverflow, "date out of range");
+  }
+  return date;
+}
+
+int64_t convert_timestamp_to_date(int64_t time) {
+  if (!is_finite_timestamp(time)) {
+    return time < 0 ? INT32_MIN : INT32_MAX;
+  }
+  return (time - get_time_of_day(time)) / kMicrosecondsPerDay;
+}
+
+int64_t convert_date_to_timestamp(int64_t date) {
+  if (!is_finite_date(date)) {
+    return date < 0 ? INT64_MIN : INT64_MAX;
+  }
+  return check_timestamp_range(__int128{date} * kMicrosecondsPerDay);
+}
+
+int64_t make_timestamp(absl::CivilDay day, int64_t time_of_day) {
+  return check_timestamp_range(__int128{day - kEpochDay} * kMicrosecondsPerDay + time_of_day);
+}
+
+void append_clock_time(std::string& output, uint64_t microseconds) {
+  const uint64_t seconds = microseconds / kMicrosecondsPerSecond;
+  output += fmt::format(FMT_COMPILE("{:02}:{:02}:{:02}"), seconds / 3600, seconds / 60 % 60,
+                        seconds % 60);
+  if (const uint64_t fraction = microseconds % kMicrosecondsPerSecond) {
+    output += fmt::format(FMT_COMPILE(".{:06}"), fraction);
+    output.resize(output.find_last_not_of('0') + 1);
+  }
+}
+
+void append_datetime(std::string& output, int64_t value, Oid type, const TimeZone& zone) {
+  if (type == kTime) {
+    append_clock_time(output, value);
+    return;
+  }
+  if (type == kDate ? !is_finite_date(value) : !is_finite_timestamp(value)) {
+    output += value < 0 ? "-infinity" : "infinity";
+    return;
+  }
+  const int64_t local_time = type == kTimestamptz ? zone.convert_to_local(value) : value;
+  const absl::CivilDay day = type == kDate ? kEpochDay + value : get_civil_day(local_time);
+  output += fmt::format(FMT_COMPILE("{:04}-{:02}-{:02}"),
+                        day.year() > 0 ? day.year() : 1 - day.year(), day.month(), day.day());
+  if (type != kDate) {
+    output += ' ';
+    append_clock_time(output, get_time_of_day(local_time));
+  }
+  if (type == kTimestamptz) {
+    append_zone_offset(output, (local_time - value) / kMicrosecondsPerSecond);
+  }
+  if (day.year() <= 0) {
+    output += " BC";
+  }
+}
+
+}  // namespace walshift::types

@@ -1,0 +1,203 @@
+#include "types/row_codec.h"
+
+#include "common/bytes.h"
+
+namespace walshift::types {
+namespace {
+
+enum class Encoding : uint8_t {
+  kNull,            // No payload.
+  kVarint,          // A non-negative integer.
+  kNegativeVarint,  // The bitwise complement of a negative integer.
+  kFloat,           // Eight bytes.
+  kBytes,           // A varint size and the bytes.
+  kArray,           // Like kBytes, holding the lower bound and the elements as fields numbered 0.
+};
+constexpr int kEncodingBits = 3;
+
+// Iterates over the fields of a row without materializing their values.
+class FieldCursor {
+ public:
+  explicit FieldCursor(std::string_view row) : reader_(row) { advance_field(); }
+
+  bool is_at_end() const { return attribute_number_ == kEnd; }
+  // At the end, the result exceeds every attribute number.
+  uint64_t get_attribute_number() const { return attribute_number_; }
+  std::string_view get_encoded_field() const { return field_; }
+
+  void advance_field() {
+    const std::string_view input = reader_.get_remaining();
+    if (input.empty()) {
+      attribute_number_ = kEnd;
+      return;
+    }
+    const uint64_t header = reader_.read_varint();
+    attribute_number_ = header >> kEncodingBits;
+    encoding_ = static_cast<Encoding>(header & ((1 << kEncodingBits) - 1));
+    switch (encoding_) {
+      case Encoding::kNull:
+        break;
+      case Encoding::kVarint:
+        number_ = reader_.read_varint();
+        break;
+      case Encoding::kNegativeVarint:
+        number_ = ~reader_.read_varint();
+        break;
+      case Encoding::kFloat:
+        number_ = reader_.read_fixed<uint64_t>();
+        break;
+      case Encoding::kBytes:
+      case Encoding::kArray:
+        bytes_ = reader_.read_string();
+        break;
+      default:
+        throw Error(sql_state::kDataCorrupted, "invalid field header {} in row", header);
+    }
+    field_ = input.substr(0, input.size() - reader_.get_remaining().size());
+  }
+
+  // Skips the fields before `attribute_number`, and returns true if that field exists.
+  bool seek_field(uint64_t attribute_number) {
+    while (attribute_number_ < attribute_number) {
+      advance_field();
+    }
+    return attribute_number_ == attribute_number;
+  }
+
+  Value get_value() const {
+    switch (encoding_) {
+      case Encoding::kVarint:
+      case Encoding::kNegativeVarint:
+        return Value::from_integer(static_cast<int64_t>(number_));
+      case Encoding::kFloat:
+        return Value::from_float(std::bit_cast<double>(number_));
+      case Encoding::kBytes:
+        return Value::from_bytes(bytes_);
+      case Encoding::kArray:
+        return decode_array();
+      case Encoding::kNull:
+        break;
+    }
+    return {};
+  }
+
+ private:
+  static constexpr uint64_t kEnd = UINT64_MAX;
+
+  Value decode_array() const {
+    FieldCursor cursor(bytes_);
+    const auto lower_bound = static_cast<int32_t>(cursor.number_);
+    std::vector<Value> elements;
+    for (cursor.advance_field(); !cursor.is_at_end(); cursor.advance_field()) {
+      elements.push_back(cursor.get_value());
+    }
+    return Value::from_array(std::move(elements), lower_bound);
+  }
+
+  ByteReader reader_;
+  uint64_t attribute_number_ = 0;
+  Encoding encoding_ = Encoding::kNull;
+  uint64_t number_ = 0;
+  std::string_view bytes_;
+  std::string_view field_;
+};
+
+}  // namespace
+
+void append_field(std::string& output, AttributeNumber attribute_number, const Value& value) {
+  ByteWriter writer(output);
+  const auto write_header = [&](Encoding encoding) {
+    writer.write_varint(attribute_number << kEncodingBits | static_cast<int>(encoding));
+  };
+  switch (value.get_kind()) {
+    case Value::Kind::kNull:
+      write_header(Encoding::kNull);
+      break;
+    case Value::Kind::kInteger: {
+      const int64_t integer = value.get_integer();
+      write_header(integer < 0 ? Encoding::kNegativeVarint : Encoding::kVarint);
+      writer.write_varint(integer < 0 ? ~integer : integer);
+      break;
+    }
+    case Value::Kind::kFloat:
+      write_header(Encoding::kFloat);
+      writer.write_fixed(std::bit_cast<uint64_t>(value.get_float()));
+      break;
+    case Value::Kind::kBytes:
+      write_header(Encoding::kBytes);
+      writer.write_string(value.get_bytes());
+      break;
+    case Value::Kind::kArray: {
+      std::string payload;
+      append_field(payload, 0, Value::from_integer(value.get_array().lower_bound));
+      for (const Value& element : value.get_array().elements) {
+        append_field(payload, 0, element);
+      }
+      write_header(Encoding::kArray);
+      writer.write_string(payload);
+      break;
+    }
+    case Value::Kind::kRecord:
+      throw_unsupported("storing a value of type record");
+  }
+}
+
+void append_row(std::string& output, std::span<const Value> values) {
+  AttributeNumber attribute_number = 0;
+  for (const Value& value : values) {
+    append_field(output, ++attribute_number, value);
+  }
+}
+
+std::string encode_row(std::span<const Value> values) {
+  constexpr size_t kEstimatedFieldSize = 8;
+  size_t size = values.size() * kEstimatedFieldSize;
+  for (const Value& value : values) {
+    size += value.get_kind() == Value::Kind::kBytes ? value.get_bytes().size() : 0;
+  }
+  std::string row;
+  row.reserve(size);
+  append_row(row, values);
+  return row;
+}
+
+void decode_row(std::string_view row, std::span<Value> values) {
+  for (FieldCursor cursor(row); cursor.get_attribute_number() - 1 < values.size();
+       cursor.advance_field()) {
+    values[cursor.get_attribute_number() - 1] = cursor.get_value();
+  }
+}
+
+Value decode_field(std::string_view row, AttributeNumber attribute_number,
+                   const Value& missing_value) {
+  FieldCursor cursor(row);
+  return cursor.seek_field(attribute_number) ? cursor.get_value() : missing_value;
+}
+
+void append_patch(std::string& output, std::string_view old_row, std::string_view new_row) {
+  FieldCursor old_cursor(old_row);
+  for (FieldCursor cursor(new_row); !cursor.is_at_end(); cursor.advance_field()) {
+    if (!old_cursor.seek_field(cursor.get_attribute_number()) ||
+        old_cursor.get_encoded_field() != cursor.get_encoded_field()) {
+      output += cursor.get_encoded_field();
+    }
+  }
+}
+
+void append_patched_row(std::string& output, std::string_view row, std::string_view patch) {
+  output.reserve(output.size() + row.size() + patch.size());
+  FieldCursor row_cursor(row);
+  FieldCursor patch_cursor(patch);
+  while (!row_cursor.is_at_end() || !patch_cursor.is_at_end()) {
+    if (row_cursor.get_attribute_number() == patch_cursor.get_attribute_number()) {
+      row_cursor.advance_field();
+    }
+    FieldCursor& source = row_cursor.get_attribute_number() < patch_cursor.get_attribute_number()
+                              ? row_cursor
+                              : patch_cursor;
+    output += source.get_encoded_field();
+    source.advance_field();
+  }
+}
+
+}  // namespace walshift::types

@@ -1,0 +1,305 @@
+#include <charconv>
+#include <cmath>
+#include <functional>
+#include <map>
+
+#include "common/error.h"
+#include "types/bytea.h"
+#include "types/cast.h"
+#include "types/identifier.h"
+#include "types/interval.h"
+#include "types/numeric.h"
+
+namespace walshift::types {
+namespace {
+
+[[noreturn]] void throw_out_of_range(Oid type, std::string_view text) {
+  throw Error(sql_state::kNumericValueOutOfRange, "value \"{}\" is out of range for type {}", text,
+              format_type(type));
+}
+
+// An unsigned type also accepts the negative values of its width, which wrap around.
+template <typename Integer>
+Value parse_integer(std::string_view text, Oid type) {
+  Integer integer = 0;
+  if (std::from_chars(text.begin(), text.end(), integer) == std::from_chars_result{text.end(), {}})
+      [[likely]] {
+    return Value::from_integer(static_cast<int64_t>(integer));
+  }
+  Scanner scanner(trim_spaces(text));
+  const __int128 sign = scanner.read_sign();
+  const int base = scanner.read_base_prefix();
+  const std::string digits = scanner.read_grouped_digits(base);
+  if (digits.empty() || !scanner.is_at_end()) {
+    throw_invalid_text(type, text);
+  }
+  uint64_t magnitude = 0;
+  if (std::from_chars(digits.data(), digits.data() + digits.size(), magnitude, base).ec !=
+          std::errc() ||
+      sign * magnitude < std::numeric_limits<std::make_signed_t<Integer>>::min() ||
+      sign * magnitude > std::numeric_limits<Integer>::max()) {
+    throw_out_of_range(type, text);
+  }
+  return Value::from_integer(static_cast<int64_t>(static_cast<Integer>(sign * magnitude)));
+}
+
+double parse_float(std::string_view text, Oid type) {
+  const std::string number(trim_spaces(text));
+  char* end = nullptr;
+  errno = 0;
+  const double value =
+      type == kFloat4 ? std::strtof(number.c_str(), &end) : std::strtod(number.c_str(), &end);
+  if (number.empty() || *end != '\0') {
+    throw_invalid_text(type, text);
+  }
+  // A subnormal result also sets ERANGE, but is valid.
+  if (errno == ERANGE && (value == 0 || std::isinf(value))) {
+    throw_out_of_range(type, text);
+  }
+  return value;
+}
+
+std::string parse_uuid(std::string_view text) {
+  Scanner scanner(text);
+  const bool has_braces = scanner.consume('{');
+  std::string digits;
+  while (absl::ascii_isxdigit(scanner.peek_character())) {
+    digits += scanner.read_character();
+    if (digits.size() % 4 == 0 && digits.size() < 32) {
+      scanner.consume('-');
+    }
+  }
+  if (digits.size() != 32 || scanner.consume('}') != has_braces || !scanner.is_at_end()) {
+    throw_invalid_text(kUuid, text);
+  }
+  return decode_hex(digits);
+}
+
+uint8_t parse_char(std::string_view text) {
+  const bool is_escape = text.size() == 4 && text[0] == '\\' &&
+                         text.find_first_not_of("01234567", 1) == std::string_view::npos;
+  return is_escape ? decode_escape(text)[0] : Scanner(text).peek_character();
+}
+
+Oid parse_type_name(std::string_view text) {
+  static const std::map<std::string, Oid> aliases = {
+      {"int", kInt4}, {"decimal", kNumeric}, {"float", kFloat8}, {"char", kBpchar}};
+  std::string name = convert_to_lower(trim_spaces(text));
+  if (name.ends_with("[]")) {
+    return get_array_type(parse_type_name(name.substr(0, name.find('['))));
+  }
+  const size_t start = name.find('(');
+  if (const size_t end = name.find(')', start);
+      end != std::string::npos && !name.starts_with("float")) {
+    name.erase(start, end + 1 - start);
+  }
+  const auto types = get_all_types();
+  if (const auto type = std::ranges::find(types, name, &TypeInfo::sql_name); type != types.end()) {
+    return type->oid;
+  }
+  if (aliases.contains(name)) {
+    return aliases.at(name);
+  }
+  const std::vector<std::string> names = split_identifiers(name);
+  return resolve_type(names.size() == 1 || names[0] == "pg_catalog" ? names.back() : name).oid;
+}
+
+Value parse_object_name(std::string_view text, Oid alias_type, const FormatOptions& options) {
+  if (text == "-") {
+    return Value::from_integer(kInvalidOid);
+  }
+  if (!text.empty() && std::ranges::all_of(text, absl::ascii_isdigit)) {
+    return parse_integer<Oid>(text, kOid);
+  }
+  if (alias_type == kRegtype) {
+    return Value::from_integer(parse_type_name(text));
+  }
+  if (options.object_names == nullptr) {
+    throw_unsupported(
+        fmt::format("the {} name \"{}\" in this context", format_type(alias_type), text));
+  }
+  return Value::from_integer(options.object_names->resolve_object_name(alias_type, text));
+}
+
+Value parse_vector(std::string_view text, Oid element_type) {
+  std::vector<Value> elements;
+  for (Scanner scanner(trim_spaces(text)); !scanner.is_at_end(); scanner.skip_spaces()) {
+    elements.push_back(
+        parse_text(scanner.read_while(std::not_fn(absl::ascii_isspace)), element_type));
+  }
+  return Value::from_array(std::move(elements), 0);
+}
+
+class ArrayParser {
+ public:
+  explicit ArrayParser(std::string_view text) : text_(text), scanner_(trim_spaces(text)) {}
+
+  Value parse_value(Type element_type, const FormatOptions& options) {
+    int64_t lower_bound = 1;
+    std::optional<int64_t> upper_bound;
+    if (consume_token('[')) {
+      upper_bound = read_bound();
+      if (consume_token(':')) {
+        lower_bound = *std::exchange(upper_bound, read_bound());
+      }
+      check_syntax(consume_token(']'));
+      reject_dimension('[');
+      check_syntax(consume_token('='));
+    }
+    check_syntax(consume_token('{'));
+    reject_dimension('{');
+    std::vector<Value> elements;
+    if (!consume_token('}')) {
+      do {
+        const auto element = read_element();
+        elements.push_back(element ? parse_text(*element, element_type, options) : Value());
+      } while (consume_token(','));
+      check_syntax(consume_token('}'));
+    }
+    check_syntax(scanner_.is_at_end() &&
+                 (!upper_bound || *upper_bound - lower_bound + 1 == std::ssize(elements)));
+    return Value::from_array(std::move(elements), static_cast<int32_t>(lower_bound));
+  }
+
+ private:
+  void check_syntax(bool is_valid) const {
+    if (!is_valid) {
+      throw Error(sql_state::kInvalidTextRepresentation, "malformed array literal: \"{}\"", text_);
+    }
+  }
+
+  bool consume_token(char expected) {
+    scanner_.skip_spaces();
+    return scanner_.consume(expected);
+  }
+
+  void reject_dimension(char opening_bracket) {
+    if (consume_token(opening_bracket)) {
+      throw_unsupported("a multidimensional array");
+    }
+  }
+
+  int64_t read_bound() {
+    const auto bound =
+        scanner_.read_while([](char character) { return character != ':' && character != ']'; });
+    return parse_text(bound, kInt4).get_integer();
+  }
+
+  // Returns nullopt for NULL.
+  std::optional<std::string> read_element() {
+    const bool is_quoted = consume_token('"');
+    const std::string_view delimiters = is_quoted ? "\"" : "\"{},";
+    std::string element;
+    size_t significant_size = 0;
+    bool has_quoting = is_quoted;
+    while (delimiters.find(scanner_.peek_character()) == std::string_view::npos) {
+      const bool is_literal = scanner_.consume('\\') || is_quoted;
+      check_syntax(!scanner_.is_at_end());
+      element += scanner_.read_character();
+      has_quoting |= is_literal;
+      if (is_literal || !absl::ascii_isspace(element.back())) {
+        significant_size = element.size();
+      }
+    }
+    element.resize(significant_size);
+    check_syntax(is_quoted ? scanner_.consume('"') : !element.empty());
+    if (!has_quoting && convert_to_lower(element) == "null") {
+      return std::nullopt;
+    }
+    return element;
+  }
+
+  std::string_view text_;
+  Scanner scanner_;
+};
+
+Value parse_without_typmod(std::string_view text, Oid type, const FormatOptions& options) {
+  const auto require_valid = [&](auto result) {
+    if (!result) {
+      throw_invalid_text(type, text);
+    }
+    return *result;
+  };
+  switch (type) {
+    case kText:
+    case kVarchar:
+    case kBpchar:
+    case kUnknown:
+    case kPgNodeTree:
+      return Value::from_text(text);
+    case kName:
+      return Value::from_text(truncate_name(text));
+    case kChar:
+      return Value::from_integer(parse_char(text));
+    case kBool:
+      return Value::from_bool(require_valid(parse_bool(text)));
+    case kInt2:
+      return parse_integer<int16_t>(text, type);
+    case kInt4:
+      return parse_integer<int32_t>(text, type);
+    case kInt8:
+      return parse_integer<int64_t>(text, type);
+    case kOid:
+    case kXid:
+      return parse_integer<uint32_t>(text, type);
+    case kXid8:
+      return parse_integer<uint64_t>(text, type);
+    case kPgLsn:
+      return Value::from_lsn(require_valid(parse_lsn(text)));
+    case kFloat4:
+    case kFloat8:
+      return Value::from_float(parse_float(text, type));
+    case kNumeric:
+      return parse_numeric(text);
+    case kBytea:
+      return Value::from_bytes(text.starts_with("\\x") ? decode_hex(text.substr(2))
+                                                       : decode_escape(text));
+    case kUuid:
+      return Value::from_bytes(parse_uuid(text));
+    case kDate:
+    case kTime:
+    case kTimestamp:
+    case kTimestamptz:
+      return Value::from_integer(parse_datetime(text, type, options.time_zone));
+    case kInterval:
+      return parse_interval(text).to_value();
+    case kRegclass:
+    case kRegnamespace:
+    case kRegproc:
+    case kRegtype:
+      return parse_object_name(text, type, options);
+    case kInt2Vector:
+    case kOidVector:
+      return parse_vector(text, get_element_type(type));
+    case kVoid:
+      return Value::from_bytes({});
+    default:
+      if (!is_array_type(type)) {
+        throw_unsupported("input of type " + format_type(type));
+      }
+      return ArrayParser(text).parse_value(get_element_type(type), options);
+  }
+}
+
+}  // namespace
+
+Value parse_text(std::string_view text, Type type, const FormatOptions& options) {
+  check_utf8(text);
+  return apply_typmod(parse_without_typmod(text, type.oid, options), type,
+                      CastContext::kAssignment);
+}
+
+std::optional<bool> parse_bool(std::string_view text) {
+  constexpr std::pair<std::string_view, bool> kSpellings[] = {
+      {"true", true},   {"yes", true}, {"on", true},   {"1", true},
+      {"false", false}, {"no", false}, {"off", false}, {"0", false}};
+  const std::string prefix = convert_to_lower(trim_spaces(text));
+  for (const auto& [spelling, value] : kSpellings) {
+    if (!prefix.empty() && prefix != "o" && spelling.starts_with(prefix)) {
+      return value;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace walshift::types

@@ -1,0 +1,172 @@
+#include <fmt/format.h>
+
+#include <charconv>
+#include <cmath>
+
+#include "types/bytea.h"
+#include "types/format.h"
+#include "types/interval.h"
+
+namespace walshift::types {
+namespace {
+
+template <typename Float>
+void append_float(std::string& output, Float value, int extra_digits) {
+  constexpr int kDigits = std::numeric_limits<Float>::digits10;
+  if (!std::isfinite(value)) {
+    output += std::isnan(value) ? "NaN" : value < 0 ? "-Infinity" : "Infinity";
+  } else if (extra_digits <= 0) {
+    output += fmt::format("{:.{}g}", value, std::max(kDigits + extra_digits, 1));
+  } else {
+    const bool is_fixed = value == 0 || (std::abs(value) >= static_cast<Float>(1e-4) &&
+                                         std::abs(value) < std::pow(10.0, kDigits));
+    char buffer[32];
+    output.append(buffer,
+                  std::to_chars(buffer, std::end(buffer), value,
+                                is_fixed ? std::chars_format::fixed : std::chars_format::scientific)
+                      .ptr);
+  }
+}
+
+std::string format_object_name(Oid oid, Oid alias_type, const FormatOptions& options) {
+  std::optional<std::string> name;
+  if (oid == kInvalidOid) {
+    name = "-";
+  } else if (alias_type == kRegtype && find_type(oid) != nullptr) {
+    name = format_type(oid);
+  } else if (alias_type != kRegtype && options.object_names != nullptr) {
+    name = options.object_names->find_object_name(alias_type, oid);
+  }
+  return name.value_or(std::to_string(oid));
+}
+
+// An array escapes a quote or backslash with a backslash, and a record doubles it.
+void append_member(std::string& output, std::string_view text, bool is_in_array) {
+  const char* special = is_in_array ? "{},\"\\ \t\n\r\v\f" : "(),\"\\ \t\n\r\v\f";
+  if (!text.empty() && text.find_first_of(special) == std::string_view::npos &&
+      !(is_in_array && convert_to_lower(text) == "null")) {
+    output += text;
+    return;
+  }
+  output += '"';
+  for (const char character : text) {
+    if (character == '"' || character == '\\') {
+      output += is_in_array ? '\\' : character;
+    }
+    output += character;
+  }
+  output += '"';
+}
+
+void append_array(std::string& output, const Array& array, Oid type, const FormatOptions& options) {
+  const bool is_vector = is_vector_type(type);
+  const Oid element_type = get_element_type(type);
+  if (!is_vector && array.lower_bound != 1) {
+    output += fmt::format("[{}:{}]=", array.lower_bound,
+                          array.lower_bound + std::ssize(array.elements) - 1);
+  }
+  output += is_vector ? "" : "{";
+  const char* separator = "";
+  for (const Value& element : array.elements) {
+    output += std::exchange(separator, is_vector ? " " : ",");
+    if (element.is_null()) {
+      output += "NULL";
+    } else {
+      append_member(output, format_text(element, element_type, options), true);
+    }
+  }
+  output += is_vector ? "" : "}";
+}
+
+void append_record(std::string& output, const Record& record, const FormatOptions& options) {
+  output += '(';
+  for (size_t i = 0; i < record.fields.size(); ++i) {
+    output += i == 0 ? "" : ",";
+    if (!record.fields[i].is_null()) {
+      append_member(output, format_text(record.fields[i], record.field_types[i], options), false);
+    }
+  }
+  output += ')';
+  // Each level of nesting doubles the quotes.
+  check_value_size(output.size());
+}
+
+}  // namespace
+
+void append_text(std::string& output, const Value& value, Oid type, const FormatOptions& options) {
+  switch (type) {
+    case kBool:
+      output += value.get_bool() ? 't' : 'f';
+      break;
+    case kInt2:
+    case kInt4:
+    case kInt8:
+    case kOid:
+    case kXid: {
+      const fmt::format_int digits(value.get_integer());
+      output.append(digits.data(), digits.size());
+      break;
+    }
+    case kXid8:
+      output += std::to_string(static_cast<Xid>(value.get_integer()));
+      break;
+    case kPgLsn:
+      output += format_lsn(value.get_lsn());
+      break;
+    case kFloat4:
+      append_float(output, static_cast<float>(value.get_float()), options.extra_float_digits);
+      break;
+    case kFloat8:
+      append_float(output, value.get_float(), options.extra_float_digits);
+      break;
+    case kChar: {
+      const char text[] = {static_cast<char>(value.get_integer()), '\0'};
+      output += absl::ascii_isascii(text[0]) ? text : encode_escape(text);
+      break;
+    }
+    case kBytea:
+      output.append("\\x").append(encode_hex(value.get_bytes()));
+      break;
+    case kUuid:
+      output += encode_hex(value.get_bytes())
+                    .insert(20, "-")
+                    .insert(16, "-")
+                    .insert(12, "-")
+                    .insert(8, "-");
+      break;
+    case kDate:
+    case kTime:
+    case kTimestamp:
+    case kTimestamptz:
+      append_datetime(output, value.get_integer(), type, options.time_zone);
+      break;
+    case kInterval:
+      append_interval(output, Interval::from_value(value));
+      break;
+    case kRegclass:
+    case kRegnamespace:
+    case kRegproc:
+    case kRegtype:
+      output += format_object_name(static_cast<Oid>(value.get_integer()), type, options);
+      break;
+    case kRecord:
+      append_record(output, value.get_record(), options);
+      break;
+    case kVoid:
+      break;
+    default:
+      if (value.get_kind() == Value::Kind::kArray) {
+        append_array(output, value.get_array(), type, options);
+      } else {
+        output += value.get_text();
+      }
+  }
+}
+
+std::string format_text(const Value& value, Oid type, const FormatOptions& options) {
+  std::string text;
+  append_text(text, value, type, options);
+  return text;
+}
+
+}  // namespace walshift::types

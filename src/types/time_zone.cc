@@ -1,0 +1,84 @@
+#include "types/time_zone.h"
+
+#include <absl/strings/numbers.h>
+
+#include <cmath>
+#include <filesystem>
+#include <map>
+
+#include "types/datetime.h"
+
+namespace walshift::types {
+namespace {
+
+constexpr absl::Time kEpochTime = absl::FromUnixSeconds(kPostgresEpochOffset.count());
+// absl::FixedTimeZone returns UTC for a larger offset.
+constexpr int64_t kMaxOffsetSeconds = 24h / 1s;
+
+// Maps lower-case names to file names. Abseil treats a name as a path, so only these reach it.
+std::map<std::string, std::string> list_zone_names() {
+  const std::filesystem::path directory = "/usr/share/zoneinfo";
+  std::map<std::string, std::string> names;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory, error)) {
+    const std::string name = entry.path().lexically_relative(directory);
+    names.emplace(convert_to_lower(name), name);
+  }
+  return names;
+}
+
+}  // namespace
+
+std::optional<TimeZone> TimeZone::find_by_name(std::string_view name) {
+  const std::string lower_name = convert_to_lower(name);
+  if (lower_name == "utc") {
+    return TimeZone();
+  }
+  static const auto zone_names = list_zone_names();
+  const auto entry = zone_names.find(lower_name);
+  if (absl::TimeZone zone; entry != zone_names.end() && absl::LoadTimeZone(entry->second, &zone)) {
+    return TimeZone(zone);
+  }
+  Scanner scanner(name);
+  if (scanner.consume('<')) {
+    scanner.read_while([](char character) { return character != '>'; });
+    scanner.consume('>');
+  } else {
+    scanner.read_while(absl::ascii_isalpha);
+  }
+  const auto seconds = read_zone_offset(scanner);
+  if (!seconds || !scanner.is_at_end() || std::abs(*seconds) > kMaxOffsetSeconds) {
+    return std::nullopt;
+  }
+  return TimeZone(absl::FixedTimeZone(static_cast<int>(-*seconds)));
+}
+
+std::optional<TimeZone> TimeZone::parse_setting(std::string_view value) {
+  double hours = 0;
+  if (absl::SimpleAtod(std::string(value), &hours) && std::abs(hours * 3600) <= kMaxOffsetSeconds) {
+    return TimeZone(absl::FixedTimeZone(static_cast<int>(hours * 3600)));
+  }
+  return find_by_name(value);
+}
+
+int64_t TimeZone::convert_to_local(WallTime time) const {
+  if (!is_finite_timestamp(time) || zone_ == absl::TimeZone()) {
+    return time;
+  }
+  return time + zone_.At(kEpochTime + absl::Microseconds(time)).offset * kMicrosecondsPerSecond;
+}
+
+WallTime TimeZone::convert_to_utc(int64_t local_time) const {
+  if (!is_finite_timestamp(local_time)) {
+    return local_time;
+  }
+  const int64_t time_of_day = get_time_of_day(local_time);
+  const auto instants =
+      zone_.At(absl::CivilSecond(get_civil_day(local_time)) + time_of_day / kMicrosecondsPerSecond);
+  // PostgreSQL resolves both a skipped and a repeated local time to the later instant.
+  const __int128 seconds = absl::ToInt64Seconds(std::max(instants.pre, instants.post) - kEpochTime);
+  return check_timestamp_range(seconds * kMicrosecondsPerSecond +
+                               time_of_day % kMicrosecondsPerSecond);
+}
+
+}  // namespace walshift::types

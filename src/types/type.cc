@@ -1,0 +1,141 @@
+#include "types/type.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "common/error.h"
+#include "types/typmod.h"
+
+namespace walshift::types {
+namespace {
+
+constexpr std::string_view kUnsupportedTypeNames[] = {
+    "bit",       "box",       "cid",          "cidr",     "circle",   "daterange", "inet",
+    "int4range", "int8range", "json",         "jsonb",    "jsonpath", "line",      "lseg",
+    "macaddr",   "macaddr8",  "money",        "numrange", "path",     "point",     "polygon",
+    "regconfig", "regoper",   "regprocedure", "regrole",  "tid",      "timetz",    "tsquery",
+    "tsrange",   "tstzrange", "tsvector",     "varbit",   "xml"};
+
+std::vector<TypeInfo> make_types() {
+  std::vector<TypeInfo> types = {
+      {kBool, "bool", "boolean", 1, Category::kBoolean, 1000, true},
+      {kBytea, "bytea", "bytea", -1, Category::kUser, 1001},
+      {kChar, "char", "\"char\"", 1, Category::kInternal, 1002},
+      {kName, "name", "name", 64, Category::kString, kNameArray},
+      {kInt8, "int8", "bigint", 8, Category::kNumeric, 1016},
+      {kInt2, "int2", "smallint", 2, Category::kNumeric, kInt2Array},
+      {kInt2Vector, "int2vector", "int2vector", -1, Category::kArray, kInvalidOid, false, kInt2},
+      {kInt4, "int4", "integer", 4, Category::kNumeric, kInt4Array},
+      {kRegproc, "regproc", "regproc", 4, Category::kNumeric, 1008},
+      {kText, "text", "text", -1, Category::kString, kTextArray, true},
+      {kOid, "oid", "oid", 4, Category::kNumeric, kOidArray, true},
+      {kXid, "xid", "xid", 4, Category::kUser, 1011},
+      {kOidVector, "oidvector", "oidvector", -1, Category::kArray, kInvalidOid, false, kOid},
+      {kPgNodeTree, "pg_node_tree", "pg_node_tree", -1, Category::kInternal},
+      {kFloat4, "float4", "real", 4, Category::kNumeric, 1021},
+      {kFloat8, "float8", "double precision", 8, Category::kNumeric, 1022, true},
+      {kUnknown, "unknown", "unknown", -2, Category::kUnknown},
+      {kBpchar, "bpchar", "character", -1, Category::kString, 1014},
+      {kVarchar, "varchar", "character varying", -1, Category::kString, 1015},
+      {kDate, "date", "date", 4, Category::kDatetime, 1182},
+      {kTime, "time", "time without time zone", 8, Category::kDatetime, 1183},
+      {kTimestamp, "timestamp", "timestamp without time zone", 8, Category::kDatetime, 1115},
+      {kTimestamptz, "timestamptz", "timestamp with time zone", 8, Category::kDatetime, 1185, true},
+      {kInterval, "interval", "interval", 16, Category::kTimespan, 1187, true},
+      {kNumeric, "numeric", "numeric", -1, Category::kNumeric, 1231},
+      {kRegclass, "regclass", "regclass", 4, Category::kNumeric, 2210},
+      {kRegtype, "regtype", "regtype", 4, Category::kNumeric, 2211},
+      {kRecord, "record", "record", -1, Category::kPseudo, 2287},
+      {kAny, "any", "\"any\"", 4, Category::kPseudo},
+      {kAnyArray, "anyarray", "anyarray", -1, Category::kPseudo},
+      {kVoid, "void", "void", 4, Category::kPseudo},
+      {kAnyElement, "anyelement", "anyelement", 4, Category::kPseudo},
+      {kAnyNonArray, "anynonarray", "anynonarray", 4, Category::kPseudo},
+      {kUuid, "uuid", "uuid", 16, Category::kUser, 2951},
+      {kPgLsn, "pg_lsn", "pg_lsn", 8, Category::kUser, 3221},
+      {kRegnamespace, "regnamespace", "regnamespace", 4, Category::kNumeric, 4090},
+      {kXid8, "xid8", "xid8", 8, Category::kUser, 271},
+      {kAnyCompatible, "anycompatible", "anycompatible", 4, Category::kPseudo},
+      {kAnyCompatibleArray, "anycompatiblearray", "anycompatiblearray", -1, Category::kPseudo},
+  };
+  for (const TypeInfo& element : std::vector(types)) {
+    if (element.array_type != kInvalidOid) {
+      types.push_back({element.array_type, "_" + element.name, element.sql_name + "[]", -1,
+                       Category::kArray, kInvalidOid, false, element.oid});
+    }
+  }
+  return types;
+}
+
+}  // namespace
+
+std::span<const TypeInfo> get_all_types() {
+  static const std::vector<TypeInfo> types = make_types();
+  return types;
+}
+
+const TypeInfo* find_type(Oid oid) {
+  static const auto types_by_oid = [] {
+    absl::flat_hash_map<Oid, const TypeInfo*> index;
+    for (const TypeInfo& type : get_all_types()) {
+      index[type.oid] = &type;
+    }
+    return index;
+  }();
+  const auto entry = types_by_oid.find(oid);
+  return entry == types_by_oid.end() ? nullptr : entry->second;
+}
+
+const TypeInfo* find_type_by_name(std::string_view name) {
+  const auto types = get_all_types();
+  const auto type = std::ranges::find(types, name, &TypeInfo::name);
+  return type == types.end() ? nullptr : &*type;
+}
+
+const TypeInfo& get_type_info(Oid oid) {
+  const TypeInfo* type = find_type(oid);
+  if (type == nullptr) {
+    throw Error(sql_state::kUndefinedObject, "type with OID {} does not exist", oid);
+  }
+  return *type;
+}
+
+Oid get_element_type(Oid oid) {
+  const TypeInfo* type = find_type(oid);
+  return type == nullptr ? kInvalidOid : type->element_type;
+}
+
+Oid get_array_type(Oid element_type) {
+  const TypeInfo& type = get_type_info(element_type);
+  if (type.array_type == kInvalidOid) {
+    throw_unsupported("an array of type " + type.sql_name);
+  }
+  return type.array_type;
+}
+
+Type resolve_type(std::string_view name, std::span<const int32_t> modifiers, bool is_array) {
+  const TypeInfo* type = find_type_by_name(name);
+  if (type == nullptr) {
+    if (std::ranges::count(kUnsupportedTypeNames, name) > 0) {
+      throw_unsupported(fmt::format("type {}", name));
+    }
+    throw Error(sql_state::kUndefinedObject, "type \"{}\" does not exist", name);
+  }
+  return {is_array ? get_array_type(type->oid) : type->oid, make_typmod(type->oid, modifiers)};
+}
+
+std::string format_type(Type type) {
+  const TypeInfo& info = get_type_info(type.oid);
+  if (type.typmod < 0) {
+    return info.sql_name;
+  }
+  if (info.element_type != kInvalidOid) {
+    return format_type({info.element_type, type.typmod}) + "[]";
+  }
+  std::string name = info.sql_name;
+  return name.insert(std::min(name.find(" with"), name.size()), format_typmod(type));
+}
+
+}  // namespace walshift::types

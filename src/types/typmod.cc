@@ -1,0 +1,130 @@
+#include "types/typmod.h"
+
+#include "common/error.h"
+#include "types/cast.h"
+#include "types/datetime.h"
+#include "types/interval.h"
+#include "types/numeric.h"
+#include "types/text.h"
+
+namespace walshift::types {
+namespace {
+
+constexpr int32_t kMaxStringLength = 10 * 1024 * 1024;
+constexpr int32_t kMaxNumericPrecision = 1000;
+constexpr int32_t kMaxTimePrecision = 6;
+constexpr int32_t kAllIntervalFields = 0x7FFF;
+
+// A numeric typmod holds the precision in its high half and the scale in 11 signed bits.
+int get_precision(int32_t typmod) { return (typmod - kTypmodOffset) >> 16; }
+int get_scale(int32_t typmod) { return (((typmod - kTypmodOffset) & 0x7FF) ^ 0x400) - 0x400; }
+int get_time_precision(int32_t typmod) { return typmod & 0xFFFF; }
+
+Value apply_string_length(Value value, Type type, CastContext context) {
+  const size_t length = type.typmod - kTypmodOffset;
+  const std::string_view text = value.get_text();
+  if (type.oid == kVarchar && text.size() <= length) {
+    return value;
+  }
+  std::string result(get_character_prefix(text, length));
+  if (context != CastContext::kExplicit && remove_padding(text).size() > result.size()) {
+    throw Error(sql_state::kStringDataRightTruncation, "value too long for type {}",
+                format_type(type));
+  }
+  if (type.oid == kBpchar) {
+    result.append(length - count_characters(result), ' ');
+  }
+  return Value::from_text(result);
+}
+
+__int128 round_microseconds(__int128 microseconds, int32_t typmod) {
+  int64_t unit = 1;
+  for (int precision = get_time_precision(typmod); precision < kMaxTimePrecision; ++precision) {
+    unit *= 10;
+  }
+  return (microseconds + (microseconds < 0 ? -unit : unit) / 2) / unit * unit;
+}
+
+}  // namespace
+
+int32_t make_typmod(Oid type, std::span<const int32_t> modifiers) {
+  if (modifiers.empty()) {
+    return kNoTypmod;
+  }
+  if (modifiers.size() > (type == kNumeric || type == kInterval ? 2U : 1U)) {
+    throw Error(sql_state::kInvalidParameterValue, "too many modifiers for type {}",
+                format_type(type));
+  }
+  const auto get_modifier = [&](size_t index, std::string_view name, int minimum, int maximum) {
+    const int32_t modifier = index < modifiers.size() ? modifiers[index] : 0;
+    if (modifier < minimum || modifier > maximum) {
+      throw Error(sql_state::kInvalidParameterValue, "{} {} for type {} must be between {} and {}",
+                  name, modifier, format_type(type), minimum, maximum);
+    }
+    return modifier;
+  };
+  switch (type) {
+    case kVarchar:
+    case kBpchar:
+      return get_modifier(0, "length", 1, kMaxStringLength) + kTypmodOffset;
+    case kNumeric:
+      return (get_modifier(0, "precision", 1, kMaxNumericPrecision) << 16) +
+             (get_modifier(1, "scale", -kMaxNumericPrecision, kMaxNumericPrecision) & 0x7FF) +
+             kTypmodOffset;
+    case kTime:
+    case kTimestamp:
+    case kTimestamptz:
+      return std::min(get_modifier(0, "precision", 0, INT32_MAX), kMaxTimePrecision);
+    case kInterval:
+      if (modifiers[0] != kAllIntervalFields) {
+        throw_unsupported("an interval type with a field restriction");
+      }
+      return kAllIntervalFields << 16 |
+             std::min(get_modifier(1, "precision", 0, INT32_MAX), kMaxTimePrecision);
+    default:
+      throw Error(sql_state::kSyntaxError, "type modifier is not allowed for type \"{}\"",
+                  get_type_info(type).name);
+  }
+}
+
+std::string format_typmod(Type type) {
+  if (type.oid == kNumeric) {
+    return fmt::format("({},{})", get_precision(type.typmod), get_scale(type.typmod));
+  }
+  return fmt::format("({})", is_string_type(type.oid) ? type.typmod - kTypmodOffset
+                                                      : get_time_precision(type.typmod));
+}
+
+Value apply_typmod(Value value, Type type, CastContext context) {
+  if (type.typmod < 0 || value.is_null()) {
+    return value;
+  }
+  if (value.get_kind() == Value::Kind::kArray) {
+    return cast_value(value, type.oid, type, context);
+  }
+  switch (type.oid) {
+    case kVarchar:
+    case kBpchar:
+      return apply_string_length(std::move(value), type, context);
+    case kNumeric:
+      return constrain_numeric(value, get_precision(type.typmod), get_scale(type.typmod));
+    case kTime:
+    case kTimestamp:
+    case kTimestamptz:
+      if (!is_finite_timestamp(value.get_integer())) {
+        return value;
+      }
+      return Value::from_integer(
+          check_timestamp_range(round_microseconds(value.get_integer(), type.typmod)));
+    case kInterval: {
+      const Interval interval = Interval::from_value(value);
+      return make_interval(interval.months, interval.days,
+                           round_microseconds(interval.microseconds, type.typmod))
+          .to_value();
+    }
+    default:
+      return value;
+  }
+}
+
+}  // namespace walshift::types

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "types/type.h"
+
+// The encoding of type modifiers. apply_typmod (types/cast.h) enforces them.
+namespace walshift::types {
+
+// Throws 22023 or 42601 if `modifiers` is invalid for `type`.
+int32_t make_typmod(Oid type, std::span<const int32_t> modifiers);
+
+// Returns the modifiers in parentheses, such as "(10,2)". Requires a typmod.
+std::string format_typmod(Type type);
+
+}  // namespace walshift::types
