@@ -35,6 +35,7 @@ struct Options {
   Lsn committed_lsn = kInvalidLsn;  // Known to be committed, such as the row store's applied LSN.
   Duration heartbeat_interval = 100ms;
   Duration election_timeout = 1200ms;
+  uint64_t max_peer_wal_keep_size = uint64_t{4} << 30;  // Retained for members that lag.
 };
 
 struct Leadership {
@@ -60,10 +61,11 @@ struct PeerStatus {
 struct Status {
   Leadership leadership;
   NodeId upstream_id = kNoNode;  // The node that this one receives WAL from.
+  bool is_voter = false;         // False until peers have confirmed that the local disk is current.
   std::vector<PeerStatus> peers;
 };
 
-// Callbacks run one at a time on the election thread, with no lock held. They may call the
+// Callbacks run one at a time on the replication thread, with no lock held. They may call the
 // Replicator's non-blocking methods, and must neither block nor throw.
 class Listener {
  public:
@@ -102,11 +104,15 @@ class Replicator {
   // Returns true if this node is the primary and no other can have been elected. Lock-free.
   bool has_lease() const;
 
+  // Like has_lease, but waits while an overload delays the renewal. Returns false once this node
+  // is not the primary. Lock-free while the lease is valid; otherwise interruptible.
+  bool wait_for_lease() const;
+
   Status get_status() const;
   Incarnation get_incarnation() const;
 
-  // Makes this node the primary: by leadership transfer if the primary is reachable, else by
-  // election. Blocks the calling task; returns false if `deadline` passes first.
+  // Makes this node the primary by leadership transfer, after an election if there is no
+  // primary. Blocks the calling task; returns false if `deadline` passes first.
   bool promote(TimePoint deadline);
 
   // Sends without blocking. Messages to one node, which may be this one, can be lost but are

@@ -1,0 +1,238 @@
+#pragma once
+
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "consensus/messages.h"
+
+namespace walshift::consensus {
+
+constexpr size_t get_election_quorum(size_t member_count) { return member_count / 2 + 1; }
+
+// Intersects every election quorum, and survives the loss of one disk. Also the lease quorum.
+constexpr size_t get_commit_quorum(size_t member_count) {
+  return member_count == 2 ? 2 : (member_count + 1) / 2;
+}
+
+struct Configuration {
+  struct Member {
+    NodeId id = kNoNode;
+    NodeId upstream_id = kNoNode;  // kNoNode means the primary.
+  };
+
+  NodeId node_id = kNoNode;
+  std::vector<Member> members;          // Includes this node. Lower ids stand for election earlier.
+  Duration heartbeat_interval = 100ms;  // A lease lasts three intervals.
+  Duration election_timeout = 1200ms;   // At least the lease duration.
+  uint64_t random_seed = 0;
+};
+
+struct DurableState {
+  Term term = 0;
+  NodeId voted_for = kNoNode;
+  // The disk may lack votes or WAL that this node once confirmed. True for an empty disk.
+  bool is_recovering = true;
+
+  bool operator==(const DurableState&) const = default;
+};
+
+// The log, disk and network of one node. Methods must not call back into Consensus.
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  virtual wal::LogPosition get_insert_position() const = 0;
+  virtual wal::LogPosition get_flush_position() const = 0;
+  virtual wal::TermHistory get_term_history() const = 0;
+
+  // Appends the term-start record and lets writers append until end_term.
+  virtual void begin_term(Term term) = 0;
+  virtual void end_term() = 0;
+
+  // These two are durable when they return.
+  virtual void truncate_log(Lsn end_lsn) = 0;
+  virtual void save_state(const DurableState& state) = 0;
+
+  // May lose, delay, duplicate or reorder, but never delivers to a process that started later.
+  virtual void send_message(NodeId recipient_id, Message message) = 0;
+
+  virtual void publish_commit_lsn(Lsn commit_lsn) = 0;
+  virtual void publish_lease_expiry(TimePoint lease_expiry) = 0;
+};
+
+// What a node knows about a member, which may be the node itself.
+struct MemberState {
+  NodeId id = kNoNode;
+  NodeId configured_upstream_id = kNoNode;
+  bool is_connected = false;
+
+  // The committed WAL on the member's disk, by the latest report and by the highest one.
+  Lsn durable_lsn = kInvalidLsn;
+  Lsn highest_durable_lsn = kInvalidLsn;
+
+  // Replies to this node's probes.
+  bool has_replied = false;
+  bool has_reported_term_zero = false;
+  bool has_confirmed_term = false;
+
+  // When this node sent the latest request that the member granted.
+  TimePoint pre_vote_requested_at = kNever;
+  TimePoint vote_requested_at = kNever;
+
+  // Maintained by the primary, for its term.
+  struct Progress {
+    Acknowledgment acknowledgment;
+    TimePoint acknowledged_at = kNever;
+    // The primary's log end at sampled_at. It is sampled again when the member has flushed it.
+    Lsn sampled_lsn = kInvalidLsn;
+    TimePoint sampled_at = kNever;
+    bool is_lagging = false;
+  } progress;
+
+  void record_durable_lsn(Lsn lsn) {
+    durable_lsn = lsn;
+    highest_durable_lsn = std::max(highest_durable_lsn, lsn);
+  }
+};
+
+// One node's part of Raft, with pre-vote, leases and leadership transfer. It decides who may write
+// and what is committed; the records themselves travel outside it (docs/replication.md).
+//
+// Deterministic: it reads no clock, and acts only through its Environment. `now` must be read
+// after the event occurred. Not thread-safe.
+class Consensus {
+ public:
+  // `environment` must outlive the Consensus. `commit_lsn` is known to be committed.
+  Consensus(Configuration configuration, Environment& environment, DurableState state,
+            Lsn commit_lsn, TimePoint now);
+
+  void handle_message(NodeId sender_id, const Message& message, TimePoint now);
+  void handle_connection_change(NodeId peer_id, bool is_connected, TimePoint now);
+
+  // Call when the local flush position has advanced.
+  void handle_flush(TimePoint now);
+
+  // Has no effect before get_timer_deadline, which any event may change.
+  void handle_timer(TimePoint now);
+  TimePoint get_timer_deadline() const { return timer_deadline_; }
+
+  // Asks the primary, if one is known, to transfer leadership here. Repeat it until that happens.
+  void request_leadership();
+
+  // Returns the node to stream WAL from, or kNoNode.
+  NodeId get_upstream_id() const;
+
+  // Returns whether the log may be extended to `end` with records from an upstream.
+  bool can_replicate(wal::LogPosition end) const;
+
+  // Reports that the local log is committed up to `commit_lsn`.
+  void advance_commit_lsn(Lsn commit_lsn);
+
+  Term get_term() const { return state_.term; }
+  NodeId get_primary_id() const { return primary_id_; }
+  bool is_primary() const { return primary_id_ == configuration_.node_id; }
+  bool is_recovering() const { return state_.is_recovering; }
+  bool is_voter() const { return is_voter_; }
+  const std::vector<MemberState>& get_members() const { return members_; }
+
+  // Returns the first commit LSN that this node learned, as a voter, from a primary with a lease.
+  // kInvalidLsn until then.
+  Lsn get_catch_up_lsn() const { return catch_up_lsn_; }
+
+ private:
+  struct Transfer {
+    NodeId successor_id = kNoNode;
+    Lsn target_lsn = kInvalidLsn;  // The successor must flush this before the next step.
+    TimePoint deadline = kNever;
+    bool is_log_closed = false;
+  };
+
+  // consensus.cc
+  MemberState& get_member(NodeId id) { return members_[get_member_index(id)]; }
+  size_t get_member_index(NodeId id) const;
+  Duration get_lease_duration() const { return 3 * configuration_.heartbeat_interval; }
+  void save_state();
+  void send_message(NodeId recipient_id, Message message);
+  void broadcast_message(const Message& message);
+  void observe_term(Term term, TimePoint now);
+
+  template <typename Predicate>
+  size_t count_peers(Predicate predicate) const {
+    size_t peer_count = 0;
+    for (const MemberState& member : members_) {
+      peer_count += member.id != configuration_.node_id && predicate(member);
+    }
+    return peer_count;
+  }
+
+  // recovery.cc
+  void process_message(MemberState& sender, const Probe& probe, TimePoint now);
+  void process_message(MemberState& sender, const ProbeReply& reply, TimePoint now);
+  void set_recovery_target(Lsn primary_end_lsn);
+  void try_become_voter(TimePoint now);
+  bool is_disk_verified() const;
+
+  // election.cc
+  void process_message(MemberState& sender, const VoteRequest& request, TimePoint now);
+  void process_message(MemberState& sender, const VoteReply& reply, TimePoint now);
+  bool decide_pre_vote(NodeId candidate_id, const VoteRequest& request, TimePoint now);
+  bool decide_vote(NodeId candidate_id, const VoteRequest& request, TimePoint now);
+  void schedule_election(TimePoint earliest_time);
+  void start_pre_vote(TimePoint now);
+  void start_election(VoteKind kind, TimePoint now);
+  void count_votes(TimePoint now);
+
+  // primary.cc
+  void process_message(MemberState& sender, const Acknowledgment& acknowledgment, TimePoint now);
+  void process_message(MemberState& sender, const TransferRequest& request, TimePoint now);
+  void become_primary(TimePoint now);
+  void step_down(TimePoint now);
+  void run_primary_timer(TimePoint now);
+  void update_lag(MemberState::Progress& progress, TimePoint now) const;
+  void send_heartbeats(TimePoint now);
+  void evaluate_quorum(TimePoint now);
+  bool is_commit_current(TimePoint now) const;
+  void begin_transfer(NodeId successor_id, TimePoint now);
+  void continue_transfer(TimePoint now);
+
+  // standby.cc
+  void process_message(MemberState& sender, const Heartbeat& heartbeat, TimePoint now);
+  void process_message(MemberState& sender, const Resignation& resignation, TimePoint now);
+  void follow_primary(NodeId primary_id, const wal::TermHistory& history);
+  Acknowledgment make_acknowledgment() const;
+
+  const Configuration configuration_;
+  Environment& environment_;
+  std::vector<MemberState> members_;  // In ascending order of id.
+  std::minstd_rand random_;
+
+  DurableState state_;
+  DurableState saved_state_;
+  NodeId primary_id_ = kNoNode;
+  // While a primary is known, the local log is a prefix of the log with this history.
+  wal::TermHistory primary_history_;
+  Lsn commit_lsn_;
+  Lsn catch_up_lsn_ = kInvalidLsn;
+  // The next heartbeat on a primary, the next pre-vote on another voter, else the next probe.
+  TimePoint timer_deadline_;
+
+  const TimePoint started_at_;
+  bool is_voter_ = false;
+  std::optional<Lsn> recovery_target_lsn_;  // In the log of the current term's primary.
+
+  bool is_candidate_ = false;
+  std::optional<TimePoint> pre_vote_started_at_;
+  Term deferred_term_ = 0;  // The latest term for which this node deferred to another candidate.
+
+  TimePoint lease_expiry_ = kNever;
+  Term announced_term_ = 0;  // The latest term whose first commit this node has announced.
+  std::optional<Transfer> transfer_;
+
+  bool is_upstream_lagging_ = false;
+  TimePoint heartbeat_sent_at_ = kNever;     // On the primary's clock.
+  TimePoint granted_lease_expiry_ = kNever;  // Votes are refused until then.
+  TimePoint primary_timeout_at_ = kNever;    // Pre-votes are refused until then.
+};
+
+}  // namespace walshift::consensus

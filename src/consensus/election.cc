@@ -1,0 +1,111 @@
+// Pre-votes and votes, for both the candidate and the voter.
+
+#include "consensus/consensus.h"
+
+namespace walshift::consensus {
+
+void Consensus::schedule_election(TimePoint earliest_time) {
+  const auto member_index = static_cast<int>(get_member_index(configuration_.node_id));
+  timer_deadline_ = std::max(earliest_time, primary_timeout_at_) +
+                    member_index * configuration_.heartbeat_interval / 10;
+}
+
+void Consensus::start_pre_vote(TimePoint now) {
+  const auto retry_percent = static_cast<int>(25 + random_() % 50);
+  timer_deadline_ = now + configuration_.heartbeat_interval * retry_percent / 100;
+  const wal::LogPosition log_end = environment_.get_insert_position();
+  if (is_candidate_) {
+    // The election may be slow rather than split, so it continues beside the next pre-vote.
+    broadcast_message(VoteRequest{state_.term, VoteKind::kVote, now, log_end});
+  }
+  pre_vote_started_at_ = pre_vote_started_at_.value_or(now);
+  broadcast_message(VoteRequest{state_.term + 1, VoteKind::kPreVote, now, log_end});
+  count_votes(now);
+}
+
+void Consensus::start_election(VoteKind kind, TimePoint now) {
+  observe_term(state_.term + 1, now);
+  state_.voted_for = configuration_.node_id;
+  is_candidate_ = true;
+  for (MemberState& member : members_) {
+    member.pre_vote_requested_at = member.vote_requested_at = kNever;
+  }
+  schedule_election(now + configuration_.heartbeat_interval);
+  save_state();
+  broadcast_message(VoteRequest{state_.term, kind, now, environment_.get_insert_position()});
+  count_votes(now);
+}
+
+void Consensus::count_votes(TimePoint now) {
+  // Votes expire, so that a voter that loses its disk knows when they can no longer be counted.
+  const TimePoint oldest_valid_time = now - configuration_.election_timeout * 9 / 10;
+  const size_t quorum = get_election_quorum(members_.size());
+  const auto has_voted = [&](const MemberState& peer) {
+    return peer.vote_requested_at >= oldest_valid_time;
+  };
+  const auto has_pre_voted = [&](const MemberState& peer) {
+    return peer.pre_vote_requested_at >= std::max(oldest_valid_time, *pre_vote_started_at_);
+  };
+  // The first election waits until every member has seen that the cluster is new.
+  const size_t pre_vote_quorum = state_.term == 0 ? members_.size() : quorum;
+  if (is_candidate_ && 1 + count_peers(has_voted) >= quorum) {
+    become_primary(now);
+  } else if (pre_vote_started_at_ && 1 + count_peers(has_pre_voted) >= pre_vote_quorum) {
+    start_election(VoteKind::kVote, now);
+  }
+}
+
+void Consensus::process_message(MemberState& sender, const VoteReply& reply, TimePoint now) {
+  observe_term(reply.term, now);
+  const bool is_pre_vote = reply.request.kind == VoteKind::kPreVote;
+  if (!reply.is_granted || reply.request.term != state_.term + (is_pre_vote ? 1 : 0)) {
+    return;
+  }
+  TimePoint& requested_at = is_pre_vote ? sender.pre_vote_requested_at : sender.vote_requested_at;
+  requested_at = std::max(requested_at, reply.request.sent_at);
+  count_votes(now);
+}
+
+void Consensus::process_message(MemberState& sender, const VoteRequest& request, TimePoint now) {
+  const bool is_granted =
+      is_voter_ && (request.kind == VoteKind::kPreVote ? decide_pre_vote(sender.id, request, now)
+                                                       : decide_vote(sender.id, request, now));
+  send_message(sender.id, VoteReply{state_.term, request, is_granted});
+}
+
+bool Consensus::decide_pre_vote(NodeId candidate_id, const VoteRequest& request, TimePoint now) {
+  const wal::LogPosition log_end = environment_.get_insert_position();
+  if (is_primary() || now < primary_timeout_at_ || request.term <= state_.term ||
+      request.log_end < log_end) {
+    return false;
+  }
+  // With one of four nodes down an election needs every vote, so two candidates always split it.
+  // The worse one defers, but once only, because the other may be unable to reach a quorum.
+  const bool is_candidate_preferred =
+      !pre_vote_started_at_ || request.log_end > log_end || candidate_id < configuration_.node_id;
+  if (is_candidate_preferred && deferred_term_ < request.term) {
+    deferred_term_ = request.term;
+    pre_vote_started_at_.reset();
+    timer_deadline_ = std::max(timer_deadline_, now + configuration_.heartbeat_interval);
+  }
+  return true;
+}
+
+bool Consensus::decide_vote(NodeId candidate_id, const VoteRequest& request, TimePoint now) {
+  if (request.kind != VoteKind::kTransfer && (is_primary() || now < granted_lease_expiry_)) {
+    return false;
+  }
+  observe_term(request.term, now);
+  if (request.term < state_.term || request.log_end < environment_.get_insert_position() ||
+      (state_.voted_for != kNoNode && state_.voted_for != candidate_id)) {
+    return false;
+  }
+  if (state_.voted_for == kNoNode) {
+    state_.voted_for = candidate_id;
+    pre_vote_started_at_.reset();
+    schedule_election(now + get_lease_duration());
+  }
+  return true;
+}
+
+}  // namespace walshift::consensus

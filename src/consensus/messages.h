@@ -1,0 +1,111 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <tuple>
+#include <variant>
+#include <vector>
+
+#include "common/clock.h"
+#include "wal/term_history.h"
+
+// The messages between members. A TimePoint is only ever interpreted by the node whose clock
+// produced it; the other node echoes it. get_fields lists the fields in wire order.
+namespace walshift::consensus {
+
+inline constexpr TimePoint kNever = TimePoint::min();
+
+// Asks a peer what the sender needs to know before it trusts its own disk.
+struct Probe {
+  TimePoint sent_at = kNever;
+
+  auto get_fields() { return std::tie(sent_at); }
+};
+
+struct ProbeReply {
+  TimePoint probe_sent_at = kNever;
+  Term term = 0;
+  bool is_recovering = false;
+  Lsn highest_durable_lsn = kInvalidLsn;  // Committed WAL that the recipient once had on disk.
+
+  auto get_fields() { return std::tie(probe_sent_at, term, is_recovering, highest_durable_lsn); }
+};
+
+enum class VoteKind : uint8_t {
+  kPreVote,  // Changes no state of the voter.
+  kVote,
+  kTransfer,  // The previous primary has resigned, so its lease does not prevent the vote.
+};
+
+struct VoteRequest {
+  Term term = 0;
+  VoteKind kind = VoteKind::kPreVote;
+  TimePoint sent_at = kNever;
+  wal::LogPosition log_end;
+
+  auto get_fields() { return std::tie(term, kind, sent_at, log_end); }
+};
+
+struct VoteReply {
+  Term term = 0;
+  VoteRequest request;
+  bool is_granted = false;
+
+  auto get_fields() { return std::tie(term, request, is_granted); }
+};
+
+struct Heartbeat {
+  Term term = 0;
+  TimePoint sent_at = kNever;
+  Lsn end_lsn = kInvalidLsn;
+  Lsn commit_lsn = kInvalidLsn;
+  bool is_commit_current = false;    // commit_lsn covers every commit acknowledged before sent_at.
+  bool is_upstream_lagging = false;  // Refers to the recipient's configured upstream.
+  wal::TermHistory history;
+  std::vector<Lsn> durable_lsns;  // For each member, in ascending order of id.
+
+  auto get_fields() {
+    return std::tie(term, sent_at, end_lsn, commit_lsn, is_commit_current, is_upstream_lagging,
+                    history, durable_lsns);
+  }
+};
+
+// A standby sends one for each heartbeat and each flush.
+struct Acknowledgment {
+  Term term = 0;
+  TimePoint heartbeat_sent_at = kNever;
+  wal::LogPosition flush_position;
+  NodeId upstream_id = kNoNode;
+  bool is_voter = false;  // If false, it counts toward neither commit nor lease.
+
+  auto get_fields() {
+    return std::tie(term, heartbeat_sent_at, flush_position, upstream_id, is_voter);
+  }
+};
+
+// Asks the primary to make the sender its successor.
+struct TransferRequest {
+  Term term = 0;
+
+  auto get_fields() { return std::tie(term); }
+};
+
+// The primary of `term` has closed its log and given up its lease.
+struct Resignation {
+  Term term = 0;
+  NodeId successor_id = kNoNode;
+
+  auto get_fields() { return std::tie(term, successor_id); }
+};
+
+// The index of an alternative is its wire tag.
+using Message = std::variant<Probe, ProbeReply, VoteRequest, VoteReply, Heartbeat, Acknowledgment,
+                             TransferRequest, Resignation>;
+
+// Appends `message` to `output`.
+void encode_message(Message message, std::string& output);
+
+// Throws 08P01 for malformed input.
+Message decode_message(std::string_view bytes);
+
+}  // namespace walshift::consensus

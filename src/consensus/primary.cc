@@ -1,0 +1,216 @@
+// The primary's duties: heartbeats, the commit LSN, the lease and leadership transfer.
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "consensus/consensus.h"
+
+namespace walshift::consensus {
+namespace {
+
+// Returns the highest value that the acknowledgments of a commit quorum have reached.
+template <typename T, typename Projection>
+T find_quorum_value(const std::vector<MemberState>& members, T lowest_value, Projection get_value) {
+  absl::InlinedVector<T, 8> values;
+  for (const MemberState& member : members) {
+    const Acknowledgment& acknowledgment = member.progress.acknowledgment;
+    values.push_back(acknowledgment.is_voter ? get_value(acknowledgment) : lowest_value);
+  }
+  std::ranges::sort(values, std::greater());
+  return values[get_commit_quorum(members.size()) - 1];
+}
+
+}  // namespace
+
+void Consensus::become_primary(TimePoint now) {
+  step_down(now);
+  primary_id_ = configuration_.node_id;
+  environment_.begin_term(state_.term);
+  primary_history_ = environment_.get_term_history();
+  for (MemberState& member : members_) {
+    member.progress = {.acknowledged_at = now, .sampled_at = now};
+  }
+  run_primary_timer(now);
+}
+
+// Ends this node's leadership, candidacy or pre-vote.
+void Consensus::step_down(TimePoint now) {
+  is_candidate_ = false;
+  pre_vote_started_at_.reset();
+  if (!is_primary()) {
+    return;
+  }
+  environment_.end_term();
+  lease_expiry_ = kNever;
+  environment_.publish_lease_expiry(lease_expiry_);
+  primary_id_ = kNoNode;
+  transfer_.reset();
+  for (MemberState& member : members_) {
+    member.progress = {};
+  }
+  schedule_election(now + get_lease_duration());
+}
+
+void Consensus::run_primary_timer(TimePoint now) {
+  timer_deadline_ = now + configuration_.heartbeat_interval;
+  // Safety rests on the lease, so this timeout can be long enough to outlast an overload.
+  const TimePoint stall_threshold = now - 2 * configuration_.election_timeout;
+  const size_t responsive_peer_count = count_peers(
+      [&](const MemberState& peer) { return peer.progress.acknowledged_at > stall_threshold; });
+  if (1 + responsive_peer_count < get_commit_quorum(members_.size())) {
+    step_down(now);
+    return;
+  }
+  evaluate_quorum(now);
+  for (MemberState& member : members_) {
+    update_lag(member.progress, now);
+  }
+  if (get_member(configuration_.node_id).progress.sampled_at < stall_threshold) {
+    // The local disk has stalled, and no commit is acknowledged before it is durable here.
+    const auto successor = std::ranges::find_if(members_, [](const MemberState& member) {
+      return member.progress.acknowledgment.is_voter && !member.progress.is_lagging;
+    });
+    if (successor != members_.end()) {
+      begin_transfer(successor->id, now);
+    }
+  }
+  send_heartbeats(now);
+  continue_transfer(now);
+}
+
+// The two thresholds differ, so that a cascading standby does not alternate between upstreams.
+void Consensus::update_lag(MemberState::Progress& progress, TimePoint now) const {
+  const Duration lag = now - progress.sampled_at;
+  if (progress.acknowledgment.flush_position.lsn >= progress.sampled_lsn) {
+    progress.is_lagging &= lag > 2 * configuration_.heartbeat_interval;
+    progress.sampled_lsn = environment_.get_insert_position().lsn;
+    progress.sampled_at = now;
+  } else if (lag > configuration_.election_timeout * 3 / 4) {
+    progress.is_lagging = true;
+  }
+}
+
+void Consensus::send_heartbeats(TimePoint now) {
+  Heartbeat heartbeat{.term = state_.term,
+                      .sent_at = now,
+                      .end_lsn = environment_.get_insert_position().lsn,
+                      .commit_lsn = commit_lsn_,
+                      .is_commit_current = is_commit_current(now),
+                      .history = primary_history_};
+  for (const MemberState& member : members_) {
+    heartbeat.durable_lsns.push_back(member.durable_lsn);
+  }
+  for (const MemberState& member : members_) {
+    if (member.id != configuration_.node_id) {
+      heartbeat.is_upstream_lagging = member.configured_upstream_id != kNoNode &&
+                                      get_member(member.configured_upstream_id).progress.is_lagging;
+      send_message(member.id, heartbeat);
+    }
+  }
+}
+
+void Consensus::process_message(MemberState& sender, const Acknowledgment& acknowledgment,
+                                TimePoint now) {
+  observe_term(acknowledgment.term, now);
+  const wal::LogPosition& position = acknowledgment.flush_position;
+  if (!is_primary() || acknowledgment.term != state_.term || position.lsn == kInvalidLsn ||
+      position.lsn > environment_.get_insert_position().lsn ||
+      position.term != primary_history_.get_term_at(position.lsn)) {
+    return;
+  }
+  sender.progress.acknowledgment = acknowledgment;
+  // A recovering peer counts here: it needs this primary in order to become a voter.
+  sender.progress.acknowledged_at = now;
+  evaluate_quorum(now);
+  continue_transfer(now);
+}
+
+void Consensus::evaluate_quorum(TimePoint now) {
+  get_member(configuration_.node_id).progress.acknowledgment = {
+      state_.term, now, environment_.get_flush_position(), kNoNode, true};
+
+  const Lsn quorum_lsn = find_quorum_value(
+      members_, kInvalidLsn, [](const auto& report) { return report.flush_position.lsn; });
+  // Records of earlier terms commit only with one of this term (Raft, section 5.4.2).
+  if (primary_history_.get_term_at(quorum_lsn) == state_.term) {
+    advance_commit_lsn(quorum_lsn);
+  }
+  for (MemberState& member : members_) {
+    if (const Acknowledgment& report = member.progress.acknowledgment; report.term == state_.term) {
+      member.record_durable_lsn(std::min(report.flush_position.lsn, commit_lsn_));
+    }
+  }
+
+  // The lease ends a tenth earlier here than on the standbys, to allow for clock drift.
+  const TimePoint confirmed_at = find_quorum_value(
+      members_, kNever, [](const auto& report) { return report.heartbeat_sent_at; });
+  const TimePoint lease_expiry =
+      members_.size() == 1 ? kNoDeadline : confirmed_at + get_lease_duration() * 9 / 10;
+  if (lease_expiry > lease_expiry_) {
+    lease_expiry_ = lease_expiry;
+    environment_.publish_lease_expiry(lease_expiry);
+  }
+
+  if (is_commit_current(now) && announced_term_ < state_.term) {
+    announced_term_ = state_.term;
+    catch_up_lsn_ = catch_up_lsn_ == kInvalidLsn ? commit_lsn_ : catch_up_lsn_;
+    send_heartbeats(now);  // Standbys that have just started are waiting for their catch-up LSN.
+  }
+}
+
+bool Consensus::is_commit_current(TimePoint now) const {
+  return now < lease_expiry_ && primary_history_.get_term_at(commit_lsn_) == state_.term;
+}
+
+void Consensus::process_message(MemberState& sender, const TransferRequest& request,
+                                TimePoint now) {
+  if (is_primary() && request.term == state_.term) {
+    begin_transfer(sender.id, now);
+    continue_transfer(now);
+  }
+}
+
+void Consensus::begin_transfer(NodeId successor_id, TimePoint now) {
+  // A commit quorum can be too small to elect the successor. Resigning would then stop all writes.
+  const size_t voter_count = 1 + count_peers([&](const MemberState& peer) {
+                               return peer.is_connected && peer.progress.acknowledgment.is_voter &&
+                                      peer.progress.acknowledged_at + get_lease_duration() > now;
+                             });
+  if (!transfer_ && voter_count >= get_election_quorum(members_.size())) {
+    transfer_ = {successor_id, environment_.get_insert_position().lsn, now + get_lease_duration()};
+  }
+}
+
+// The successor must reach the log end twice: first while writes continue, to show that it is fast
+// enough, and then with the log closed.
+void Consensus::continue_transfer(TimePoint now) {
+  if (!transfer_) {
+    return;
+  }
+  const Lsn successor_lsn =
+      get_member(transfer_->successor_id).progress.acknowledgment.flush_position.lsn;
+  if (!transfer_->is_log_closed) {
+    if (now >= transfer_->deadline) {
+      transfer_.reset();
+      return;
+    }
+    if (successor_lsn < transfer_->target_lsn) {
+      return;
+    }
+    environment_.end_term();
+    transfer_ = {transfer_->successor_id, environment_.get_insert_position().lsn,
+                 now + get_lease_duration(), true};
+  }
+  const bool is_successor_ready = successor_lsn >= transfer_->target_lsn;
+  if (is_successor_ready || now >= transfer_->deadline) {
+    // A closed term cannot be reopened, so after a timeout this node succeeds itself.
+    const Resignation resignation{
+        state_.term, is_successor_ready ? transfer_->successor_id : configuration_.node_id};
+    step_down(now);
+    broadcast_message(resignation);
+    process_message(get_member(configuration_.node_id), resignation, now);
+  }
+}
+
+}  // namespace walshift::consensus

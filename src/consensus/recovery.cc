@@ -1,0 +1,70 @@
+// Decides when a node that has started may vote and acknowledge. Raft assumes that disks never
+// forget; an empty or restored disk does, so each node first checks its own against its peers.
+
+#include "consensus/consensus.h"
+
+namespace walshift::consensus {
+
+void Consensus::process_message(MemberState& sender, const Probe& probe, TimePoint /*now*/) {
+  send_message(sender.id, ProbeReply{probe.sent_at, state_.term, state_.is_recovering,
+                                     sender.highest_durable_lsn});
+}
+
+void Consensus::process_message(MemberState& sender, const ProbeReply& reply, TimePoint now) {
+  observe_term(reply.term, now);
+  // Committed WAL is never truncated, so a shorter log means an older disk.
+  if (reply.highest_durable_lsn > environment_.get_flush_position().lsn && !state_.is_recovering) {
+    step_down(now);
+    state_.is_recovering = true;
+    is_voter_ = false;
+    timer_deadline_ = now;
+    save_state();
+  }
+  sender.has_replied = true;
+  sender.has_reported_term_zero |= reply.term == 0;
+  // A forgotten vote can be counted for one election timeout (count_votes). After that, the term
+  // of any election that it helped to win is known to the other voters of that election.
+  sender.has_confirmed_term |=
+      !reply.is_recovering && reply.probe_sent_at >= started_at_ + configuration_.election_timeout;
+  try_become_voter(now);
+}
+
+void Consensus::set_recovery_target(Lsn primary_end_lsn) {
+  const bool intersects_every_election =
+      count_peers([](const MemberState& peer) { return peer.has_confirmed_term; }) >
+      members_.size() - get_election_quorum(members_.size());
+  if (state_.is_recovering && !recovery_target_lsn_ && intersects_every_election) {
+    recovery_target_lsn_ = primary_end_lsn;
+  }
+}
+
+bool Consensus::is_disk_verified() const {
+  if (!state_.is_recovering || members_.size() == 1) {
+    return 1 + count_peers([](const MemberState& peer) { return peer.has_replied; }) >=
+           get_election_quorum(members_.size());
+  }
+  if (state_.term == 0) {
+    // In a new cluster there is nothing to forget. Only all members together can prove that.
+    return 1 + count_peers([](const MemberState& peer) { return peer.has_reported_term_zero; }) ==
+           members_.size();
+  }
+  return recovery_target_lsn_ && environment_.get_flush_position().lsn >= *recovery_target_lsn_;
+}
+
+void Consensus::try_become_voter(TimePoint now) {
+  if (is_voter_ || !is_disk_verified()) {
+    return;
+  }
+  is_voter_ = true;
+  state_.is_recovering = false;
+  recovery_target_lsn_.reset();
+  if (state_.voted_for == kNoNode) {
+    state_.voted_for = configuration_.node_id;  // Abstains, in case it has forgotten a vote.
+  }
+  save_state();
+  const bool defers_to_first_member =
+      state_.term == 0 && get_member_index(configuration_.node_id) > 0;
+  schedule_election(defers_to_first_member ? now + configuration_.election_timeout : now);
+}
+
+}  // namespace walshift::consensus

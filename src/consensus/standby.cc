@@ -1,0 +1,96 @@
+// A standby's duties: following the primary, truncation and the choice of upstream.
+
+#include "common/check.h"
+#include "consensus/consensus.h"
+
+namespace walshift::consensus {
+
+void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat, TimePoint now) {
+  observe_term(heartbeat.term, now);
+  if (heartbeat.term < state_.term) {
+    send_message(sender.id, Acknowledgment{.term = state_.term});  // Deposes the sender.
+    return;
+  }
+  if (primary_id_ != sender.id) {
+    WALSHIFT_CHECK(primary_id_ == kNoNode);
+    step_down(now);
+    follow_primary(sender.id, heartbeat.history);
+  }
+  heartbeat_sent_at_ = std::max(heartbeat_sent_at_, heartbeat.sent_at);
+  granted_lease_expiry_ = now + get_lease_duration();
+  primary_timeout_at_ = now + configuration_.election_timeout;
+  is_upstream_lagging_ = heartbeat.is_upstream_lagging;
+  if (heartbeat.durable_lsns.size() == members_.size()) {
+    for (size_t index = 0; index < members_.size(); ++index) {
+      members_[index].record_durable_lsn(heartbeat.durable_lsns[index]);
+    }
+  }
+  advance_commit_lsn(std::min(heartbeat.commit_lsn, environment_.get_insert_position().lsn));
+
+  set_recovery_target(heartbeat.end_lsn);
+  try_become_voter(now);
+  if (is_voter_) {
+    schedule_election(now);
+    if (catch_up_lsn_ == kInvalidLsn && heartbeat.is_commit_current) {
+      catch_up_lsn_ = heartbeat.commit_lsn;
+    }
+  }
+  send_message(sender.id, make_acknowledgment());
+}
+
+void Consensus::follow_primary(NodeId primary_id, const wal::TermHistory& history) {
+  primary_id_ = primary_id;
+  primary_history_ = history;
+  save_state();
+  const Lsn end_lsn = environment_.get_insert_position().lsn;
+  // The primary's own term is still growing, so no record of that term diverges.
+  const Lsn common_end_lsn =
+      environment_.get_term_history().find_common_end(end_lsn, history, kMaxLsn);
+  if (common_end_lsn < end_lsn) {
+    WALSHIFT_CHECK(common_end_lsn >= commit_lsn_);
+    environment_.truncate_log(common_end_lsn);
+  }
+}
+
+void Consensus::process_message(MemberState& /*sender*/, const Resignation& resignation,
+                                TimePoint now) {
+  if (resignation.term != state_.term || !is_voter_) {
+    return;
+  }
+  primary_id_ = kNoNode;
+  granted_lease_expiry_ = primary_timeout_at_ = now;
+  if (resignation.successor_id == configuration_.node_id) {
+    start_election(VoteKind::kTransfer, now);
+  } else {
+    schedule_election(now + get_lease_duration());
+  }
+}
+
+Acknowledgment Consensus::make_acknowledgment() const {
+  return {state_.term, heartbeat_sent_at_, environment_.get_flush_position(), get_upstream_id(),
+          is_voter_};
+}
+
+void Consensus::request_leadership() {
+  if (is_voter_ && primary_id_ != kNoNode && !is_primary()) {
+    send_message(primary_id_, TransferRequest{state_.term});
+  }
+}
+
+NodeId Consensus::get_upstream_id() const {
+  if (primary_id_ == kNoNode || is_primary()) {
+    return kNoNode;
+  }
+  const NodeId configured_id =
+      members_[get_member_index(configuration_.node_id)].configured_upstream_id;
+  const bool can_cascade = configured_id != kNoNode && !is_upstream_lagging_ &&
+                           members_[get_member_index(configured_id)].is_connected;
+  return can_cascade ? configured_id : primary_id_;
+}
+
+bool Consensus::can_replicate(wal::LogPosition end) const {
+  return primary_id_ != kNoNode && !is_primary() &&
+         primary_history_.get_term_at(end.lsn) == end.term;
+}
+
+}  // namespace walshift::consensus

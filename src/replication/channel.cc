@@ -1,0 +1,180 @@
+#include "replication/channel.h"
+
+#include <algorithm>
+
+#include "common/bytes.h"
+#include "common/crypto.h"
+#include "common/log.h"
+#include "wal/record.h"
+
+namespace walshift::replication {
+namespace {
+
+constexpr std::string_view kMagic = "WALSHIFT";
+constexpr uint32_t kProtocolVersion = 1;
+constexpr size_t kNonceSize = 32;
+constexpr size_t kMaxHandshakeFrameSize = 256;
+constexpr size_t kMaxFrameSize = wal::kMaxPayloadSize + 1024;
+constexpr size_t kMinBufferSize = size_t{8} << 10;
+constexpr size_t kMaxIdleBufferSize = size_t{4} << 20;
+constexpr size_t kWriteChunkSize = size_t{64} << 10;
+
+// `role` keeps one side's proof from being reflected as the other's.
+std::string compute_proof(const Options& options, std::string_view role,
+                          const std::string& transcript) {
+  return compute_hmac_sha256(options.peer_secret, std::string(role) + transcript);
+}
+
+}  // namespace
+
+const Member& get_member(const Options& options, NodeId id) {
+  const auto member = std::ranges::find(options.members, id, &Member::id);
+  if (member == options.members.end()) {
+    throw Error(sql_state::kConfigFileError, "node id {} is not a member of the cluster", id);
+  }
+  return *member;
+}
+
+void append_frame(std::string& output, std::string_view payload) {
+  ByteWriter(output).write_fixed(static_cast<uint32_t>(payload.size()));
+  output.append(payload);
+}
+
+Channel Channel::connect(runtime::EventLoop& loop, const Options& options, Incarnation incarnation,
+                         NodeId peer_id, ChannelPurpose purpose) {
+  const runtime::Address address =
+      runtime::parse_address(get_member(options, peer_id).peer_address);
+  Channel channel(runtime::Socket::connect(loop, address, make_deadline(options.election_timeout)));
+  channel.peer_id_ = peer_id;
+  channel.purpose_ = purpose;
+  std::string transcript = channel.write_hello(options, incarnation);
+  transcript += channel.read_hello(options);
+  channel.write_frame(compute_proof(options, "client", transcript), {}, options.election_timeout);
+  channel.verify_proof(options, compute_proof(options, "server", transcript));
+  return channel;
+}
+
+Channel Channel::accept(runtime::Socket socket, const Options& options, Incarnation incarnation) {
+  Channel channel(std::move(socket));
+  std::string transcript = channel.read_hello(options);
+  transcript += channel.write_hello(options, incarnation);
+  channel.verify_proof(options, compute_proof(options, "client", transcript));
+  channel.write_frame(compute_proof(options, "server", transcript), {}, options.election_timeout);
+  return channel;
+}
+
+std::string Channel::write_hello(const Options& options, Incarnation incarnation) {
+  std::string hello(kMagic);
+  ByteWriter writer(hello);
+  writer.write_fixed(kProtocolVersion);
+  writer.write_fixed(options.system_identifier);
+  writer.write_fixed(options.node_id);
+  writer.write_fixed(peer_id_);
+  writer.write_fixed(incarnation);
+  writer.write_fixed(purpose_);
+  writer.write_bytes(generate_random_bytes(kNonceSize));
+  write_frame(hello, {}, options.election_timeout);
+  return hello;
+}
+
+std::string Channel::read_hello(const Options& options) {
+  std::string hello(read_frame(options.election_timeout));
+  ByteReader reader(hello, sql_state::kProtocolViolation);
+  if (reader.read_bytes(kMagic.size()) != kMagic) {
+    throw Error(sql_state::kProtocolViolation, "peer does not speak the Walshift peer protocol");
+  }
+  if (const auto version = reader.read_fixed<uint32_t>(); version != kProtocolVersion) {
+    throw Error(sql_state::kProtocolViolation, "peer has protocol version {}, expected {}", version,
+                kProtocolVersion);
+  }
+  if (const auto identifier = reader.read_fixed<uint64_t>();
+      identifier != options.system_identifier) {
+    throw Error(sql_state::kInvalidAuthorizationSpecification,
+                "peer has system_identifier {}, expected {}", identifier,
+                options.system_identifier);
+  }
+  const auto sender_id = reader.read_fixed<NodeId>();
+  const auto recipient_id = reader.read_fixed<NodeId>();
+  if (recipient_id != options.node_id || sender_id == options.node_id ||
+      (peer_id_ != kNoNode && sender_id != peer_id_) ||
+      std::ranges::count(options.members, sender_id, &Member::id) == 0) {
+    throw Error(sql_state::kInvalidAuthorizationSpecification,
+                "node id {} received an unexpected handshake from node id {} to node id {}",
+                options.node_id, sender_id, recipient_id);
+  }
+  peer_id_ = sender_id;
+  peer_incarnation_ = reader.read_fixed<Incarnation>();
+  purpose_ = reader.read_fixed<ChannelPurpose>();
+  return hello;
+}
+
+void Channel::verify_proof(const Options& options, std::string_view expected_proof) {
+  if (!are_secrets_equal(read_frame(options.election_timeout), expected_proof)) {
+    throw Error(sql_state::kInvalidAuthorizationSpecification,
+                "peer authentication failed for node id {}: the peer secrets differ", peer_id_);
+  }
+  is_authenticated_ = true;
+}
+
+std::string_view Channel::read_frame(Duration idle_timeout) {
+  fill_input(sizeof(uint32_t), idle_timeout);
+  const size_t size =
+      ByteReader(std::string_view(input_).substr(input_start_)).read_fixed<uint32_t>();
+  input_start_ += sizeof(uint32_t);
+  const size_t max_size = is_authenticated_ ? kMaxFrameSize : kMaxHandshakeFrameSize;
+  if (size > max_size) {
+    throw Error(sql_state::kProtocolViolation, "peer frame size {} exceeds the limit of {} bytes",
+                size, max_size);
+  }
+  fill_input(size, idle_timeout);
+  input_start_ += size;
+  return std::string_view(input_).substr(input_start_ - size, size);
+}
+
+void Channel::fill_input(size_t size, Duration idle_timeout) {
+  if (input_end_ - input_start_ >= size) {
+    return;
+  }
+  std::memmove(input_.data(), input_.data() + input_start_, input_end_ - input_start_);
+  input_end_ -= std::exchange(input_start_, 0);
+  if (input_.size() < size || input_.size() > kMaxIdleBufferSize) {
+    input_.resize(size + kMinBufferSize);
+    input_.shrink_to_fit();
+  }
+  TimePoint deadline = make_deadline(idle_timeout);
+  while (input_end_ < size) {
+    const size_t byte_count = socket_.read_some(std::span(input_).subspan(input_end_), deadline);
+    if (byte_count == 0) {
+      throw Error(sql_state::kConnectionFailure, "peer closed the connection");
+    }
+    input_end_ += byte_count;
+    // Only an authenticated peer may extend the deadline by sending slowly.
+    if (is_authenticated_) {
+      deadline = make_deadline(idle_timeout);
+    }
+  }
+}
+
+void Channel::write_frame(std::string_view header, std::string_view body, Duration idle_timeout) {
+  // One system call for a small frame, and no copy of a large one.
+  const std::string_view body_prefix = body.substr(0, kWriteChunkSize / 2);
+  output_.clear();
+  ByteWriter(output_).write_fixed(static_cast<uint32_t>(header.size() + body.size()));
+  write_bytes(output_.append(header).append(body_prefix), idle_timeout);
+  write_bytes(body.substr(body_prefix.size()), idle_timeout);
+}
+
+void Channel::write_bytes(std::string_view bytes, Duration idle_timeout) {
+  for (size_t offset = 0; offset < bytes.size(); offset += kWriteChunkSize) {
+    socket_.write_all(bytes.substr(offset, kWriteChunkSize), make_deadline(idle_timeout));
+  }
+}
+
+void FailureLog::report_failure(std::string_view operation, const Error& error) {
+  if (error.get_state() != sql_state::kAdminShutdown && error.get_message() != previous_message_) {
+    previous_message_ = error.get_message();
+    log_warning("{} failed: {}", operation, previous_message_);
+  }
+}
+
+}  // namespace walshift::replication

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "replication/replicator.h"
+#include "runtime/socket.h"
+
+namespace walshift::replication {
+
+// Returns the member of `options` with `id`. Throws F0000 if there is none.
+const Member& get_member(const Options& options, NodeId id);
+
+enum class ChannelPurpose : uint8_t { kControl, kWalStream };
+
+// Appends to `output` a frame with `payload`.
+void append_frame(std::string& output, std::string_view payload);
+
+// A connection between two members that have proved to each other that they know the peer secret.
+// It carries frames: a 4-byte size and a payload. Socket's threading rules and errors apply.
+class Channel {
+ public:
+  // Both run the handshake. They throw 28000 if the peer is not the expected member of this
+  // cluster, and 08P01 if it speaks another protocol.
+  static Channel connect(runtime::EventLoop& loop, const Options& options, Incarnation incarnation,
+                         NodeId peer_id, ChannelPurpose purpose);
+  static Channel accept(runtime::Socket socket, const Options& options, Incarnation incarnation);
+
+  // Returns the next payload, which is valid until the next call. Throws if no byte arrives for
+  // `idle_timeout`.
+  std::string_view read_frame(Duration idle_timeout);
+
+  // Sends one frame whose payload is `header` followed by `body`.
+  void write_frame(std::string_view header, std::string_view body, Duration idle_timeout);
+
+  // Sends bytes that are already framed. Throws if the peer stops reading for `idle_timeout`.
+  void write_bytes(std::string_view bytes, Duration idle_timeout);
+
+  void shut_down() { socket_.shut_down(); }
+
+  NodeId get_peer_id() const { return peer_id_; }
+  Incarnation get_peer_incarnation() const { return peer_incarnation_; }
+  ChannelPurpose get_purpose() const { return purpose_; }
+
+ private:
+  explicit Channel(runtime::Socket socket) : socket_(std::move(socket)) {}
+
+  // Both return the hello message, which the proofs cover.
+  std::string write_hello(const Options& options, Incarnation incarnation);
+  std::string read_hello(const Options& options);
+  void verify_proof(const Options& options, std::string_view expected_proof);
+  void fill_input(size_t size, Duration idle_timeout);
+
+  runtime::Socket socket_;
+  NodeId peer_id_ = kNoNode;
+  Incarnation peer_incarnation_ = 0;
+  ChannelPurpose purpose_ = ChannelPurpose::kControl;
+  bool is_authenticated_ = false;
+  std::string output_;
+  std::string input_;  // The unread bytes are [input_start_, input_end_).
+  size_t input_start_ = 0;
+  size_t input_end_ = 0;
+};
+
+// Logs the failures of an operation that is retried, omitting repetitions. Not thread-safe.
+class FailureLog {
+ public:
+  void report_failure(std::string_view operation, const Error& error);
+
+ private:
+  std::string previous_message_;
+};
+
+}  // namespace walshift::replication

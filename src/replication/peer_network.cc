@@ -1,0 +1,112 @@
+#include "replication/peer_network.h"
+
+namespace walshift::replication {
+namespace {
+
+constexpr size_t kMaxQueuedSize = size_t{16} << 20;
+
+}  // namespace
+
+struct PeerNetwork::Connection {
+  Channel channel;
+  std::string queued_frames;
+  std::weak_ptr<runtime::Task> writer;
+  bool is_closed = false;
+
+  void wake_writer() const {
+    if (const auto task = writer.lock()) {
+      task->unpark();
+    }
+  }
+};
+
+PeerNetwork::PeerNetwork(runtime::EventLoop& loop, const Options& options, Incarnation incarnation,
+                         Callbacks callbacks)
+    : loop_(loop), options_(options), incarnation_(incarnation), callbacks_(std::move(callbacks)) {}
+
+void PeerNetwork::start() {
+  for (const Member& member : options_.members) {
+    if (member.id > options_.node_id) {
+      loop_.spawn([this, &member] { run_connector(member); });
+    }
+  }
+}
+
+void PeerNetwork::run_connector(const Member& peer) {
+  FailureLog failure_log;
+  while (true) {
+    try {
+      serve_channel(
+          Channel::connect(loop_, options_, incarnation_, peer.id, ChannelPurpose::kControl));
+    } catch (const Error& error) {
+      failure_log.report_failure(fmt::format("connection to peer \"{}\"", peer.name), error);
+    }
+    runtime::sleep_for(options_.heartbeat_interval / 2);
+  }
+}
+
+void PeerNetwork::serve_channel(Channel channel) {
+  const NodeId peer_id = channel.get_peer_id();
+  if (const auto previous = connections_.find(peer_id); previous != connections_.end()) {
+    close_connection(*previous->second);
+  }
+  const auto connection = std::make_shared<Connection>(Connection{std::move(channel)});
+  connections_[peer_id] = connection.get();
+  connection->writer = loop_.spawn([this, connection] { run_writer(*connection); });
+  callbacks_.on_connection_changed(peer_id, connection->channel.get_peer_incarnation(), true);
+  try {
+    while (true) {
+      const std::string_view payload = connection->channel.read_frame(options_.election_timeout);
+      if (connection->is_closed) {
+        // Delivering this frame could reorder it with those of the next connection.
+        throw Error(sql_state::kConnectionFailure, "connection was replaced by a newer one");
+      }
+      if (!payload.empty()) {
+        callbacks_.on_frame_received(peer_id, payload);
+      }
+      runtime::yield_if_due();
+    }
+  } catch (const Error&) {
+    close_connection(*connection);
+    throw;
+  }
+}
+
+void PeerNetwork::run_writer(Connection& connection) const {
+  std::string frames;
+  try {
+    while (!connection.is_closed) {
+      if (!runtime::Task::get_current().wait_until(
+              [&] { return connection.is_closed || !connection.queued_frames.empty(); },
+              make_deadline(options_.election_timeout / 4))) {
+        append_frame(connection.queued_frames, {});  // A keepalive.
+      }
+      frames.clear();
+      frames.swap(connection.queued_frames);
+      connection.channel.write_bytes(frames, options_.election_timeout);
+    }
+  } catch (const Error&) {
+    connection.channel.shut_down();  // The reader reports the failure.
+  }
+}
+
+void PeerNetwork::close_connection(Connection& connection) {
+  if (std::exchange(connection.is_closed, true)) {
+    return;
+  }
+  Channel& channel = connection.channel;
+  channel.shut_down();
+  connection.wake_writer();
+  connections_.erase(channel.get_peer_id());
+  callbacks_.on_connection_changed(channel.get_peer_id(), channel.get_peer_incarnation(), false);
+}
+
+void PeerNetwork::send_frame(NodeId peer_id, std::string_view payload) {
+  const auto entry = connections_.find(peer_id);
+  if (entry != connections_.end() && entry->second->queued_frames.size() < kMaxQueuedSize) {
+    append_frame(entry->second->queued_frames, payload);
+    entry->second->wake_writer();
+  }
+}
+
+}  // namespace walshift::replication

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "replication/channel.h"
+
+namespace walshift::replication {
+
+// Keeps one control channel to each peer; the member with the lower id connects. Use it only on
+// the thread of its event loop, and stop that loop before destroying it.
+class PeerNetwork {
+ public:
+  struct Callbacks {
+    std::function<void(NodeId peer_id, Incarnation, bool is_connected)> on_connection_changed;
+    // An Error that this throws closes the channel.
+    std::function<void(NodeId peer_id, std::string_view payload)> on_frame_received;
+  };
+
+  // `loop` and `options` must outlive the PeerNetwork.
+  PeerNetwork(runtime::EventLoop& loop, const Options& options, Incarnation incarnation,
+              Callbacks callbacks);
+
+  // Starts connecting to peers. Any thread may call it.
+  void start();
+
+  // Uses `channel` in place of the peer's previous one. Ends by throwing the channel's failure.
+  void serve_channel(Channel channel);
+
+  // Queues a non-empty frame, or drops it if the peer is not connected.
+  void send_frame(NodeId peer_id, std::string_view payload);
+
+ private:
+  struct Connection;
+
+  void run_connector(const Member& peer);
+  void run_writer(Connection& connection) const;
+  void close_connection(Connection& connection);
+
+  runtime::EventLoop& loop_;
+  const Options& options_;
+  const Incarnation incarnation_;
+  const Callbacks callbacks_;
+  std::map<NodeId, Connection*> connections_;
+};
+
+}  // namespace walshift::replication

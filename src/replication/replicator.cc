@@ -1,0 +1,409 @@
+#include "replication/replicator.h"
+
+#include <algorithm>
+
+#include "common/crypto.h"
+#include "common/log.h"
+#include "replication/peer_network.h"
+#include "replication/vote_file.h"
+#include "replication/wal_stream.h"
+
+namespace walshift::replication {
+namespace {
+
+constexpr size_t kMaxHandshakeCount = 64;
+
+// The first byte of a frame on a control channel.
+enum class ControlTag : char { kConsensus = 'c', kApplication = 'a' };
+
+Incarnation generate_incarnation() {
+  return ByteReader(generate_random_bytes(sizeof(Incarnation))).read_fixed<Incarnation>() | 1;
+}
+
+// Throws if `options` is inconsistent.
+consensus::Configuration make_configuration(const Options& options, uint64_t random_seed) {
+  if (options.heartbeat_interval <= 0ms ||
+      options.election_timeout < 3 * options.heartbeat_interval) {
+    throw Error(sql_state::kConfigFileError,
+                "heartbeat_interval ({} ms) must be positive and at most a third of "
+                "election_timeout ({} ms)",
+                options.heartbeat_interval / 1ms, options.election_timeout / 1ms);
+  }
+  consensus::Configuration configuration{
+      options.node_id, {}, options.heartbeat_interval, options.election_timeout, random_seed};
+  for (const Member& member : options.members) {
+    if (member.id == kNoNode || std::ranges::count(options.members, member.id, &Member::id) > 1) {
+      throw Error(sql_state::kConfigFileError, "member id {} must be positive and unique",
+                  member.id);
+    }
+    runtime::parse_address(member.peer_address);
+    configuration.members.push_back({member.id, member.upstream == kNoNode
+                                                    ? kNoNode
+                                                    : get_member(options, member.upstream).id});
+  }
+  return configuration;
+}
+
+consensus::DurableState load_durable_state(const Path& directory, wal::Wal& wal) {
+  consensus::DurableState state = load_vote_file(directory);
+  if (wal.has_lost_durable_records()) {
+    state.is_recovering = true;
+    save_vote_file(directory, state);
+    wal.clear_lost_durable_records();
+  }
+  return state;
+}
+
+}  // namespace
+
+// Drives Consensus on one event loop, which also runs every peer connection. Other threads only
+// read what that loop publishes, and post work to it.
+class Replicator::Implementation final : private consensus::Environment {
+ public:
+  Implementation(Options options, wal::Wal& wal, Listener& listener)
+      : options_(std::move(options)),
+        wal_(wal),
+        listener_(listener),
+        commit_watermark_(std::min(options_.committed_lsn, wal.get_flush_position().lsn)),
+        peer_hold_(wal.get_retention().acquire_hold(wal::HolderKind::kPeer, "peers",
+                                                    wal.get_retention().get_oldest_lsn())),
+        consensus_(make_configuration(options_, incarnation_), *this,
+                   load_durable_state(options_.directory, wal), commit_watermark_.get_lsn(),
+                   get_monotonic_time()),
+        socket_listener_(
+            loop_, runtime::parse_address(get_member(options_, options_.node_id).peer_address)),
+        network_(loop_, options_, incarnation_,
+                 {std::bind_front(&Implementation::handle_connection_change, this),
+                  std::bind_front(&Implementation::handle_control_frame, this)}) {
+    for (const consensus::MemberState& member : consensus_.get_members()) {
+      if (member.id != options_.node_id) {
+        status_.peers.push_back({.id = member.id});
+      }
+    }
+  }
+
+ private:
+  friend class Replicator;
+
+  void start() {
+    loop_.spawn([this] { run_timer(); });
+    loop_.spawn([this] { run_acceptor(); });
+    network_.start();
+  }
+
+  void stop() {
+    loop_.stop();
+    wal_.end_term();
+    const std::lock_guard lock(mutex_);
+    lease_expiry_ = consensus::kNever;
+    status_.leadership = {.term = status_.leadership.term};
+    is_stopped_ = true;
+    status_changed_.notify_all();
+  }
+
+  // consensus::Environment
+
+  wal::LogPosition get_insert_position() const override { return wal_.get_insert_position(); }
+  wal::LogPosition get_flush_position() const override { return wal_.get_flush_position(); }
+  wal::TermHistory get_term_history() const override { return wal_.get_term_history(); }
+  void begin_term(Term term) override { wal_.begin_term(term); }
+  void end_term() override { wal_.end_term(); }
+  void publish_commit_lsn(Lsn commit_lsn) override { commit_watermark_.advance_to(commit_lsn); }
+
+  void truncate_log(Lsn end_lsn) override {
+    log_info("truncating uncommitted WAL from {} to {}", format_lsn(end_lsn),
+             format_lsn(wal_.get_insert_position().lsn));
+    abort_on_error([&] { wal_.truncate(end_lsn); });
+    handled_flush_lsn_ = kInvalidLsn;
+    timer_task_->unpark();  // Its flush alarm refers to the removed tail.
+  }
+
+  void save_state(const consensus::DurableState& state) override {
+    abort_on_error([&] { save_vote_file(options_.directory, state); });
+  }
+
+  // Consensus cannot continue from the middle of an event.
+  static void abort_on_error(const std::function<void()>& function) {
+    try {
+      function();
+    } catch (const Error& error) {
+      log_fatal("cannot persist replication state: {}", error.what());
+    }
+  }
+
+  void send_message(NodeId recipient_id, consensus::Message message) override {
+    frame_buffer_.assign(1, static_cast<char>(ControlTag::kConsensus));
+    consensus::encode_message(std::move(message), frame_buffer_);
+    network_.send_frame(recipient_id, frame_buffer_);
+  }
+
+  void publish_lease_expiry(TimePoint lease_expiry) override {
+    const std::lock_guard lock(mutex_);
+    lease_expiry_ = lease_expiry;
+    status_changed_.notify_all();
+  }
+
+  // Events
+
+  void run_timer() {
+    timer_task_ = runtime::Task::get_current().shared_from_this();
+    while (true) {
+      timer_task_->check_interrupts();
+      timer_deadline_ = consensus::kNever;
+      const Lsn flush_lsn = wal_.get_flush_watermark().get_lsn();
+      const TimePoint now = get_monotonic_time();
+      if (std::exchange(handled_flush_lsn_, flush_lsn) != flush_lsn) {
+        consensus_.handle_flush(now);
+      }
+      consensus_.handle_timer(now);
+      publish_changes();
+      timer_deadline_ = consensus_.get_timer_deadline();
+      const runtime::Watermark::Alarm flush_alarm(wal_.get_flush_watermark(), flush_lsn + 1);
+      timer_task_->park(timer_deadline_);
+    }
+  }
+
+  void run_acceptor() {
+    while (true) {
+      try {
+        auto socket = std::make_shared<runtime::Socket>(socket_listener_.accept(loop_));
+        if (handshake_count_ < kMaxHandshakeCount) {
+          ++handshake_count_;
+          loop_.spawn([this, socket] { serve_connection(std::move(*socket)); });
+        }
+        runtime::Task::get_current().yield();
+      } catch (const Error& error) {
+        accept_failure_log_.report_failure("accepting a peer connection", error);
+        runtime::sleep_for(options_.heartbeat_interval);
+      }
+    }
+  }
+
+  void serve_connection(runtime::Socket socket) {
+    const std::string host = socket.get_peer_address().host;
+    std::optional<Channel> channel;
+    try {
+      channel = Channel::accept(std::move(socket), options_, incarnation_);
+      --handshake_count_;
+      switch (channel->get_purpose()) {
+        case ChannelPurpose::kControl:
+          return network_.serve_channel(std::move(*channel));
+        case ChannelPurpose::kWalStream:
+          return send_wal_stream(*channel, wal_, commit_watermark_, options_.election_timeout);
+      }
+    } catch (const Error& error) {
+      handshake_count_ -= channel ? 0 : 1;
+      accept_failure_log_.report_failure(fmt::format("peer connection from {}", host), error);
+    }
+  }
+
+  void handle_connection_change(NodeId peer_id, Incarnation incarnation, bool is_connected) {
+    PeerStatus& peer = *std::ranges::find(status_.peers, peer_id, &PeerStatus::id);
+    {
+      const std::lock_guard lock(mutex_);
+      peer.is_reachable = is_connected;
+      peer.incarnation = incarnation;
+    }
+    listener_.on_peer_changed(peer);
+    consensus_.handle_connection_change(peer_id, is_connected, get_monotonic_time());
+    publish_changes();
+  }
+
+  void handle_control_frame(NodeId peer_id, std::string_view frame) {
+    if (static_cast<ControlTag>(frame.front()) == ControlTag::kApplication) {
+      listener_.on_message_received(peer_id, frame.substr(1));
+      return;
+    }
+    consensus_.handle_message(peer_id, consensus::decode_message(frame.substr(1)),
+                              get_monotonic_time());
+    publish_changes();
+  }
+
+  void send_application_message(NodeId recipient_id, const std::string& payload) {
+    if (recipient_id == options_.node_id) {
+      listener_.on_message_received(recipient_id, payload);
+    } else {
+      network_.send_frame(recipient_id, static_cast<char>(ControlTag::kApplication) + payload);
+    }
+  }
+
+  // Effects
+
+  // Runs after each consensus event.
+  void publish_changes() {
+    const Leadership leadership{consensus_.get_term(), consensus_.get_primary_id(),
+                                consensus_.is_primary()};
+    const NodeId upstream_id = consensus_.get_upstream_id();
+    const bool has_leadership_changed = leadership != status_.leadership;
+    if (has_leadership_changed || upstream_id != status_.upstream_id) {
+      restart_receiver(upstream_id);
+    }
+    publish_status(leadership, upstream_id);
+    catch_up_lsn_.store(consensus_.get_catch_up_lsn(), std::memory_order_release);
+    advance_peer_hold();
+    if (consensus_.get_timer_deadline() < timer_deadline_) {
+      timer_task_->unpark();
+    }
+    if (has_leadership_changed) {
+      log_info("term {}: primary is {}", leadership.term,
+               leadership.primary_id == kNoNode ? "unknown"
+                                                : get_member(options_, leadership.primary_id).name);
+      listener_.on_leadership_changed(leadership);
+    }
+  }
+
+  void publish_status(const Leadership& leadership, NodeId upstream_id) {
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(status_.leadership, leadership) != leadership) {
+      status_changed_.notify_all();
+    }
+    status_.upstream_id = upstream_id;
+    status_.is_voter = consensus_.is_voter();
+    auto peer = status_.peers.begin();
+    for (const consensus::MemberState& member : consensus_.get_members()) {
+      if (member.id != options_.node_id) {
+        peer->flush_lsn = member.progress.acknowledgment.flush_position.lsn;
+        peer->upstream_id = member.progress.acknowledgment.upstream_id;
+        ++peer;
+      }
+    }
+  }
+
+  // Every node retains WAL for the slowest member, because any node may become its upstream.
+  void advance_peer_hold() {
+    const Lsn commit_lsn = commit_watermark_.get_lsn();
+    Lsn needed_lsn = commit_lsn;
+    for (const consensus::MemberState& member : consensus_.get_members()) {
+      needed_lsn = std::min(needed_lsn, member.durable_lsn);
+    }
+    peer_hold_->advance_to(commit_lsn -
+                           std::min(commit_lsn - needed_lsn, options_.max_peer_wal_keep_size));
+  }
+
+  void restart_receiver(NodeId upstream_id) {
+    if (const auto previous_task = std::exchange(receiver_task_, nullptr)) {
+      previous_task->interrupt(
+          Error(sql_state::kAdminShutdown, "WAL receiver was replaced").mark_fatal());
+    }
+    if (upstream_id != kNoNode) {
+      receiver_task_ = loop_.spawn([this, upstream_id] { run_receiver(upstream_id); });
+    }
+  }
+
+  void run_receiver(NodeId upstream_id) {
+    const std::string& upstream_name = get_member(options_, upstream_id).name;
+    log_info("streaming WAL from {}", upstream_name);
+    const ReceiverCallbacks callbacks{
+        [this](wal::LogPosition end) { return consensus_.can_replicate(end); },
+        [this](Lsn commit_lsn) { consensus_.advance_commit_lsn(commit_lsn); }};
+    FailureLog failure_log;
+    while (true) {
+      try {
+        Channel channel = Channel::connect(loop_, options_, incarnation_, upstream_id,
+                                           ChannelPurpose::kWalStream);
+        receive_wal_stream(channel, wal_, callbacks, options_.election_timeout);
+        runtime::sleep_for(options_.election_timeout);
+      } catch (const Error& error) {
+        failure_log.report_failure(fmt::format("WAL stream from \"{}\"", upstream_name), error);
+      }
+      runtime::sleep_for(options_.heartbeat_interval / 4);
+    }
+  }
+
+  const Options options_;
+  const Incarnation incarnation_ = generate_incarnation();
+  wal::Wal& wal_;
+  Listener& listener_;
+
+  // Published to other threads. The loop writes status_ under mutex_ and reads it without.
+  runtime::Watermark commit_watermark_;
+  std::atomic<Lsn> catch_up_lsn_ = kInvalidLsn;
+  std::atomic<TimePoint> lease_expiry_ = consensus::kNever;
+  std::mutex mutex_;
+  runtime::WaitQueue status_changed_;
+  Status status_;
+  bool is_stopped_ = false;
+
+  // Only for the loop's thread.
+  const std::unique_ptr<wal::RetentionHold> peer_hold_;
+  consensus::Consensus consensus_;
+  runtime::EventLoop loop_{"replication"};
+  runtime::Listener socket_listener_;
+  PeerNetwork network_;
+  std::shared_ptr<runtime::Task> timer_task_;
+  std::shared_ptr<runtime::Task> receiver_task_;
+  TimePoint timer_deadline_ = consensus::kNever;  // When timer_task_ wakes by itself.
+  Lsn handled_flush_lsn_ = kInvalidLsn;
+  size_t handshake_count_ = 0;
+  FailureLog accept_failure_log_;
+  std::string frame_buffer_;
+};
+
+Replicator::Replicator(Options options, wal::Wal& wal, Listener& listener)
+    : implementation_(std::make_unique<Implementation>(std::move(options), wal, listener)) {}
+
+Replicator::~Replicator() { stop(); }
+
+void Replicator::start() { implementation_->start(); }
+
+void Replicator::stop() { implementation_->stop(); }
+
+runtime::Watermark& Replicator::get_commit_watermark() {
+  return implementation_->commit_watermark_;
+}
+
+std::optional<Lsn> Replicator::get_catch_up_lsn() const {
+  const Lsn lsn = implementation_->catch_up_lsn_;
+  return lsn == kInvalidLsn ? std::nullopt : std::optional(lsn);
+}
+
+bool Replicator::has_lease() const {
+  return get_monotonic_time() < implementation_->lease_expiry_.load();
+}
+
+bool Replicator::wait_for_lease() const {
+  if (has_lease()) [[likely]] {
+    return true;
+  }
+  std::unique_lock lock(implementation_->mutex_);
+  const Leadership& leadership = implementation_->status_.leadership;
+  const Term term = leadership.term;
+  const auto is_deposed = [&] { return !leadership.is_primary || leadership.term != term; };
+  implementation_->status_changed_.wait_until(lock, [&] { return has_lease() || is_deposed(); });
+  return !is_deposed();
+}
+
+Status Replicator::get_status() const {
+  const std::lock_guard lock(implementation_->mutex_);
+  return implementation_->status_;
+}
+
+Incarnation Replicator::get_incarnation() const { return implementation_->incarnation_; }
+
+bool Replicator::promote(TimePoint deadline) {
+  Implementation& state = *implementation_;
+  std::unique_lock lock(state.mutex_);
+  const auto is_finished = [&] { return state.status_.leadership.is_primary || state.is_stopped_; };
+  do {
+    state.loop_.post([&state] { state.consensus_.request_leadership(); });
+    state.status_changed_.wait_until(
+        lock, is_finished,
+        std::min(deadline, make_deadline(state.options_.heartbeat_interval / 2)));
+  } while (!is_finished() && get_monotonic_time() < deadline);
+  return state.status_.leadership.is_primary;
+}
+
+void Replicator::send_message(NodeId recipient_id, std::string payload) {
+  implementation_->loop_.post([this, recipient_id, payload = std::move(payload)] {
+    implementation_->send_application_message(recipient_id, payload);
+  });
+}
+
+void Replicator::send_to_primary(std::string payload) {
+  implementation_->loop_.post([this, payload = std::move(payload)] {
+    implementation_->send_application_message(implementation_->consensus_.get_primary_id(),
+                                              payload);
+  });
+}
+
+}  // namespace walshift::replication

@@ -1,0 +1,150 @@
+#include "replication/wal_stream.h"
+
+#include "common/log.h"
+
+namespace walshift::replication {
+namespace {
+
+using runtime::Watermark;
+
+// Small enough that copying and checksumming a batch does not delay heartbeats.
+constexpr size_t kMaxBatchSize = size_t{256} << 10;
+// Bounds the memory of a receiver whose disk is slower than the network.
+constexpr size_t kMaxUnflushedSize = size_t{16} << 20;
+constexpr Duration kMaxBatchDelay = 1ms;
+
+enum class FrameKind : uint8_t { kBatch, kWalUnavailable };
+
+wal::LogPosition get_end_position(wal::LogPosition previous, const wal::Batch& batch) {
+  wal::LogPosition end{previous.term, batch.get_end_lsn()};
+  for (auto records = batch.iterate_records(); const auto record = records.read_record();) {
+    if (record->type == wal::RecordType::kTermStart) {
+      end.term = wal::decode_term_start(record->payload);
+    }
+  }
+  return end;
+}
+
+class Sender {
+ public:
+  Sender(Channel& channel, const wal::Wal& wal, const Watermark& commit_watermark,
+         Duration idle_timeout)
+      : channel_(channel),
+        wal_(wal),
+        commit_watermark_(commit_watermark),
+        idle_timeout_(idle_timeout) {}
+
+  [[noreturn]] void run(wal::LogPosition start) {
+    position_ = start;
+    runtime::Task& task = runtime::Task::get_current();
+    while (true) {
+      task.check_interrupts();
+      // Read first: after a truncation it could describe other records than those of the batch.
+      const Lsn commit_lsn = commit_watermark_.get_lsn();
+      const Lsn insert_lsn = wal_.get_insert_watermark().get_lsn();
+      // There is no batch while this node, a standby, is behind the receiver or diverges from it.
+      const auto batch = wal_.read_batch_after(position_, kMaxLsn, kMaxBatchSize);
+      if (batch && !batch->bytes.empty()) {
+        position_ = get_end_position(position_, *batch);
+        send_batch(batch->bytes, std::min(commit_lsn, position_.lsn));
+        task.yield();
+        if (position_.lsn >= insert_lsn) {
+          wait_for_current_flush();
+        }
+        continue;
+      }
+      const Lsn shared_commit_lsn = batch ? std::min(commit_lsn, position_.lsn) : sent_commit_lsn_;
+      if (shared_commit_lsn > sent_commit_lsn_ || get_monotonic_time() >= keepalive_deadline_) {
+        send_batch({}, shared_commit_lsn);
+      }
+      const Watermark::Alarm insert_alarm(wal_.get_insert_watermark(), insert_lsn + 1);
+      const Watermark::Alarm commit_alarm(commit_watermark_, commit_lsn + 1);
+      task.park(keepalive_deadline_);
+    }
+  }
+
+ private:
+  void send_batch(std::string_view records, Lsn commit_lsn) {
+    header_.clear();
+    ByteWriter writer(header_);
+    writer.write_fixed(FrameKind::kBatch);
+    writer.write_fixed(commit_lsn);
+    writer.write_fixed(position_.term);
+    channel_.write_frame(header_, records, idle_timeout_);
+    sent_commit_lsn_ = commit_lsn;
+    keepalive_deadline_ = make_deadline(idle_timeout_ / 3);
+  }
+
+  // Records that arrive during a sync cannot become durable before it ends, and the receiver is
+  // syncing too. One batch per sync therefore costs little latency and saves a wakeup per commit.
+  void wait_for_current_flush() const {
+    const Watermark& flush_watermark = wal_.get_flush_watermark();
+    if (const Lsn flush_lsn = flush_watermark.get_lsn(); flush_lsn < position_.lsn) {
+      flush_watermark.wait_for(flush_lsn + 1, make_deadline(kMaxBatchDelay));
+    }
+  }
+
+  Channel& channel_;
+  const wal::Wal& wal_;
+  const Watermark& commit_watermark_;
+  const Duration idle_timeout_;
+  wal::LogPosition position_;
+  Lsn sent_commit_lsn_ = kInvalidLsn;
+  TimePoint keepalive_deadline_;
+  std::string header_;
+};
+
+}  // namespace
+
+void send_wal_stream(Channel& channel, const wal::Wal& wal, const Watermark& commit_watermark,
+                     Duration idle_timeout) {
+  ByteReader request(channel.read_frame(idle_timeout), sql_state::kProtocolViolation);
+  const wal::LogPosition start{request.read_fixed<Term>(), request.read_fixed<Lsn>()};
+  try {
+    Sender(channel, wal, commit_watermark, idle_timeout).run(start);
+  } catch (const Error& error) {
+    if (error.is_fatal()) {
+      throw;
+    }
+    log_warning("cannot send WAL to node id {}: {}", channel.get_peer_id(), error.what());
+    channel.write_frame(std::string(1, static_cast<char>(FrameKind::kWalUnavailable)), {},
+                        idle_timeout);
+  }
+}
+
+void receive_wal_stream(Channel& channel, wal::Wal& wal, const ReceiverCallbacks& callbacks,
+                        Duration idle_timeout) {
+  wal::LogPosition position = wal.get_insert_position();
+  std::string request;
+  ByteWriter writer(request);
+  writer.write_fixed(position.term);
+  writer.write_fixed(position.lsn);
+  channel.write_frame(request, {}, idle_timeout);
+  while (true) {
+    ByteReader frame(channel.read_frame(idle_timeout), sql_state::kProtocolViolation);
+    runtime::check_interrupts();
+    if (frame.read_fixed<FrameKind>() == FrameKind::kWalUnavailable) {
+      return;
+    }
+    const auto commit_lsn = frame.read_fixed<Lsn>();
+    const auto end_term = frame.read_fixed<Term>();
+    const std::string_view records = frame.get_remaining();
+    const wal::LogPosition end{end_term, position.lsn + records.size()};
+    if (!callbacks.can_append(end) || !wal.append_replicated(position, records)) {
+      throw Error(sql_state::kObjectNotInPrerequisiteState,
+                  "WAL of term {} at {} does not continue the current primary's log", end_term,
+                  format_lsn(position.lsn));
+    }
+    position = end;
+    callbacks.on_commit_received(std::min(commit_lsn, end.lsn));
+    if (end.lsn > kMaxUnflushedSize) {
+      wal.get_flush_watermark().wait_for(end.lsn - kMaxUnflushedSize);
+    }
+    if (records.size() >= kMaxBatchSize / 8) {
+      runtime::Task::get_current().yield();
+    }
+    runtime::yield_if_due();
+  }
+}
+
+}  // namespace walshift::replication

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <functional>
+
+#include "replication/channel.h"
+#include "wal/wal.h"
+
+// The two ends of a WAL stream. The receiver names the end of its log once; the sender then sends
+// records, flushed or not, with the commit LSN. Both functions run in a coroutine.
+namespace walshift::replication {
+
+// Throws when the channel fails, and returns if it cannot read the WAL that the receiver needs.
+void send_wal_stream(Channel& channel, const wal::Wal& wal,
+                     const runtime::Watermark& commit_watermark, Duration idle_timeout);
+
+struct ReceiverCallbacks {
+  // Called just before the log is extended to `end`, with no wait in between.
+  std::function<bool(wal::LogPosition end)> can_append;
+  std::function<void(Lsn commit_lsn)> on_commit_received;
+};
+
+// Throws when the channel fails or a batch is refused, and returns if the sender cannot read the
+// WAL that follows the local log.
+void receive_wal_stream(Channel& channel, wal::Wal& wal, const ReceiverCallbacks& callbacks,
+                        Duration idle_timeout);
+
+}  // namespace walshift::replication

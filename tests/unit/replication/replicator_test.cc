@@ -1,0 +1,135 @@
+#include <gmock/gmock.h>
+
+#include "tests/unit/replication/test_cluster.h"
+
+namespace walshift::replication {
+namespace {
+
+using testing::ElementsAre;
+
+TEST_F(ClusterTest, ElectsFirstMemberAndCascades) {
+  start_cluster();
+  EXPECT_TRUE(get_node(1).replicator->wait_for_lease());
+  EXPECT_FALSE(get_node(2).replicator->wait_for_lease());
+  const std::string large_payload(5 << 20, 'x');
+  replicate_record("a");
+  replicate_record(large_payload);
+  replicate_record("b");
+  EXPECT_EQ(get_node(3).get_status().upstream_id, 1);
+  EXPECT_TRUE(wait_until([&] { return get_node(4).get_status().upstream_id == 2; }));
+  EXPECT_TRUE(get_node(4).read_committed_payloads() ==
+              (std::vector<std::string>{"a", large_payload, "b"}));
+}
+
+TEST_F(ClusterTest, CascadingStandbyChangesUpstreamAndReturns) {
+  start_cluster();
+  get_node(2).stop();
+  get_node(3).stop();
+  replicate_record("a");
+  EXPECT_EQ(get_node(4).get_status().upstream_id, 1);
+  get_node(2).start();
+  EXPECT_TRUE(wait_until([&] { return get_node(4).get_status().upstream_id == 2; }));
+  replicate_record("b");
+}
+
+TEST_F(ClusterTest, FormerPrimaryTruncatesItsUncommittedTail) {
+  start_cluster();
+  replicate_record("a");
+  for (const NodeId id : {2, 3, 4}) {
+    get_node(id).stop();
+  }
+  EXPECT_FALSE(get_node(1).wait_for_commit(get_node(1).append_record("uncommitted"), 400ms));
+  EXPECT_FALSE(get_node(1).replicator->has_lease());
+  get_node(1).stop();
+  for (const NodeId id : {2, 3, 4}) {
+    get_node(id).start();
+  }
+  replicate_record("b");
+  get_node(1).start();
+  replicate_record("c");
+  EXPECT_THAT(get_node(1).read_committed_payloads(), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(ClusterTest, FailoverKeepsACommitThatOnlyOneStandbyHas) {
+  start_cluster();
+  get_node(2).stop();
+  get_node(3).stop();
+  replicate_record("a");
+  get_node(1).stop();
+  get_node(2).start();
+  get_node(3).start();
+  ASSERT_TRUE(get_node(2).replicator->promote(make_deadline(kTestTimeout)));
+  replicate_record("b");
+  EXPECT_THAT(get_node(2).read_committed_payloads(), ElementsAre("a", "b"));
+}
+
+TEST_F(ClusterTest, TransferCommitsEveryAppendedRecord) {
+  start_cluster();
+  std::vector<std::string> expected;
+  for (const NodeId successor_id : {4, 2, 3, 1}) {
+    const TestNode& primary = wait_for_primary();
+    const Term term = primary.get_status().leadership.term;
+    std::jthread writer([&](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) {
+        const std::string payload = std::to_string(expected.size());
+        if (primary.wal->append(wal::RecordType::kLeanTransaction, payload, term).status ==
+            wal::AppendStatus::kAppended) {
+          expected.push_back(payload);
+        }
+        std::this_thread::sleep_for(100us);
+      }
+    });
+    ASSERT_TRUE(get_node(successor_id).replicator->promote(make_deadline(kTestTimeout)));
+    EXPECT_FALSE(primary.replicator->has_lease());
+  }
+  replicate_record(expected.emplace_back("last"));
+  EXPECT_EQ(get_node(3).read_committed_payloads(), expected);
+}
+
+TEST_F(ClusterTest, PromotionWithoutElectionQuorumKeepsThePrimary) {
+  start_cluster();
+  get_node(3).stop();
+  get_node(4).stop();
+  replicate_record("a");
+  EXPECT_FALSE(get_node(2).replicator->promote(make_deadline(300ms)));
+  EXPECT_TRUE(get_node(1).is_primary());
+}
+
+TEST_F(ClusterTest, NodeWithEmptyDiskCatchesUpBeforeItVotes) {
+  start_cluster();
+  replicate_record("a");
+  get_node(3).stop();
+  std::filesystem::remove_all(get_node(3).options.directory);
+  get_node(3).start();
+  ASSERT_TRUE(wait_until([&] { return get_node(3).get_status().is_voter; }));
+  EXPECT_THAT(get_node(3).read_committed_payloads(), ElementsAre("a"));
+}
+
+TEST_F(ClusterTest, RetainsWalForAStoppedMember) {
+  start_cluster();
+  get_node(4).stop();
+  for (int index = 0; index < 5; ++index) {
+    replicate_record(std::string(100'000, 'x'));
+  }
+  get_node(2).wal->remove_unretained_segments();
+  EXPECT_EQ(get_node(2).wal->get_retention().get_oldest_lsn(), wal::kFirstLsn);
+  get_node(4).start();
+  replicate_record("a");
+  EXPECT_TRUE(wait_until([&] {
+    get_node(2).wal->remove_unretained_segments();
+    return get_node(2).wal->get_retention().get_oldest_lsn() > wal::kFirstLsn;
+  }));
+}
+
+TEST_F(ClusterTest, DeliversApplicationMessagesInOrder) {
+  start_cluster();
+  get_node(4).replicator->send_to_primary("a");
+  get_node(4).replicator->send_message(1, "");
+  ASSERT_TRUE(wait_until([&] { return get_node(1).get_messages().size() == 2; }));
+  get_node(1).replicator->send_to_primary("b");
+  ASSERT_TRUE(wait_until([&] { return get_node(1).get_messages().size() == 3; }));
+  EXPECT_THAT(get_node(1).get_messages(), ElementsAre("4:a", "4:", "1:b"));
+}
+
+}  // namespace
+}  // namespace walshift::replication
