@@ -26,7 +26,7 @@ auto tie_fields(T& object) {
   } else if constexpr (std::same_as<Object, Table>) {
     return std::tie(object.oid, object.schema_oid, object.name, object.storage_id, object.columns,
                     object.primary_key, object.indexes, object.checks, object.replica_identity,
-                    object.replica_identity_index_oid);
+                    object.replica_identity_index_oid, object.missing_values);
   } else if constexpr (std::same_as<Object, Sequence>) {
     return std::tie(object.oid, object.schema_oid, object.name, object.counter_id,
                     object.first_value, object.type_oid, object.start_value, object.increment,

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "types/row_codec.h"
+
 namespace walshift::catalog {
 namespace {
 
@@ -17,6 +19,20 @@ const Index* find_index_by(const Table& table, const Key& key, Member member) {
 }
 
 }  // namespace
+
+void Table::decode_row(std::string_view encoded_row, types::Row& values) const {
+  values.clear();
+  values.resize(columns.size());
+  if (!missing_values.empty()) {
+    types::decode_row(missing_values, values);
+  }
+  types::decode_row(encoded_row, values);
+  for (const Column& column : columns) {
+    if (column.is_dropped) {
+      values[column.number - 1] = {};
+    }
+  }
+}
 
 const Column* Table::find_column(std::string_view column_name) const {
   const auto match = std::ranges::find_if(columns, [&](const Column& column) {

@@ -8,6 +8,7 @@
 
 #include "common/identifiers.h"
 #include "types/type.h"
+#include "types/value.h"
 
 // The objects of a catalog. They are immutable once shared: DDL copies an object, edits the copy
 // and replaces the original. Expressions are stored as SQL text with unqualified column names.
@@ -75,6 +76,11 @@ struct Table {
   std::vector<CheckConstraint> checks;
   ReplicaIdentity replica_identity = ReplicaIdentity::kDefault;
   Oid replica_identity_index_oid = kInvalidOid;
+  // An encoded patch with the values that added columns have in rows written before them.
+  std::string missing_values;
+
+  // Replaces `values` with one value per element of `columns`. Dropped columns are NULL.
+  void decode_row(std::string_view encoded_row, types::Row& values) const;
 
   const Column& get_column(AttributeNumber number) const { return columns[number - 1]; }
 

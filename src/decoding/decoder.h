@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -8,6 +9,7 @@
 
 #include "catalog/history.h"
 #include "common/identifiers.h"
+#include "types/format.h"
 #include "wal/record.h"
 
 namespace walshift::decoding {
@@ -31,6 +33,17 @@ class MessageSink {
   virtual void report_warning(const Error& /*warning*/) {}
 };
 
+// Evaluates a publication's WHERE clause on a row that has one value per table column.
+using RowFilter = std::function<bool(const types::Row&)>;
+
+// What decoding needs from the consumer's session.
+struct DecoderEnvironment {
+  types::FormatOptions format_options;
+  // Required if a publication has a row filter; see sql/ddl/row_filter.h.
+  std::function<RowFilter(const catalog::Catalog&, const catalog::Table&, std::string_view)>
+      compile_row_filter;
+};
+
 // Throws 58P01 unless an output plugin is named `plugin_name`.
 void check_plugin_exists(std::string_view plugin_name);
 
@@ -40,7 +53,7 @@ class Decoder {
  public:
   // Throws for an unknown plugin or invalid `options`.
   Decoder(const catalog::History& history, std::string_view plugin_name,
-          const PluginOptions& options, MessageSink& sink);
+          const PluginOptions& options, MessageSink& sink, DecoderEnvironment environment = {});
   ~Decoder();
 
   // Emits the whole transaction of `record`, and ignores records that are not transactions. Pass
