@@ -3,12 +3,12 @@
 namespace walshift::transaction {
 namespace {
 
-enum Field : unsigned { kTableOid = 1, kKey = 2, kValue = 4, kOldKey = 8, kOldRow = 16 };
+enum Field : unsigned { kTableOid = 1, kKey = 2, kValue = 4, kOldRow = 8 };
 
 constexpr std::pair<Field, std::string_view Entry::*> kStringFields[] = {
     {kKey, &Entry::key},
     {kValue, &Entry::value},
-    {kOldKey, &Entry::old_key},
+
     {kOldRow, &Entry::old_row}};
 
 unsigned get_field_mask(EntryType type) {
@@ -25,9 +25,8 @@ unsigned get_field_mask(EntryType type) {
     case EntryType::kInsert:
       return kTableOid | kKey | kValue;
     case EntryType::kUpdate:
-      return kTableOid | kKey | kValue | kOldRow;
     case EntryType::kKeyUpdate:
-      return kTableOid | kKey | kValue | kOldKey | kOldRow;
+      return kTableOid | kKey | kValue | kOldRow;
     case EntryType::kDelete:
       return kTableOid | kKey | kOldRow;
   }

@@ -29,7 +29,7 @@ enum class EntryType : uint8_t {
   // In rich records only. Rows are in the encoding of types/row_codec.h.
   kInsert,     // table_oid, key, value (the row)
   kUpdate,     // table_oid, key, value (a patch of old_row), old_row
-  kKeyUpdate,  // table_oid, key, value (the whole new row), old_key, old_row
+  kKeyUpdate,  // table_oid, key, value (the whole new row), old_row; follows a kErase
   kDelete,     // table_oid, key, old_row
   kTruncate,   // value (see decode_truncation)
   kMessage,    // value (see decode_message)
@@ -40,7 +40,6 @@ struct Entry {
   Oid table_oid = kInvalidOid;
   std::string_view key;
   std::string_view value;
-  std::string_view old_key;
   std::string_view old_row;
 };
 

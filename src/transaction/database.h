@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 
 #include "catalog/history.h"
@@ -59,8 +60,12 @@ class Database {
  private:
   friend class Transaction;
 
-  // Throws 25006 if a later term has been seen.
-  std::shared_ptr<PrimaryState> get_primary_state(Term term);
+  // Returns null unless `term` is that of the last published record.
+  std::shared_ptr<PrimaryState> find_primary_state(Term term) const;
+
+  // Returns the LSN of the oldest snapshot in use.
+  Lsn replace_snapshot(Lsn lsn);
+  void change_term(Term term);
 
   wal::Wal& wal_;
   storage::Store& store_;
@@ -70,6 +75,7 @@ class Database {
   std::atomic<uint64_t> catalog_version_ = 0;  // Of snapshot_.
 
   mutable std::mutex mutex_;
+  std::set<Lsn> snapshot_lsns_;  // Of the snapshots in use.
   SnapshotPtr snapshot_;
   std::shared_ptr<PrimaryState> primary_state_;
   std::map<std::string, std::weak_ptr<const ExportedSnapshot>> exported_snapshots_;

@@ -15,8 +15,10 @@ namespace walshift::transaction {
 
 class Database;
 class PrimaryState;
+struct ExportedSnapshot;
+struct IndexEntry;
 struct LockRequest;
-struct Workspace;
+class Workspace;
 
 enum class IsolationLevel { kReadCommitted, kRepeatableRead };
 
@@ -75,6 +77,9 @@ class Transaction {
   void set_read_only(bool is_read_only);
   void import_snapshot(SnapshotPtr snapshot);
 
+  // Throws 25006, naming `command`, on a standby or in a read-only transaction.
+  void check_writable(std::string_view command) const;
+
   // A lock wait longer than `timeout` throws 55P03. Zero disables the limit.
   void set_lock_timeout(Duration timeout) { lock_timeout_ = timeout; }
 
@@ -102,10 +107,17 @@ class Transaction {
   bool read_row(const catalog::Table& table, std::string_view key, RowValues& values);
   std::unique_ptr<Scan> open_scan(const catalog::Table& table, const ScanRange& range = {});
 
+  // For DDL, under a lock that excludes writers: reads the newest rows and all own writes.
+  std::unique_ptr<Scan> open_latest_scan(const catalog::Table& table);
+
   // Returns nullopt, and keeps no lock, if the row does not exist or is skipped. Needs no earlier
   // read. Under REPEATABLE READ, throws 40001 if the snapshot's version is not the newest.
   std::optional<LockedRow> lock_row(const catalog::Table& table, std::string_view key,
                                     WaitPolicy policy = WaitPolicy::kWait);
+
+  // Like lock_row, for a key that a scan returned. Follows concurrent updates of the primary key.
+  std::optional<LockedRow> lock_scanned_row(const catalog::Table& table, std::string_view key,
+                                            WaitPolicy policy = WaitPolicy::kWait);
 
   // Undoes lock_row for a row that was not written, because it fails the statement's condition.
   void unlock_row(const LockedRow& row);
@@ -172,12 +184,66 @@ class Transaction {
   void rollback();
 
  private:
-  struct LockedKey;
+  // The newest version of a locked row key or unique key.
+  struct LockedKey {
+    std::string_view key;
+    std::optional<std::string_view> value;
+    Lsn lsn = kInvalidLsn;  // Of the other transaction that wrote `value`.
+    bool is_written_by_statement = false;
+    LockRequest* new_lock = nullptr;
+  };
+
+  // transaction.cc
+  PrimaryState& get_primary_state();
+  Workspace& get_workspace();
+  bool is_repeatable_read() const {
+    return options_.isolation_level == IsolationLevel::kRepeatableRead;
+  }
+  void set_snapshot(SnapshotPtr snapshot);
+  const Snapshot& use_snapshot();
+  const StatementView& prepare_read();
+  bool acquire_object_lock(uint64_t object_id, LockMode mode, WaitPolicy policy);
+  TimePoint get_lock_deadline() const;
+  void add_keyless_write(EntryType type, std::string_view value);
+  Lsn append_commit_record();
+  void release_locks_early(Lsn end_lsn) noexcept;
+  void wait_for_commit(Lsn end_lsn);
+
+  // transaction_rows.cc
+  std::optional<LockedKey> try_lock_key(std::string_view key, bool should_wait);
+  LockedKey lock_key(std::string_view key) { return *try_lock_key(key, true); }
+  void release_lock(LockRequest* lock);
+  bool is_in_snapshot(std::string_view key);
+  bool is_uncommitted_insert(std::string_view key);
+  std::optional<LockedKey> lock_conflicting_key(const catalog::Table& table,
+                                                const catalog::Index& index,
+                                                const RowValues& values);
+  LockedRow make_locked_row(const catalog::Table& table, const LockedKey& locked) const;
+  void add_row(const catalog::Table& table, const RowValues& values, EntryType type);
+  bool add_index_entry(const IndexEntry& entry);
+  void remove_index_entry(const IndexEntry& entry);
+  void check_table_unchanged(const catalog::Table& table);
 
   Database& database_;
   TransactionOptions options_;
   Duration lock_timeout_{};
+  Xid xid_ = 0;
+
   StatementView view_;
+  bool has_run_query_ = false;
+  bool is_snapshot_fixed_ = false;
+  std::vector<std::shared_ptr<const ExportedSnapshot>> exported_snapshots_;
+
+  catalog::CatalogPtr committed_catalog_;
+  std::vector<catalog::Change> catalog_changes_;
+  catalog::CatalogPtr catalog_;  // committed_catalog_ with catalog_changes_, built on demand.
+
+  // The end of the latest commit whose pending version this transaction has seen.
+  Lsn dependency_lsn_ = kInvalidLsn;
+
+  // Both are created on first use.
+  std::shared_ptr<PrimaryState> primary_state_;
+  std::unique_ptr<Workspace> workspace_;
 };
 
 }  // namespace walshift::transaction

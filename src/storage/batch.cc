@@ -1,0 +1,42 @@
+#include "storage/batch.h"
+
+#include <algorithm>
+
+namespace walshift::storage {
+
+std::string_view copy_to_arena(std::pmr::memory_resource& arena, std::string_view bytes) {
+  auto* copy = static_cast<char*>(arena.allocate(bytes.size(), 1));
+  std::ranges::copy(bytes, copy);
+  return {copy, bytes.size()};
+}
+
+void Batch::add_mutation(const Mutation& mutation) {
+  mutations_.push_back({mutation.type, mutation.lsn, copy_to_arena(arena_, mutation.key),
+                        copy_to_arena(arena_, mutation.value), mutations_.size()});
+}
+
+void Batch::visit_keys(const std::function<void(std::span<const Mutation>)>& visit) {
+  std::ranges::sort(mutations_, [](const Mutation& left, const Mutation& right) {
+    const int order = left.key.compare(right.key);
+    return order != 0 ? order < 0 : left.batch_index < right.batch_index;
+  });
+  for (auto first = mutations_.begin(); first != mutations_.end();) {
+    const auto last = std::find_if(first + 1, mutations_.end(), [&](const Mutation& mutation) {
+      return mutation.key != first->key;
+    });
+    visit({first, last});
+    first = last;
+  }
+}
+
+void Batch::clear() {
+  constexpr size_t kMaxRetainedCapacity = 16384;
+  mutations_.clear();
+  if (mutations_.capacity() > kMaxRetainedCapacity) {
+    mutations_.shrink_to_fit();
+  }
+  erased_ranges_.clear();
+  arena_.release();
+}
+
+}  // namespace walshift::storage

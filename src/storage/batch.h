@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <memory_resource>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "storage/store.h"
+
+namespace walshift::storage {
+
+enum class MutationType : uint8_t { kPut, kPatch, kErase };
+
+struct Mutation {
+  MutationType type;
+  Lsn lsn;
+  std::string_view key;
+  std::string_view value;  // The value, the patch of an existing value, or empty.
+  size_t batch_index = 0;  // Set by Batch.
+};
+
+// Returns a copy of `bytes` that lives as long as `arena`.
+std::string_view copy_to_arena(std::pmr::memory_resource& arena, std::string_view bytes);
+
+// Changes that Store::write_batch makes atomically. Not thread-safe.
+class Batch {
+ public:
+  // Copies the key and the value.
+  void add_mutation(const Mutation& mutation);
+
+  // Takes effect after all mutations of the batch, also those added later.
+  void erase_range(KeyRange range) { erased_ranges_.push_back(std::move(range)); }
+  const std::vector<KeyRange>& get_erased_ranges() const { return erased_ranges_; }
+
+  // Calls `visit` once per key, in key order, with the key's mutations in the order of addition.
+  void visit_keys(const std::function<void(std::span<const Mutation>)>& visit);
+
+  void clear();
+
+ private:
+  std::pmr::monotonic_buffer_resource arena_{size_t{16} << 10};
+  std::vector<Mutation> mutations_;
+  std::vector<KeyRange> erased_ranges_;
+};
+
+}  // namespace walshift::storage

@@ -1,0 +1,125 @@
+#include <algorithm>
+
+#include "common/bytes.h"
+#include "runtime/task.h"
+#include "storage/rocksdb_adapter.h"
+#include "storage/store.h"
+
+namespace walshift::storage {
+namespace {
+
+// Copies entries out of RocksDB in growing chunks. It reads on the calling thread until the first
+// cache miss, and from then on reads each chunk on the I/O pool.
+class ChunkedIterator final : public Iterator {
+ public:
+  ChunkedIterator(rocksdb::DB& database, SnapshotPtr snapshot, KeyRange range, Direction direction)
+      : database_(database),
+        snapshot_(std::move(snapshot)),
+        range_(std::move(range)),
+        is_forward_(direction == Direction::kForward),
+        is_exhausted_(range_.begin >= range_.end) {
+    advance();
+  }
+
+  bool is_valid() const override { return is_valid_; }
+  std::string_view get_key() const override { return key_; }
+  VersionedValue get_value() const override { return decode_versioned_value(value_); }
+
+  void advance() override {
+    while (reader_.is_at_end() && !is_exhausted_) {
+      load_chunk();
+    }
+    is_valid_ = !reader_.is_at_end();
+    if (is_valid_) {
+      key_ = reader_.read_string();
+      value_ = reader_.read_string();
+    }
+  }
+
+ private:
+  static constexpr size_t kMaxChunkEntryCount = 4096;
+  static constexpr size_t kMaxChunkBytes = size_t{256} << 10;
+
+  void load_chunk() {
+    if (iterator_ == nullptr && is_valid_) {
+      exclude_returned_keys();
+    }
+    is_valid_ = false;
+    chunk_.clear();
+    if (has_missed_cache_) {
+      runtime::run_blocking([this] { copy_entries(); });
+    } else {
+      copy_entries();
+    }
+    reader_ = ByteReader(chunk_);
+    chunk_entry_count_ = std::min(chunk_entry_count_ * 4, kMaxChunkEntryCount);
+    if (!has_missed_cache_ && iterator_->status().IsIncomplete()) {
+      has_missed_cache_ = true;
+      iterator_.reset();
+      return;
+    }
+    check_status(iterator_->status(), "scan");
+    is_exhausted_ = !iterator_->Valid();
+  }
+
+  void exclude_returned_keys() {
+    if (is_forward_) {
+      range_.begin = std::string(key_) + '\0';
+    } else {
+      range_.end = key_;
+    }
+  }
+
+  void open_iterator() {
+    lower_bound_ = range_.begin;
+    upper_bound_ = range_.end;
+    rocksdb::ReadOptions options;
+    options.snapshot = snapshot_.get();
+    options.iterate_lower_bound = &lower_bound_;
+    options.iterate_upper_bound = &upper_bound_;
+    options.read_tier = has_missed_cache_ ? rocksdb::kReadAllTier : rocksdb::kBlockCacheTier;
+    iterator_.reset(database_.NewIterator(options));
+    is_forward_ ? iterator_->SeekToFirst() : iterator_->SeekToLast();
+  }
+
+  void copy_entries() {
+    if (iterator_ == nullptr) {
+      open_iterator();
+    }
+    ByteWriter writer(chunk_);
+    for (size_t count = 0;
+         count < chunk_entry_count_ && chunk_.size() < kMaxChunkBytes && iterator_->Valid();
+         ++count) {
+      writer.write_string(iterator_->key().ToStringView());
+      writer.write_string(iterator_->value().ToStringView());
+      is_forward_ ? iterator_->Next() : iterator_->Prev();
+    }
+  }
+
+  rocksdb::DB& database_;
+  const SnapshotPtr snapshot_;
+  KeyRange range_;
+  rocksdb::Slice lower_bound_;
+  rocksdb::Slice upper_bound_;
+  std::unique_ptr<rocksdb::Iterator> iterator_;
+  const bool is_forward_;
+  bool is_exhausted_;
+  bool has_missed_cache_ = false;
+
+  size_t chunk_entry_count_ = 4;
+  std::string chunk_;
+  ByteReader reader_{{}};
+  bool is_valid_ = false;
+  std::string_view key_;
+  std::string_view value_;
+};
+
+}  // namespace
+
+std::unique_ptr<Iterator> Store::create_iterator(SnapshotPtr snapshot, KeyRange range,
+                                                 Direction direction) const {
+  return std::make_unique<ChunkedIterator>(
+      *database_, snapshot ? std::move(snapshot) : create_snapshot(), std::move(range), direction);
+}
+
+}  // namespace walshift::storage

@@ -1,0 +1,112 @@
+#include "storage/rocksdb_adapter.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/merge_operator.h>
+#include <rocksdb/table.h>
+
+#include <algorithm>
+
+#include "common/bytes.h"
+
+namespace walshift::storage {
+namespace {
+
+class PatchMergeOperator final : public rocksdb::MergeOperator {
+ public:
+  explicit PatchMergeOperator(PatchFunction apply_patch) : apply_patch_(apply_patch) {}
+
+  const char* Name() const override { return "walshift.patch"; }
+
+  bool FullMergeV2(const MergeOperationInput& input, MergeOperationOutput* output) const override {
+    if (input.existing_value == nullptr) {
+      return false;
+    }
+    // RocksDB is not exception-safe. It reports false as corruption.
+    try {
+      ValuePatcher patcher(apply_patch_);
+      output->new_value = input.existing_value->ToStringView();
+      for (const rocksdb::Slice& operand : input.operand_list) {
+        patcher.patch_value(output->new_value, decode_versioned_value(operand.ToStringView()));
+      }
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
+  }
+
+ private:
+  PatchFunction apply_patch_;
+};
+
+rocksdb::BlockBasedTableOptions make_table_options(size_t cache_bytes) {
+  rocksdb::BlockBasedTableOptions options;
+  options.block_cache = rocksdb::NewLRUCache(cache_bytes);
+  options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  options.checksum = rocksdb::kXXH3;
+  // Partitioned indexes and filters in the cache keep memory independent of the row count.
+  options.cache_index_and_filter_blocks = true;
+  options.pin_l0_filter_and_index_blocks_in_cache = true;
+  options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  options.partition_filters = true;
+  return options;
+}
+
+}  // namespace
+
+rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
+  const size_t budget_bytes = store_options.memory_budget_bytes;
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.merge_operator = std::make_shared<PatchMergeOperator>(store_options.apply_patch);
+  options.table_factory.reset(
+      rocksdb::NewBlockBasedTableFactory(make_table_options(budget_bytes / 4 * 3)));
+  options.write_buffer_size = std::min(budget_bytes / 16, size_t{64} << 20);
+  options.max_write_buffer_number = 4;
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.allow_concurrent_memtable_write = false;
+  options.compression = rocksdb::kLZ4Compression;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_background_jobs = 4;
+  options.max_file_opening_threads = 2;
+  // Incremental writeback keeps a flush from delaying the WAL's syncs.
+  options.bytes_per_sync = size_t{1} << 20;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  options.max_log_file_size = size_t{4} << 20;
+  options.keep_log_file_num = 2;
+  options.allow_fallocate = false;
+  return options;
+}
+
+void check_status(const rocksdb::Status& status, std::string_view operation) {
+  if (status.ok()) {
+    return;
+  }
+  const SqlState state = status.IsNoSpace()      ? sql_state::kDiskFull
+                         : status.IsCorruption() ? sql_state::kDataCorrupted
+                                                 : sql_state::kIoError;
+  throw Error(state, "cannot {} the row store: {}", operation, status.ToString());
+}
+
+void encode_versioned_value(VersionedValue value, std::string& output) {
+  output.clear();
+  ByteWriter writer(output);
+  writer.write_varint(value.lsn);
+  writer.write_bytes(value.bytes);
+}
+
+VersionedValue decode_versioned_value(std::string_view encoded) {
+  ByteReader reader(encoded);
+  return {reader.read_varint(), reader.get_remaining()};
+}
+
+void ValuePatcher::patch_value(std::string& encoded, VersionedValue patch) {
+  buffer_.reserve(encoded.size() + patch.bytes.size());
+  encode_versioned_value({patch.lsn, {}}, buffer_);
+  apply_patch_(decode_versioned_value(encoded).bytes, patch.bytes, buffer_);
+  encoded.swap(buffer_);
+}
+
+}  // namespace walshift::storage

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include "storage/store.h"
+
+// Private to the storage module: how it configures RocksDB and represents values in it.
+namespace walshift::storage {
+
+rocksdb::Options make_rocksdb_options(const StoreOptions& options);
+
+// Throws 53100, XX001 or 58030 unless `status` is OK.
+void check_status(const rocksdb::Status& status, std::string_view operation);
+
+// A stored value or merge operand is a varint LSN followed by the bytes. Replaces `output`.
+void encode_versioned_value(VersionedValue value, std::string& output);
+VersionedValue decode_versioned_value(std::string_view encoded);
+
+// Folds patches into a stored value.
+class ValuePatcher {
+ public:
+  explicit ValuePatcher(PatchFunction apply_patch) : apply_patch_(apply_patch) {}
+  void patch_value(std::string& encoded, VersionedValue patch);
+
+ private:
+  PatchFunction apply_patch_;
+  std::string buffer_;
+};
+
+}  // namespace walshift::storage

@@ -1,0 +1,157 @@
+#include "storage/store.h"
+
+#include <rocksdb/utilities/checkpoint.h>
+
+#include <algorithm>
+#include <array>
+
+#include "common/check.h"
+#include "common/checksum.h"
+#include "runtime/task.h"
+#include "storage/batch.h"
+#include "storage/rocksdb_adapter.h"
+
+namespace walshift::storage {
+namespace {
+
+// The empty key sorts before every range of the store's users.
+constexpr std::string_view kAppliedLsnKey = "";
+
+}  // namespace
+
+// Reduces a batch to one RocksDB operation per key where it can.
+class Store::Writer {
+ public:
+  Writer(rocksdb::DB& database, PatchFunction apply_patch)
+      : database_(database), patcher_(apply_patch) {}
+
+  void write_batch(Batch& batch) {
+    rocksdb::WriteBatch output(size_t{16} << 10);
+    batch.visit_keys([&](std::span<const Mutation> mutations) { add_key(mutations, output); });
+    for (const KeyRange& range : batch.get_erased_ranges()) {
+      check_status(output.DeleteRange(range.begin, range.end), "write");
+    }
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    check_status(database_.Write(options, &output), "write");
+  }
+
+ private:
+  // A read folds all merge operands of its key, so a frequently patched key is rewritten whole.
+  static constexpr size_t kMaxOperandCount = 8;
+
+  struct OperandCounter {
+    uint8_t hash_tag = 0;
+    uint8_t operand_count = 0;
+  };
+
+  // Counts approximately: a hash collision restarts the count of a rarely patched key.
+  bool try_add_operands(std::string_view key, size_t added_count) {
+    const uint64_t hash = compute_checksum(key);
+    const auto hash_tag = static_cast<uint8_t>(hash >> 56);
+    OperandCounter& counter = operand_counters_[hash % operand_counters_.size()];
+    const size_t count = added_count + (counter.hash_tag == hash_tag ? counter.operand_count : 0);
+    counter = {hash_tag, static_cast<uint8_t>(count <= kMaxOperandCount ? count : 0)};
+    return count <= kMaxOperandCount;
+  }
+
+  void add_key(std::span<const Mutation> mutations, rocksdb::WriteBatch& output) {
+    const std::string_view key = mutations.front().key;
+    if (mutations.back().type == MutationType::kErase) {
+      check_status(output.Delete(key), "write");
+      return;
+    }
+    const auto base = std::find_if(
+        mutations.rbegin(), mutations.rend(),
+        [](const Mutation& mutation) { return mutation.type != MutationType::kPatch; });
+    const std::span<const Mutation> patches(base.base(), mutations.end());
+    if (base != mutations.rend()) {
+      WALSHIFT_CHECK(base->type == MutationType::kPut);
+      encode_versioned_value({base->lsn, base->value}, value_);
+    } else if (try_add_operands(key, patches.size())) {
+      for (const Mutation& patch : patches) {
+        encode_versioned_value({patch.lsn, patch.value}, value_);
+        check_status(output.Merge(key, value_), "write");
+      }
+      return;
+    } else {
+      check_status(database_.Get({}, key, &value_), "patch a row of");
+    }
+    for (const Mutation& patch : patches) {
+      patcher_.patch_value(value_, {patch.lsn, patch.value});
+    }
+    check_status(output.Put(key, value_), "write");
+  }
+
+  rocksdb::DB& database_;
+  ValuePatcher patcher_;
+  std::string value_;
+  std::array<OperandCounter, size_t{1} << 17> operand_counters_;
+};
+
+std::string get_prefix_end(std::string_view prefix) {
+  const size_t index = prefix.find_last_not_of('\xFF');
+  WALSHIFT_CHECK(index != std::string_view::npos);
+  std::string end(prefix.substr(0, index + 1));
+  end.back() = static_cast<char>(end.back() + 1);
+  return end;
+}
+
+Store::Store(const StoreOptions& options) {
+  rocksdb::DB* database = nullptr;
+  check_status(rocksdb::DB::Open(make_rocksdb_options(options), options.directory, &database),
+               "open");
+  database_.reset(database);
+  writer_ = std::make_unique<Writer>(*database_, options.apply_patch);
+}
+
+Store::~Store() = default;
+
+void Store::write_batch(Batch& batch, Lsn applied_lsn) {
+  batch.add_mutation({MutationType::kPut, applied_lsn, kAppliedLsnKey, {}});
+  writer_->write_batch(batch);
+  batch.clear();
+}
+
+Lsn Store::get_applied_lsn() const {
+  std::string value;
+  return read_value(nullptr, kAppliedLsnKey, value).value_or(kInvalidLsn);
+}
+
+SnapshotPtr Store::create_snapshot() const {
+  return {database_->GetSnapshot(),
+          [this](const rocksdb::Snapshot* snapshot) { database_->ReleaseSnapshot(snapshot); }};
+}
+
+std::optional<Lsn> Store::read_value(const SnapshotPtr& snapshot, std::string_view key,
+                                     std::string& value) const {
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot.get();
+  options.read_tier = rocksdb::kBlockCacheTier;
+  rocksdb::Status status = database_->Get(options, key, &value);
+  if (status.IsIncomplete()) {
+    options.read_tier = rocksdb::kReadAllTier;
+    runtime::run_blocking([&] { status = database_->Get(options, key, &value); });
+  }
+  if (status.IsNotFound()) {
+    return std::nullopt;
+  }
+  check_status(status, "read");
+  const VersionedValue stored = decode_versioned_value(value);
+  value.erase(0, value.size() - stored.bytes.size());
+  return stored.lsn;
+}
+
+void Store::flush() {
+  rocksdb::FlushOptions options;
+  check_status(database_->Flush(options), "flush");
+}
+
+void Store::export_checkpoint(const Path& output_directory) {
+  rocksdb::Checkpoint* checkpoint = nullptr;
+  check_status(rocksdb::Checkpoint::Create(database_.get(), &checkpoint), "export");
+  check_status(std::unique_ptr<rocksdb::Checkpoint>(checkpoint)->CreateCheckpoint(output_directory),
+               "export");
+}
+
+}  // namespace walshift::storage

@@ -1,0 +1,126 @@
+#include "transaction/applier.h"
+
+#include "transaction/commit_record.h"
+#include "transaction/keys.h"
+
+namespace walshift::transaction {
+
+using storage::MutationType;
+
+namespace {
+
+std::optional<MutationType> get_mutation_type(EntryType type) {
+  switch (type) {
+    case EntryType::kPut:
+    case EntryType::kInsert:
+    case EntryType::kKeyUpdate:
+      return MutationType::kPut;
+    case EntryType::kPatch:
+    case EntryType::kUpdate:
+      return MutationType::kPatch;
+    case EntryType::kErase:
+    case EntryType::kDelete:
+      return MutationType::kErase;
+    case EntryType::kCatalogChange:
+    case EntryType::kTruncate:
+    case EntryType::kMessage:
+      break;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Applier::Applier(storage::Store& store, catalog::History& history)
+    : store_(store), history_(history), stored_lsn_(store.get_applied_lsn()) {
+  std::string encoded_history;
+  if (store_.read_value(nullptr, make_system_key(SystemKey::kCatalogHistory), encoded_history)) {
+    history_.restore(encoded_history);
+  }
+  catalog_ = history_.get_catalog_at(kMaxLsn);
+  const auto iterator =
+      store_.create_iterator(nullptr, {make_system_key(SystemKey::kCatalogChanges),
+                                       make_system_key(SystemKey::kCatalogChanges, kMaxLsn)});
+  for (; iterator->is_valid(); iterator->advance()) {
+    const auto [lsn, bytes] = iterator->get_value();
+    for (ByteReader reader(bytes); !reader.is_at_end();) {
+      catalog_ = catalog_->apply_changes(catalog::decode_changes(reader));
+    }
+    history_.add_catalog(lsn, catalog_);
+    catalog_change_lsns_.push_back(lsn);
+  }
+}
+
+void Applier::apply_record(const wal::Record& record) {
+  const Lsn lsn = record.end_lsn;
+  const bool is_rich = record.type == wal::RecordType::kRichTransaction;
+  const bool has_entries = is_rich || record.type == wal::RecordType::kLeanTransaction ||
+                           record.type == wal::RecordType::kSequence;
+  if (!has_entries || lsn <= stored_lsn_) {
+    return;
+  }
+  std::string catalog_changes;
+  CommitRecordReader reader(record.payload, is_rich);
+  while (const std::optional<Entry> entry = reader.read_entry()) {
+    if (const auto mutation_type = get_mutation_type(entry->type)) {
+      batch_.add_mutation({*mutation_type, lsn, entry->key, entry->value});
+    } else if (entry->type == EntryType::kCatalogChange) {
+      ByteReader change_reader(entry->value);
+      apply_catalog_changes(catalog::decode_changes(change_reader), lsn);
+      catalog_changes += entry->value;
+    }
+  }
+  if (!catalog_changes.empty()) {
+    batch_.add_mutation({MutationType::kPut, lsn, make_system_key(SystemKey::kCatalogChanges, lsn),
+                         catalog_changes});
+    history_.add_catalog(lsn, catalog_);
+    catalog_change_lsns_.push_back(lsn);
+  }
+}
+
+void Applier::apply_catalog_changes(std::span<const catalog::Change> changes, Lsn lsn) {
+  catalog::CatalogPtr successor = catalog_->apply_changes(changes);
+  for (const catalog::StorageId storage_id : catalog_->list_dropped_storage_ids(*successor)) {
+    batch_.erase_range(storage::make_prefix_range(make_storage_prefix(storage_id)));
+  }
+  for (const catalog::Change& change : changes) {
+    const catalog::Sequence* old_sequence = catalog_->find_sequence(change.oid);
+    const catalog::Sequence* new_sequence = successor->find_sequence(change.oid);
+    if (old_sequence != nullptr &&
+        (new_sequence == nullptr || new_sequence->counter_id != old_sequence->counter_id)) {
+      batch_.add_mutation({MutationType::kErase, lsn,
+                           make_system_key(SystemKey::kCounter, old_sequence->counter_id)});
+    }
+  }
+  catalog_ = std::move(successor);
+}
+
+// Folds the stored changes up to `discard_lsn` into the stored base catalog.
+void Applier::discard_history(Lsn discard_lsn, Lsn batch_lsn) {
+  const size_t discarded_count = std::erase_if(catalog_change_lsns_, [&](Lsn lsn) {
+    if (lsn <= discard_lsn) {
+      batch_.add_mutation(
+          {MutationType::kErase, batch_lsn, make_system_key(SystemKey::kCatalogChanges, lsn)});
+    }
+    return lsn <= discard_lsn;
+  });
+  if (discarded_count > 0) {
+    history_.discard_before(discard_lsn);
+    batch_.add_mutation({MutationType::kPut, batch_lsn, make_system_key(SystemKey::kCatalogHistory),
+                         history_.encode(discard_lsn)});
+  }
+}
+
+bool Applier::write_batch(Lsn lsn) {
+  if (lsn <= stored_lsn_) {
+    return false;
+  }
+  if (const Lsn discard_lsn = discard_lsn_.exchange(kInvalidLsn); discard_lsn != kInvalidLsn) {
+    discard_history(discard_lsn, lsn);
+  }
+  store_.write_batch(batch_, lsn);
+  stored_lsn_ = lsn;
+  return true;
+}
+
+}  // namespace walshift::transaction

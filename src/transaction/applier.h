@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "catalog/history.h"
+#include "storage/batch.h"
+#include "wal/record.h"
+
+namespace walshift::transaction {
+
+// Turns committed records into store batches and catalog versions: the one apply path of a
+// primary, a standby and crash recovery. For one thread, except request_history_discard.
+class Applier {
+ public:
+  // Loads `history` from `store`.
+  Applier(storage::Store& store, catalog::History& history);
+
+  void apply_record(const wal::Record& record);
+
+  // Writes the records applied so far. Returns false if the store already had them.
+  bool write_batch(Lsn lsn);
+
+  void request_history_discard(Lsn lsn) { discard_lsn_ = lsn; }
+
+  Lsn get_stored_lsn() const { return stored_lsn_; }
+  const catalog::CatalogPtr& get_catalog() const { return catalog_; }
+
+ private:
+  void apply_catalog_changes(std::span<const catalog::Change> changes, Lsn lsn);
+  void discard_history(Lsn discard_lsn, Lsn batch_lsn);
+
+  storage::Store& store_;
+  catalog::History& history_;
+  Lsn stored_lsn_;
+  catalog::CatalogPtr catalog_;
+  storage::Batch batch_;
+  std::vector<Lsn> catalog_change_lsns_;  // Of the stored SystemKey::kCatalogChanges, ascending.
+  std::atomic<Lsn> discard_lsn_ = kInvalidLsn;
+};
+
+}  // namespace walshift::transaction

@@ -1,0 +1,140 @@
+#include "transaction/counters.h"
+
+#include <algorithm>
+
+#include "transaction/commit_record.h"
+#include "transaction/keys.h"
+#include "transaction/primary_state.h"
+
+namespace walshift::transaction {
+namespace {
+
+constexpr Oid kXidCounterId = 1;
+constexpr Oid kOidCounterId = 2;
+constexpr Oid kRowIdCounterId = 3;
+
+// A failover skips the rest of the range, so it starts small and grows only under load.
+constexpr int64_t kMinRangeSize = 32;
+constexpr int64_t kMaxRangeSize = 32768;
+constexpr Duration kRangeGrowthInterval = 1s;
+
+int64_t get_next_value(const catalog::Sequence& sequence, CounterPosition position) {
+  const __int128 value = __int128{position.value} + (position.is_called ? sequence.increment : 0);
+  const bool is_above_maximum = value > sequence.maximum_value;
+  if (is_above_maximum || value < sequence.minimum_value) {
+    throw Error(sql_state::kSequenceGeneratorLimitExceeded,
+                "nextval: reached {} value of sequence \"{}\" ({})",
+                is_above_maximum ? "maximum" : "minimum", sequence.name,
+                is_above_maximum ? sequence.maximum_value : sequence.minimum_value);
+  }
+  return static_cast<int64_t>(value);
+}
+
+}  // namespace
+
+const catalog::Sequence& get_xid_sequence() {
+  static const catalog::Sequence sequence{.name = "xid", .counter_id = kXidCounterId};
+  return sequence;
+}
+
+const catalog::Sequence& get_oid_sequence() {
+  static const catalog::Sequence sequence{.name = "oid",
+                                          .counter_id = kOidCounterId,
+                                          .first_value = catalog::kFirstUserOid,
+                                          .maximum_value = UINT32_MAX};
+  return sequence;
+}
+
+const catalog::Sequence& get_row_id_sequence() {
+  static const catalog::Sequence sequence{.name = "row_id", .counter_id = kRowIdCounterId};
+  return sequence;
+}
+
+CounterPosition read_stored_position(const storage::Store& store,
+                                     const catalog::Sequence& sequence) {
+  std::string value;
+  if (!store.read_value(nullptr, make_system_key(SystemKey::kCounter, sequence.counter_id),
+                        value)) {
+    return {sequence.first_value, false};
+  }
+  ByteReader reader(value);
+  return {reader.read_fixed<int64_t>(), reader.read_fixed<bool>()};
+}
+
+Lsn Counters::log_position(const catalog::Sequence& sequence, CounterPosition position) {
+  std::string value;
+  ByteWriter writer(value);
+  writer.write_fixed(position.value);
+  writer.write_fixed(position.is_called);
+  std::string payload;
+  encode_entry({.type = EntryType::kPut,
+                .key = make_system_key(SystemKey::kCounter, sequence.counter_id),
+                .value = value},
+               payload);
+  return *primary_state_.append_record(wal::RecordType::kSequence, payload);
+}
+
+Counters::Counter& Counters::load_counter(const catalog::Sequence& sequence,
+                                          std::unique_lock<std::mutex>& guard) {
+  if (const auto found = counters_.find(sequence.counter_id); found != counters_.end()) {
+    return found->second;
+  }
+  guard.unlock();
+  const CounterPosition position = read_stored_position(store_, sequence);
+  guard.lock();
+  return counters_.try_emplace(sequence.counter_id, Counter{position}).first->second;
+}
+
+void Counters::reserve_range(const catalog::Sequence& sequence, Counter& counter) {
+  const TimePoint now = get_monotonic_time();
+  const bool is_busy = now - counter.range_time < kRangeGrowthInterval;
+  // Every writer starts to need xids at the moment when rich mode is turned on.
+  const int64_t range_size =
+      sequence.counter_id == kXidCounterId
+          ? kMaxRangeSize
+          : std::clamp(is_busy ? counter.range_size * 2 : counter.range_size / 2, kMinRangeSize,
+                       kMaxRangeSize);
+  const __int128 end_value =
+      counter.position.value + __int128{sequence.increment} * (counter.reserved_count + range_size);
+  const Lsn lsn = log_position(
+      sequence,
+      {static_cast<int64_t>(std::clamp<__int128>(end_value, INT64_MIN, INT64_MAX)), true});
+  counter.reserved_count += range_size;
+  counter.range_size = range_size;
+  counter.previous_range_lsn = std::exchange(counter.range_lsn, lsn);
+  counter.range_time = now;
+}
+
+int64_t Counters::allocate_value(const catalog::Sequence& sequence) {
+  std::unique_lock guard(mutex_);
+  Counter& counter = load_counter(sequence, guard);
+  const int64_t value = get_next_value(sequence, counter.position);
+  if (counter.increment != sequence.increment) {
+    counter = {counter.position, sequence.increment};
+  }
+  if (counter.reserved_count <= counter.range_size / 2) {
+    reserve_range(sequence, counter);
+  }
+  const Lsn reservation_lsn =
+      counter.reserved_count > counter.range_size ? counter.previous_range_lsn : counter.range_lsn;
+  --counter.reserved_count;
+  counter.position = {value, true};
+  guard.unlock();
+  primary_state_.wait_until_visible(reservation_lsn);
+  return value;
+}
+
+void Counters::set_position(const catalog::Sequence& sequence, CounterPosition position) {
+  std::unique_lock guard(mutex_);
+  const Lsn lsn = log_position(sequence, position);
+  counters_[sequence.counter_id] = {position};
+  guard.unlock();
+  primary_state_.wait_until_visible(lsn);
+}
+
+CounterPosition Counters::get_position(const catalog::Sequence& sequence) {
+  std::unique_lock guard(mutex_);
+  return load_counter(sequence, guard).position;
+}
+
+}  // namespace walshift::transaction

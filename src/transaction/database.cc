@@ -1,0 +1,107 @@
+#include "transaction/database.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/crypto.h"
+#include "transaction/applier.h"
+#include "transaction/primary_state.h"
+#include "types/row_codec.h"
+
+namespace walshift::transaction {
+
+std::unique_ptr<storage::Store> open_store(storage::StoreOptions options) {
+  options.apply_patch = [](std::string_view row, std::string_view patch, std::string& output) {
+    types::append_patched_row(output, row, patch);
+  };
+  return std::make_unique<storage::Store>(options);
+}
+
+Database::Database(wal::Wal& wal, storage::Store& store)
+    : wal_(wal),
+      store_(store),
+      applier_(std::make_unique<Applier>(store, catalog_history_)),
+      primary_state_(std::make_shared<PrimaryState>(0, wal, store)) {
+  replace_snapshot(applier_->get_stored_lsn());
+}
+
+Database::~Database() = default;
+
+std::unique_ptr<Transaction> Database::begin(const TransactionOptions& options) {
+  return std::make_unique<Transaction>(*this, options);
+}
+
+void Database::apply_record(const wal::Record& record) { applier_->apply_record(record); }
+
+void Database::publish(Lsn lsn) {
+  if (applier_->write_batch(lsn)) {
+    primary_state_->get_key_update_log().discard_updates(replace_snapshot(lsn));
+  }
+  if (const Term term = wal_.get_term_at(lsn); term > primary_state_->get_term()) {
+    change_term(term);
+  }
+  applied_watermark_.advance_to(lsn);
+  primary_state_->publish_lsn(lsn);
+}
+
+Lsn Database::replace_snapshot(Lsn lsn) {
+  SnapshotPtr snapshot(new Snapshot{lsn, store_.create_snapshot(), applier_->get_catalog()},
+                       [this](const Snapshot* unused_snapshot) {
+                         const std::unique_ptr<const Snapshot> owner(unused_snapshot);
+                         const std::lock_guard guard(mutex_);
+                         snapshot_lsns_.erase(owner->lsn);
+                       });
+  const std::lock_guard guard(mutex_);
+  snapshot_lsns_.insert(lsn);
+  snapshot_.swap(snapshot);  // The previous one is released after the mutex.
+  catalog_version_ = snapshot_->catalog->get_version();
+  return *snapshot_lsns_.begin();
+}
+
+void Database::change_term(Term term) {
+  const wal::TermHistory history = wal_.get_term_history();
+  const auto next_term = std::ranges::upper_bound(history.get_entries(), primary_state_->get_term(),
+                                                  {}, &wal::TermHistory::Entry::term);
+  WALSHIFT_CHECK(next_term != history.get_entries().end());
+  primary_state_->end_term(next_term->start_lsn);
+  auto state = std::make_shared<PrimaryState>(term, wal_, store_);
+  const std::lock_guard guard(mutex_);
+  primary_state_.swap(state);
+}
+
+std::shared_ptr<PrimaryState> Database::find_primary_state(Term term) const {
+  const std::lock_guard guard(mutex_);
+  return primary_state_->get_term() == term ? primary_state_ : nullptr;
+}
+
+SnapshotPtr Database::get_snapshot() const {
+  const std::lock_guard guard(mutex_);
+  return snapshot_;
+}
+
+void Database::discard_catalog_history(Lsn lsn) { applier_->request_history_discard(lsn); }
+
+std::shared_ptr<const ExportedSnapshot> Database::export_snapshot(SnapshotPtr snapshot) {
+  // A random name cannot select another snapshot after a client reconnects to another node.
+  const std::string random_bytes = generate_random_bytes(sizeof(uint64_t));
+  const auto number = ByteReader(random_bytes).read_fixed<uint64_t>();
+  auto exported = std::make_shared<const ExportedSnapshot>(ExportedSnapshot{
+      fmt::format("{:08X}-{:08X}-1", number >> 32, number & UINT32_MAX), std::move(snapshot)});
+  const std::lock_guard guard(mutex_);
+  std::erase_if(exported_snapshots_, [](const auto& entry) { return entry.second.expired(); });
+  exported_snapshots_[exported->name] = exported;
+  return exported;
+}
+
+SnapshotPtr Database::find_exported_snapshot(const std::string& name) const {
+  std::unique_lock guard(mutex_);
+  const auto found = exported_snapshots_.find(name);
+  const auto exported = found == exported_snapshots_.end() ? nullptr : found->second.lock();
+  guard.unlock();
+  if (exported == nullptr) {
+    throw Error(sql_state::kUndefinedObject, "snapshot \"{}\" does not exist", name);
+  }
+  return exported->snapshot;
+}
+
+}  // namespace walshift::transaction

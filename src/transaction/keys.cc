@@ -1,0 +1,112 @@
+#include "transaction/keys.h"
+
+#include <algorithm>
+
+#include "common/bytes.h"
+#include "types/key_codec.h"
+
+namespace walshift::transaction {
+namespace {
+
+std::string_view remove_storage_prefix(std::string_view key) {
+  ByteReader reader(key);
+  reader.read_varint();
+  return reader.get_remaining();
+}
+
+std::string make_index_prefix(const catalog::Table& table, const catalog::Index& index,
+                              std::span<const types::Value> key_values) {
+  std::string key =
+      make_storage_prefix(is_primary_key(index) ? table.storage_id : index.storage_id);
+  for (size_t i = 0; i < key_values.size(); ++i) {
+    types::append_key(key, key_values[i], table.get_column(index.columns[i]).type.oid);
+  }
+  return key;
+}
+
+}  // namespace
+
+std::string make_system_key(SystemKey kind, uint64_t number) {
+  std::string key = make_storage_prefix(0);
+  ByteWriter writer(key);
+  writer.write_fixed(kind);
+  writer.write_big_endian(number);
+  return key;
+}
+
+std::string make_storage_prefix(catalog::StorageId storage_id) {
+  std::string prefix;
+  ByteWriter(prefix).write_varint(storage_id);
+  return prefix;
+}
+
+catalog::StorageId get_storage_id(std::string_view key) {
+  return static_cast<catalog::StorageId>(ByteReader(key).read_varint());
+}
+
+std::string make_row_key(const catalog::Table& table, std::span<const types::Value> key_values) {
+  return make_index_prefix(table, *table.primary_key, key_values);
+}
+
+std::string make_index_key(const catalog::Table& table, const catalog::Index& index,
+                           const RowValues& values) {
+  std::string key = make_index_prefix(table, index, {});
+  for (const catalog::AttributeNumber number : index.columns) {
+    types::append_key(key, values[number - 1], table.get_column(number).type.oid);
+  }
+  return key;
+}
+
+std::string make_row_id_key(const catalog::Table& table, int64_t row_id) {
+  std::string key = make_storage_prefix(table.storage_id);
+  types::append_key(key, types::Value::from_integer(row_id), types::kInt8);
+  return key;
+}
+
+bool has_null_column(const catalog::Index& index, const RowValues& values) {
+  return std::ranges::any_of(index.columns,
+                             [&](auto number) { return values[number - 1].is_null(); });
+}
+
+IndexEntry make_index_entry(const catalog::Table& table, const catalog::Index& index,
+                            const RowValues& values, std::string_view row_key) {
+  IndexEntry entry{make_index_key(table, index, values), {}};
+  const bool is_unique = index.is_unique && !has_null_column(index, values);
+  (is_unique ? entry.value : entry.key).append(remove_storage_prefix(row_key));
+  return entry;
+}
+
+std::string get_indexed_row_key(const catalog::Table& table, const catalog::Index& index,
+                                std::string_view entry_key, std::string_view entry_value) {
+  std::string_view suffix = entry_value;
+  if (suffix.empty()) {
+    suffix = remove_storage_prefix(entry_key);
+    for (size_t i = 0; i < index.columns.size(); ++i) {
+      suffix.remove_prefix(types::get_key_value_size(suffix));
+    }
+  }
+  return make_storage_prefix(table.storage_id).append(suffix);
+}
+
+storage::KeyRange make_key_range(const catalog::Table& table, const ScanRange& range) {
+  if (range.index == nullptr && !table.primary_key) {
+    return storage::make_prefix_range(make_storage_prefix(table.storage_id));
+  }
+  const catalog::Index& index = range.index != nullptr ? *range.index : *table.primary_key;
+  const std::string prefix = make_index_prefix(table, index, range.equal_values);
+  if (!range.lower_bound && !range.upper_bound) {
+    return storage::make_prefix_range(prefix);
+  }
+  const auto make_bound = [&](const types::Value& value, bool is_after_value) {
+    std::string key = prefix;
+    types::append_key(key, value,
+                      table.get_column(index.columns[range.equal_values.size()]).type.oid);
+    return is_after_value ? storage::get_prefix_end(key) : key;
+  };
+  const ScanBound upper_bound = range.upper_bound.value_or(ScanBound{types::Value(), false});
+  return {range.lower_bound ? make_bound(range.lower_bound->value, !range.lower_bound->is_inclusive)
+                            : prefix,
+          make_bound(upper_bound.value, upper_bound.is_inclusive)};
+}
+
+}  // namespace walshift::transaction

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "transaction/scan.h"
+
+// How tables map to the store. Each key starts with a varint storage id:
+//
+//   row                 table id, primary key or row id       -> row
+//   unique index entry  index id, columns (none null)         -> primary key or row id
+//   other index entry   index id, columns, primary key/row id -> empty
+//   system key          0, SystemKey, big-endian number       -> see SystemKey
+namespace walshift::transaction {
+
+enum class SystemKey : char {
+  kCatalogHistory = 'h',  // catalog::History::encode
+  kCatalogChanges = 'c',  // By commit LSN: the changes that followed kCatalogHistory.
+  kCounter = 's',         // By counter id: the end of the reserved range.
+  kObjectLock = 'l',      // By object id. Only in the lock table.
+};
+
+std::string make_system_key(SystemKey kind, uint64_t number = 0);
+std::string make_storage_prefix(catalog::StorageId storage_id);
+catalog::StorageId get_storage_id(std::string_view key);
+
+// `values` is a whole row. For the primary key, the result is the row's key.
+std::string make_index_key(const catalog::Table& table, const catalog::Index& index,
+                           const RowValues& values);
+std::string make_row_id_key(const catalog::Table& table, int64_t row_id);
+
+inline bool is_primary_key(const catalog::Index& index) { return index.storage_id == 0; }
+bool has_null_column(const catalog::Index& index, const RowValues& values);
+
+// An entry of a secondary index.
+struct IndexEntry {
+  std::string key;
+  std::string value;
+
+  bool is_unique() const { return !value.empty(); }
+  bool operator==(const IndexEntry&) const = default;
+};
+
+IndexEntry make_index_entry(const catalog::Table& table, const catalog::Index& index,
+                            const RowValues& values, std::string_view row_key);
+std::string get_indexed_row_key(const catalog::Table& table, const catalog::Index& index,
+                                std::string_view entry_key, std::string_view entry_value);
+
+storage::KeyRange make_key_range(const catalog::Table& table, const ScanRange& range);
+
+}  // namespace walshift::transaction

@@ -1,0 +1,295 @@
+#include "transaction/lock_table.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <array>
+#include <mutex>
+
+#include "common/checksum.h"
+
+namespace walshift::transaction {
+namespace {
+
+constexpr size_t kShardCount = 32;
+constexpr size_t kModeCount = 8;
+
+// Bit j of element i is set if the modes with the indexes i and j conflict.
+constexpr std::array<uint8_t, kModeCount> kConflictMasks = {
+    0b10000000, 0b11000000, 0b11110000, 0b11111000, 0b11101100, 0b11111100, 0b11111110, 0b11111111};
+
+size_t get_mode_index(const LockRequest& request) { return static_cast<size_t>(request.mode) - 1; }
+unsigned get_mode_bit(const LockRequest& request) { return 1U << get_mode_index(request); }
+unsigned get_conflict_mask(const LockRequest& request) {
+  return kConflictMasks[get_mode_index(request)];
+}
+
+bool is_conflict(const LockRequest& left, const LockRequest& right) {
+  return left.owner != right.owner && (get_conflict_mask(left) & get_mode_bit(right)) != 0;
+}
+
+struct KeyHash {
+  size_t operator()(std::string_view key) const { return compute_checksum(key); }
+};
+
+// Unparks on destruction. Declared before a lock guard, it does so after the mutex is released.
+class WakeupList {
+ public:
+  ~WakeupList() {
+    for (const auto& task : tasks_) {
+      task->unpark();
+    }
+  }
+  void add_task(std::shared_ptr<runtime::Task> task) { tasks_.push_back(std::move(task)); }
+
+ private:
+  absl::InlinedVector<std::shared_ptr<runtime::Task>, 2> tasks_;
+};
+
+}  // namespace
+
+// Exists while a request references it. Guarded by the mutex of its shard.
+struct LockEntry {
+  LockEntry(LockShard& shard, std::string_view key) : shard(shard), key(key) {}
+
+  bool is_blocked_by_holder(const LockRequest& request) const {
+    return (granted_mask & get_conflict_mask(request)) != 0 &&
+           std::ranges::any_of(granted,
+                               [&](auto* holder) { return is_conflict(request, *holder); });
+  }
+
+  void add_holder(LockRequest& request) {
+    request.granted_index = static_cast<uint32_t>(granted.size());
+    granted.push_back(&request);
+    ++granted_counts[get_mode_index(request)];
+    granted_mask |= get_mode_bit(request);
+    request.is_granted.store(true, std::memory_order_release);
+  }
+
+  void remove_holder(LockRequest& request) {
+    granted.back()->granted_index = request.granted_index;
+    granted[request.granted_index] = granted.back();
+    granted.pop_back();
+    if (--granted_counts[get_mode_index(request)] == 0) {
+      granted_mask &= ~get_mode_bit(request);
+    }
+    request.is_granted.store(false, std::memory_order_relaxed);
+  }
+
+  void remove_waiter(LockRequest& request) {
+    std::erase(waiting, &request);
+    *request.owner = {};
+  }
+
+  // Grants each request that conflicts with no holder and no earlier waiter.
+  void grant_waiters(WakeupList& wakeups) {
+    unsigned waiting_mask = 0;
+    std::erase_if(waiting, [&](LockRequest* request) {
+      if ((waiting_mask & get_conflict_mask(*request)) != 0 || is_blocked_by_holder(*request)) {
+        waiting_mask |= get_mode_bit(*request);
+        return false;
+      }
+      wakeups.add_task(std::exchange(*request->owner, {}).waiting_task);
+      add_holder(*request);
+      return true;
+    });
+  }
+
+  PendingVersion copy_pending_version(std::string* buffer) const {
+    if (buffer == nullptr) {
+      return {};
+    }
+    if (!pending_version.value) {
+      return pending_version;
+    }
+    return {pending_version.lsn, buffer->assign(*pending_version.value)};
+  }
+
+  LockShard& shard;
+  const std::string key;
+  uint32_t reference_count = 0;
+  unsigned granted_mask = 0;
+  std::array<uint32_t, kModeCount> granted_counts{};
+  absl::InlinedVector<LockRequest*, 2> granted;
+  std::vector<LockRequest*> waiting;
+  PendingVersion pending_version;
+  const LockRequest* pending_writer = nullptr;
+};
+
+struct alignas(64) LockShard {
+  LockEntry& find_or_add_entry(std::string_view key) {
+    if (const auto found = entries.find(key); found != entries.end()) {
+      return *found->second;
+    }
+    auto entry = std::make_unique<LockEntry>(*this, key);
+    const std::string_view stored_key = entry->key;
+    return *entries.emplace(stored_key, std::move(entry)).first->second;
+  }
+
+  void remove_entry(const LockEntry& entry) {
+    constexpr size_t kMaxIdleCapacity = 4096;
+    entries.erase(entries.find(entry.key));
+    if (entries.capacity() > kMaxIdleCapacity && entries.size() < entries.capacity() / 64) {
+      entries.rehash(0);
+    }
+  }
+
+  std::mutex mutex;
+  absl::flat_hash_map<std::string_view, std::unique_ptr<LockEntry>, KeyHash> entries;
+};
+
+namespace {
+
+// Returns true if `start` transitively waits for its own owner. Needs the mutexes of all shards.
+bool has_cycle(const LockRequest& start, bool includes_queue_order) {
+  absl::flat_hash_set<const LockOwner*> blockers;
+  std::vector<const LockRequest*> stack = {&start};
+  while (!stack.empty() && !blockers.contains(start.owner)) {
+    const LockRequest& request = *stack.back();
+    stack.pop_back();
+    const auto visit_request = [&](const LockRequest* other) {
+      if (is_conflict(request, *other) && blockers.insert(other->owner).second &&
+          other->owner->waiting_request != nullptr) {
+        stack.push_back(other->owner->waiting_request);
+      }
+    };
+    std::ranges::for_each(request.entry->granted, visit_request);
+    if (includes_queue_order) {
+      const auto& waiting = request.entry->waiting;
+      std::for_each(waiting.begin(), std::ranges::find(waiting, &request), visit_request);
+    }
+  }
+  return blockers.contains(start.owner);
+}
+
+}  // namespace
+
+LockTable::LockTable(Duration deadlock_timeout)
+    : deadlock_timeout_(deadlock_timeout), shards_(kShardCount) {}
+
+LockTable::~LockTable() = default;
+
+LockShard& LockTable::get_shard(std::string_view key) {
+  return shards_[(compute_checksum(key) >> 56) % kShardCount];
+}
+
+std::string_view LockTable::get_key(const LockRequest& request) { return request.entry->key; }
+
+LockTable::AcquireResult LockTable::acquire_lock(std::string_view key, LockRequest& request,
+                                                 const AcquireOptions& options) {
+  LockShard& shard = get_shard(key);
+  std::unique_lock guard(shard.mutex);
+  LockEntry& entry = shard.find_or_add_entry(key);
+  bool is_blocked = false;
+  bool is_upgrade = false;
+  if ((entry.granted_mask & get_conflict_mask(request)) != 0 || !entry.waiting.empty()) {
+    for (const LockRequest* holder : entry.granted) {
+      if (holder->owner == request.owner && holder->mode == request.mode) {
+        return {Outcome::kAlreadyHeld, entry.copy_pending_version(options.value_buffer)};
+      }
+      is_upgrade |= holder->owner == request.owner;
+    }
+    // An upgrade precedes the waiters, which may be waiting for its owner.
+    is_blocked = entry.is_blocked_by_holder(request) ||
+                 (!is_upgrade && std::ranges::any_of(entry.waiting, [&](auto* waiter) {
+                   return is_conflict(request, *waiter);
+                 }));
+  }
+  if (is_blocked && !options.should_wait) {
+    return {Outcome::kUnavailable};
+  }
+  request.entry = &entry;
+  ++entry.reference_count;
+  if (!is_blocked) {
+    entry.add_holder(request);
+    return {Outcome::kAcquired, entry.copy_pending_version(options.value_buffer)};
+  }
+  *request.owner = {&request, runtime::Task::get_current().shared_from_this()};
+  entry.waiting.insert(is_upgrade ? entry.waiting.begin() : entry.waiting.end(), &request);
+  guard.unlock();
+  try {
+    wait_for_grant(request, options.deadline);
+  } catch (...) {
+    release_lock(request);
+    throw;
+  }
+  guard.lock();
+  return {Outcome::kAcquiredAfterWait, entry.copy_pending_version(options.value_buffer)};
+}
+
+void LockTable::wait_for_grant(LockRequest& request, TimePoint deadline) {
+  const auto is_granted = [&] { return request.is_granted.load(std::memory_order_acquire); };
+  while (!runtime::Task::get_current().wait_until(
+      is_granted, std::min(deadline, make_deadline(deadlock_timeout_)))) {
+    if (get_monotonic_time() >= deadline) {
+      throw Error(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
+    }
+    resolve_deadlock(request);
+  }
+}
+
+void LockTable::resolve_deadlock(LockRequest& request) {
+  std::vector<std::unique_lock<std::mutex>> guards;
+  for (LockShard& shard : shards_) {
+    guards.emplace_back(shard.mutex);
+  }
+  if (request.is_granted) {
+    return;
+  }
+  // A request that waits only for earlier waiters breaks its cycle by passing them.
+  LockEntry& entry = *request.entry;
+  const bool is_grantable = !entry.is_blocked_by_holder(request);
+  if (!has_cycle(request, is_grantable)) {
+    return;
+  }
+  // Leaving the graph under the same mutexes ensures that a cycle aborts only one transaction.
+  entry.remove_waiter(request);
+  if (!is_grantable) {
+    throw Error(sql_state::kDeadlockDetected, "deadlock detected");
+  }
+  entry.add_holder(request);
+}
+
+void LockTable::release_lock_early(LockRequest& request, const PendingVersion& version) {
+  LockEntry& entry = *request.entry;
+  WakeupList wakeups;
+  const std::lock_guard guard(entry.shard.mutex);
+  entry.pending_version = version;
+  entry.pending_writer = &request;
+  entry.remove_holder(request);
+  entry.grant_waiters(wakeups);
+}
+
+void LockTable::release_lock(LockRequest& request) {
+  if (request.entry == nullptr) {
+    return;
+  }
+  LockEntry& entry = *request.entry;
+  WakeupList wakeups;
+  const std::lock_guard guard(entry.shard.mutex);
+  if (request.is_granted.load(std::memory_order_relaxed)) {
+    entry.remove_holder(request);
+  } else if (request.owner->waiting_request == &request) {
+    entry.remove_waiter(request);
+  } else if (entry.pending_writer == &request) {
+    entry.pending_version = {};
+    entry.pending_writer = nullptr;
+  }
+  request.entry = nullptr;
+  if (--entry.reference_count == 0) {
+    entry.shard.remove_entry(entry);
+  } else {
+    entry.grant_waiters(wakeups);
+  }
+}
+
+bool LockTable::has_pending_version(std::string_view key) {
+  LockShard& shard = get_shard(key);
+  const std::lock_guard guard(shard.mutex);
+  const auto found = shard.entries.find(key);
+  return found != shard.entries.end() && found->second->pending_writer != nullptr;
+}
+
+}  // namespace walshift::transaction

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "common/identifiers.h"
+#include "runtime/task.h"
+#include "transaction/lock_mode.h"
+
+namespace walshift::transaction {
+
+struct LockEntry;
+struct LockRequest;
+struct LockShard;
+
+// The value of a key after a commit that is in the WAL but may not be applied yet.
+struct PendingVersion {
+  Lsn lsn = kInvalidLsn;                  // kInvalidLsn if the store has the newest version.
+  std::optional<std::string_view> value;  // nullopt if the commit deleted the key.
+};
+
+// One transaction, as a node of the wait-for graph. Its fields belong to LockTable.
+struct LockOwner {
+  const LockRequest* waiting_request = nullptr;
+  std::shared_ptr<runtime::Task> waiting_task;
+};
+
+// The caller sets `owner` and `mode`, and keeps the address stable until it releases the lock.
+struct LockRequest {
+  LockOwner* owner = nullptr;
+  LockMode mode = LockMode::kExclusive;
+  std::atomic<bool> is_granted = false;
+  uint32_t granted_index = 0;
+  LockEntry* entry = nullptr;
+};
+
+// First-come, first-served locks on keys, with deadlock detection, and the pending version of each
+// key whose lock was released early. Thread-safe.
+class LockTable {
+ public:
+  enum class Outcome { kAcquired, kAcquiredAfterWait, kAlreadyHeld, kUnavailable };
+
+  // A wait searches for a deadlock each time `deadlock_timeout` passes.
+  explicit LockTable(Duration deadlock_timeout = 1s);
+  ~LockTable();
+
+  struct AcquireOptions {
+    bool should_wait = true;
+    TimePoint deadline = kNoDeadline;
+    // If set, receives the bytes of the pending version.
+    std::string* value_buffer = nullptr;
+  };
+
+  struct AcquireResult {
+    Outcome outcome;
+    PendingVersion pending_version;  // Only with a value_buffer, into which it points.
+  };
+
+  // `request` needs a release only if the lock is acquired. Throws 40P01 for a deadlock, 55P03 at
+  // the deadline, or the task's interrupt.
+  AcquireResult acquire_lock(std::string_view key, LockRequest& request,
+                             const AcquireOptions& options);
+
+  // Passes the lock on, with `version`, whose bytes must stay valid until release_lock.
+  void release_lock_early(LockRequest& request, const PendingVersion& version);
+
+  // After release_lock_early, the version must be visible in the store by now.
+  void release_lock(LockRequest& request);
+
+  bool has_pending_version(std::string_view key);
+
+  static std::string_view get_key(const LockRequest& request);
+
+ private:
+  LockShard& get_shard(std::string_view key);
+  void wait_for_grant(LockRequest& request, TimePoint deadline);
+  void resolve_deadlock(LockRequest& request);
+
+  const Duration deadlock_timeout_;
+  std::vector<LockShard> shards_;
+};
+
+}  // namespace walshift::transaction

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "runtime/wait.h"
+#include "transaction/counters.h"
+#include "transaction/key_update_log.h"
+#include "transaction/workspace.h"
+#include "wal/wal.h"
+
+namespace walshift::transaction {
+
+// What the transactions of one term share. Each term starts with a new one, so no lock, pending
+// version or reserved range can refer to WAL that a later primary replaced. Thread-safe.
+class PrimaryState {
+ public:
+  PrimaryState(Term term, wal::Wal& wal, const storage::Store& store)
+      : term_(term), wal_(wal), counters_(*this, store) {}
+
+  Term get_term() const { return term_; }
+  LockTable& get_lock_table() { return lock_table_; }
+  Counters& get_counters() { return counters_; }
+  KeyUpdateLog& get_key_update_log() { return key_update_log_; }
+
+  // Returns the end LSN, or nullopt if the barrier rejects it. Throws 40001 if the term has ended.
+  std::optional<Lsn> append_record(wal::RecordType type, std::string_view payload);
+
+  // Waits until the appended record is committed and published. Throws 40001 if it never will be.
+  void wait_until_visible(Lsn end_lsn,
+                          runtime::Interrupts interrupts = runtime::Interrupts::kAll) const;
+
+  // Keeps the locks and pending versions of a commit whose session stopped waiting for it.
+  void retain_workspace(Lsn end_lsn, std::unique_ptr<Workspace> workspace);
+
+  // For the applier. `end_lsn` is the end of the term's last committed record.
+  void publish_lsn(Lsn lsn);
+  void end_term(Lsn end_lsn);
+
+ private:
+  const Term term_;
+  wal::Wal& wal_;
+  LockTable lock_table_;
+  Counters counters_;
+  KeyUpdateLog key_update_log_;
+  runtime::Watermark resolved_watermark_;  // Records up to it are published or lost.
+  std::atomic<Lsn> term_end_lsn_ = kMaxLsn;
+
+  std::mutex mutex_;
+  std::map<Lsn, std::unique_ptr<Workspace>> retained_workspaces_;
+};
+
+// Throws 40001.
+[[noreturn]] void throw_term_ended(Term term);
+
+}  // namespace walshift::transaction

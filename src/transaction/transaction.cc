@@ -1,0 +1,358 @@
+#include "transaction/transaction.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "transaction/database.h"
+#include "transaction/primary_state.h"
+
+namespace walshift::transaction {
+namespace {
+
+// PostgreSQL reserves the lower xids.
+constexpr uint32_t kFirstNormalXid = 3;
+
+[[noreturn]] void throw_concurrent_ddl() {
+  throw Error(sql_state::kSerializationFailure,
+              "could not serialize access due to concurrent schema change");
+}
+
+}  // namespace
+
+Transaction::Transaction(Database& database, const TransactionOptions& options)
+    : database_(database), options_(options) {}
+
+Transaction::~Transaction() = default;
+
+PrimaryState& Transaction::get_primary_state() {
+  if (primary_state_ == nullptr) {
+    primary_state_ = database_.find_primary_state(options_.term);
+    if (primary_state_ == nullptr) {
+      throw_term_ended(options_.term);
+    }
+  }
+  return *primary_state_;
+}
+
+Workspace& Transaction::get_workspace() {
+  if (workspace_ == nullptr) {
+    workspace_ = std::make_unique<Workspace>(get_primary_state().get_lock_table());
+  }
+  return *workspace_;
+}
+
+void Transaction::check_writable(std::string_view command) const {
+  if (options_.term == 0 || options_.is_read_only) {
+    throw Error(sql_state::kReadOnlySqlTransaction, "cannot execute {} in a read-only transaction",
+                command);
+  }
+}
+
+void Transaction::set_isolation_level(IsolationLevel isolation_level) {
+  if (has_run_query_ && isolation_level != options_.isolation_level) {
+    throw Error(sql_state::kActiveSqlTransaction,
+                "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+  }
+  options_.isolation_level = isolation_level;
+}
+
+void Transaction::set_read_only(bool is_read_only) {
+  if (has_run_query_ && options_.is_read_only && !is_read_only) {
+    throw Error(sql_state::kActiveSqlTransaction,
+                "transaction read-write mode must be set before any query");
+  }
+  options_.is_read_only = is_read_only;
+}
+
+void Transaction::import_snapshot(SnapshotPtr snapshot) {
+  if (has_run_query_) {
+    throw Error(sql_state::kActiveSqlTransaction,
+                "SET TRANSACTION SNAPSHOT must be called before any query");
+  }
+  if (!is_repeatable_read()) {
+    throw Error(sql_state::kFeatureNotSupported,
+                "a snapshot-importing transaction must have isolation level SERIALIZABLE or "
+                "REPEATABLE READ");
+  }
+  set_snapshot(std::move(snapshot));
+  has_run_query_ = true;
+  is_snapshot_fixed_ = true;
+}
+
+std::string Transaction::export_snapshot() {
+  return exported_snapshots_.emplace_back(database_.export_snapshot(prepare_read().snapshot))->name;
+}
+
+void Transaction::set_snapshot(SnapshotPtr snapshot) {
+  if (snapshot->catalog != committed_catalog_) {
+    committed_catalog_ = snapshot->catalog;
+    catalog_ = nullptr;
+  }
+  view_.snapshot = std::move(snapshot);
+}
+
+void Transaction::begin_statement(bool is_query) {
+  is_snapshot_fixed_ = is_repeatable_read() && has_run_query_;
+  if (!is_snapshot_fixed_) {
+    set_snapshot(database_.get_snapshot());
+  }
+  has_run_query_ |= is_query;
+  view_.write_count = workspace_ == nullptr ? 0 : workspace_->get_write_set().get_write_count();
+  view_.dependency_lsn = dependency_lsn_;
+}
+
+const catalog::CatalogPtr& Transaction::get_catalog() {
+  if (view_.snapshot == nullptr) {
+    set_snapshot(database_.get_snapshot());
+  }
+  if (catalog_changes_.empty()) {
+    return committed_catalog_;
+  }
+  if (catalog_ == nullptr) {
+    catalog_ = committed_catalog_->apply_changes(catalog_changes_);
+  }
+  return catalog_;
+}
+
+// Until its first use, the snapshot of REPEATABLE READ can still advance past a lock wait.
+const Snapshot& Transaction::use_snapshot() {
+  if (view_.snapshot == nullptr) {
+    begin_statement();
+  }
+  has_run_query_ = true;
+  is_snapshot_fixed_ = is_repeatable_read();
+  return *view_.snapshot;
+}
+
+// A statement must see all of each commit on which an earlier statement has built.
+const StatementView& Transaction::prepare_read() {
+  if (use_snapshot().lsn < view_.dependency_lsn && !is_snapshot_fixed_) {
+    primary_state_->wait_until_visible(view_.dependency_lsn);
+    view_.snapshot = database_.get_snapshot();
+  }
+  return view_;
+}
+
+void Transaction::wait_for_dependencies() {
+  if (dependency_lsn_ != kInvalidLsn) {
+    primary_state_->wait_until_visible(dependency_lsn_);
+  }
+}
+
+TimePoint Transaction::get_lock_deadline() const {
+  return lock_timeout_ == Duration::zero() ? kNoDeadline : make_deadline(lock_timeout_);
+}
+
+// Returns true if the snapshot is fixed and its catalog is outdated.
+bool Transaction::acquire_object_lock(uint64_t object_id, LockMode mode, WaitPolicy policy) {
+  const catalog::Catalog& catalog = *get_catalog();
+  if (options_.term == 0) {
+    if (mode > LockMode::kRowExclusive) {
+      check_writable("a command that needs a lock mode above ROW EXCLUSIVE");
+    }
+    return false;
+  }
+  const LockTable::Outcome outcome = get_workspace().lock_object(
+      object_id, mode, policy == WaitPolicy::kWait, get_lock_deadline());
+  if (outcome == LockTable::Outcome::kUnavailable) {
+    const catalog::Table* table =
+        object_id <= UINT32_MAX ? catalog.find_table(static_cast<Oid>(object_id)) : nullptr;
+    throw Error(sql_state::kLockNotAvailable, "could not obtain lock on {}",
+                table != nullptr ? fmt::format("relation \"{}\"", table->name)
+                                 : fmt::format("object {}", object_id));
+  }
+  const bool is_catalog_outdated = committed_catalog_->get_version() != database_.catalog_version_;
+  if (is_snapshot_fixed_) {
+    return is_catalog_outdated;
+  }
+  if (outcome == LockTable::Outcome::kAcquiredAfterWait ||
+      (outcome == LockTable::Outcome::kAcquired &&
+       (is_catalog_outdated || mode > LockMode::kRowExclusive))) {
+    set_snapshot(database_.get_snapshot());
+  }
+  return false;
+}
+
+void Transaction::lock_table(Oid table_oid, LockMode mode, WaitPolicy policy) {
+  if (acquire_object_lock(table_oid, mode, policy) && mode != LockMode::kAccessShare &&
+      database_.get_catalog()->find_table(table_oid) != committed_catalog_->find_table(table_oid)) {
+    throw_concurrent_ddl();
+  }
+}
+
+void Transaction::lock_object(uint64_t object_id, LockMode mode, WaitPolicy policy) {
+  if (acquire_object_lock(object_id, mode, policy)) {
+    throw_concurrent_ddl();
+  }
+}
+
+Oid Transaction::allocate_oid() {
+  check_writable("a schema change");
+  return static_cast<Oid>(get_primary_state().get_counters().allocate_value(get_oid_sequence()));
+}
+
+void Transaction::add_keyless_write(EntryType type, std::string_view value) {
+  Workspace& workspace = get_workspace();
+  workspace.get_write_set().add_write({.type = type, .value = workspace.copy_bytes(value)});
+}
+
+void Transaction::change_catalog(std::span<const catalog::Change> changes) {
+  check_writable("a schema change");
+  std::string encoded;
+  ByteWriter writer(encoded);
+  catalog::encode_changes(changes, writer);
+  add_keyless_write(EntryType::kCatalogChange, encoded);
+  catalog_ = get_catalog()->apply_changes(changes);
+  catalog_changes_.insert(catalog_changes_.end(), changes.begin(), changes.end());
+}
+
+void Transaction::log_truncation(const Truncation& truncation) {
+  check_writable("TRUNCATE TABLE");
+  add_keyless_write(EntryType::kTruncate, encode_truncation(truncation));
+}
+
+Lsn Transaction::emit_message(const LogicalMessage& message) {
+  check_writable("pg_logical_emit_message()");
+  if (message.is_transactional) {
+    add_keyless_write(EntryType::kMessage, encode_message(message));
+  } else if (database_.wal_.get_log_logical_info()) {
+    std::string payload;
+    encode_header({0, get_wall_time()}, payload);
+    encode_entry({.type = EntryType::kMessage, .value = encode_message(message)}, payload);
+    const Lsn end_lsn =
+        *get_primary_state().append_record(wal::RecordType::kRichTransaction, payload);
+    primary_state_->wait_until_visible(end_lsn);
+    return end_lsn;
+  }
+  return database_.wal_.get_insert_watermark().get_lsn();
+}
+
+int64_t Transaction::advance_sequence(const catalog::Sequence& sequence) {
+  check_writable("nextval()");
+  return get_primary_state().get_counters().allocate_value(sequence);
+}
+
+void Transaction::set_sequence(const catalog::Sequence& sequence, int64_t value, bool is_called) {
+  check_writable("setval()");
+  if (value < sequence.minimum_value || value > sequence.maximum_value) {
+    throw Error(sql_state::kNumericValueOutOfRange,
+                "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value,
+                sequence.name, sequence.minimum_value, sequence.maximum_value);
+  }
+  get_primary_state().get_counters().set_position(sequence, {value, is_called});
+}
+
+std::optional<int64_t> Transaction::read_sequence(const catalog::Sequence& sequence) {
+  const CounterPosition position = options_.term == 0
+                                       ? read_stored_position(database_.store_, sequence)
+                                       : get_primary_state().get_counters().get_position(sequence);
+  if (!position.is_called) {
+    return std::nullopt;
+  }
+  return std::clamp(position.value, sequence.minimum_value, sequence.maximum_value);
+}
+
+Xid Transaction::get_xid() {
+  if (options_.term == 0) {
+    throw Error(sql_state::kReadOnlySqlTransaction,
+                "cannot assign transaction IDs during recovery");
+  }
+  while (static_cast<uint32_t>(xid_) < kFirstNormalXid) {
+    xid_ = get_primary_state().get_counters().allocate_value(get_xid_sequence());
+  }
+  return xid_;
+}
+
+Savepoint Transaction::create_savepoint() const {
+  if (workspace_ == nullptr) {
+    return {};
+  }
+  return {workspace_->get_write_set().get_write_count(), workspace_->get_lock_count(),
+          catalog_changes_.size()};
+}
+
+void Transaction::rollback_to_savepoint(const Savepoint& savepoint) {
+  if (workspace_ == nullptr) {
+    return;
+  }
+  workspace_->get_write_set().truncate_writes(savepoint.write_count);
+  workspace_->release_locks_from(savepoint.lock_count);
+  view_.write_count = std::min(view_.write_count, savepoint.write_count);
+  if (catalog_changes_.size() > savepoint.catalog_change_count) {
+    catalog_changes_.resize(savepoint.catalog_change_count);
+    catalog_ = nullptr;
+  }
+}
+
+// Returns kInvalidLsn if there is nothing to log.
+Lsn Transaction::append_commit_record() {
+  if (workspace_ == nullptr || workspace_->get_write_set().get_write_count() == 0) {
+    return kInvalidLsn;
+  }
+  const WriteSet& write_set = workspace_->get_write_set();
+  std::string payload;
+  if (!database_.wal_.get_log_logical_info()) {
+    write_set.encode_lean_entries(payload);
+    if (payload.empty()) {
+      return kInvalidLsn;
+    }
+    runtime::pause_at_injection_point("commit_after_lean_encoding");
+    if (const auto end_lsn =
+            primary_state_->append_record(wal::RecordType::kLeanTransaction, payload)) {
+      return *end_lsn;
+    }
+    payload.clear();
+  }
+  encode_header({get_xid(), get_wall_time()}, payload);
+  write_set.encode_rich_entries(payload);
+  return *primary_state_->append_record(wal::RecordType::kRichTransaction, payload);
+}
+
+void Transaction::wait_for_commit(Lsn end_lsn) {
+  try {
+    primary_state_->wait_until_visible(end_lsn, runtime::Interrupts::kFatalOnly);
+  } catch (const Error& error) {
+    if (!error.is_fatal()) {
+      throw;
+    }
+    primary_state_->retain_workspace(end_lsn, std::move(workspace_));
+    throw Error(sql_state::kTransactionResolutionUnknown,
+                "the outcome of the commit that ends at LSN {} is unknown", format_lsn(end_lsn))
+        .with_detail(error.get_message())
+        .mark_fatal();
+  }
+}
+
+// noexcept: after the append, a rollback would let other writers overwrite this commit.
+void Transaction::release_locks_early(Lsn end_lsn) noexcept {
+  for (const KeyUpdate& update : workspace_->get_write_set().list_key_updates()) {
+    primary_state_->get_key_update_log().add_update(update, end_lsn);
+    runtime::yield_if_due(runtime::Interrupts::kNone);
+  }
+  workspace_->release_written_keys(end_lsn);
+}
+
+Lsn Transaction::commit() {
+  const absl::Cleanup release_resources = [this] { rollback(); };
+  view_.snapshot = nullptr;
+  const Lsn end_lsn = append_commit_record();
+  if (end_lsn == kInvalidLsn) {
+    workspace_ = nullptr;
+    wait_for_dependencies();
+  } else {
+    release_locks_early(end_lsn);
+    dependency_lsn_ = kInvalidLsn;  // They precede this record in the log.
+    wait_for_commit(end_lsn);
+  }
+  return end_lsn;
+}
+
+void Transaction::rollback() {
+  workspace_ = nullptr;
+  view_ = {};
+  exported_snapshots_.clear();
+  catalog_changes_.clear();
+}
+
+}  // namespace walshift::transaction

@@ -1,0 +1,119 @@
+#include "transaction/database.h"
+#include "transaction/keys.h"
+#include "transaction/workspace.h"
+
+namespace walshift::transaction {
+namespace {
+
+// A snapshot of the store, overlaid with a transaction's writes.
+struct ReadSource {
+  const storage::Store& store;
+  const StatementView& view;
+  Workspace* workspace;  // Null only if view.write_count is 0.
+
+  bool read_row(const catalog::Table& table, std::string_view key, RowValues& values) const {
+    const Write* write = view.write_count == 0
+                             ? nullptr
+                             : workspace->get_write_set().find_write(key, view.write_count);
+    std::string buffer;
+    if (write != nullptr ? !write->value : !store.read_value(view.snapshot->rows, key, buffer)) {
+      return false;
+    }
+    table.decode_row(write != nullptr ? *write->value : buffer, values);
+    return true;
+  }
+};
+
+class MergingScan final : public Scan {
+ public:
+  MergingScan(const ReadSource& source, const catalog::Table& table, const ScanRange& range)
+      : view_(source.view),
+        source_{source.store, view_, source.workspace},
+        table_(table),
+        secondary_index_(range.index != nullptr && !is_primary_key(*range.index) ? range.index
+                                                                                 : nullptr),
+        is_forward_(range.direction == storage::Direction::kForward) {
+    storage::KeyRange key_range = make_key_range(table, range);
+    if (view_.write_count > 0) {
+      writes_.emplace(source.workspace->get_write_set(), view_.write_count, key_range,
+                      range.direction);
+      next_write_ = writes_->read_write();
+    }
+    stored_ =
+        source.store.create_iterator(view_.snapshot->rows, std::move(key_range), range.direction);
+  }
+
+  bool read_row(TableRow& row) override {
+    runtime::yield_if_due();
+    while (is_write_next()) {
+      const Write write = *std::exchange(next_write_, writes_->read_write());
+      if (stored_->is_valid() && stored_->get_key() == write.key) {
+        stored_->advance();
+      }
+      if (write.value) {
+        load_row(write.key, *write.value, row);
+        return true;
+      }
+      runtime::yield_if_due();
+    }
+    if (!stored_->is_valid()) {
+      return false;
+    }
+    load_row(stored_->get_key(), stored_->get_value().bytes, row);
+    stored_->advance();
+    return true;
+  }
+
+ private:
+  bool is_write_next() const {
+    if (!next_write_ || !stored_->is_valid()) {
+      return next_write_.has_value();
+    }
+    return is_forward_ ? next_write_->key <= stored_->get_key()
+                       : next_write_->key >= stored_->get_key();
+  }
+
+  void load_row(std::string_view key, std::string_view value, TableRow& row) const {
+    if (secondary_index_ == nullptr) {
+      row.key = key;
+      table_.decode_row(value, row.values);
+      return;
+    }
+    row.key = get_indexed_row_key(table_, *secondary_index_, key, value);
+    if (!source_.read_row(table_, row.key, row.values)) {
+      throw Error(sql_state::kDataCorrupted,
+                  "index \"{}\" references a row that table \"{}\" does not have",
+                  secondary_index_->name, table_.name);
+    }
+  }
+
+  const StatementView view_;
+  const ReadSource source_;
+  const catalog::Table& table_;
+  const catalog::Index* const secondary_index_;
+  const bool is_forward_;
+  std::unique_ptr<storage::Iterator> stored_;
+  std::optional<WriteSet::Cursor> writes_;
+  std::optional<Write> next_write_;
+};
+
+}  // namespace
+
+bool Transaction::read_row(const catalog::Table& table, std::string_view key, RowValues& values) {
+  return ReadSource{database_.store_, prepare_read(), workspace_.get()}.read_row(table, key,
+                                                                                 values);
+}
+
+std::unique_ptr<Scan> Transaction::open_scan(const catalog::Table& table, const ScanRange& range) {
+  return std::make_unique<MergingScan>(
+      ReadSource{database_.store_, prepare_read(), workspace_.get()}, table, range);
+}
+
+std::unique_ptr<Scan> Transaction::open_latest_scan(const catalog::Table& table) {
+  const StatementView view{database_.get_snapshot(),
+                           get_workspace().get_write_set().get_write_count()};
+  return std::make_unique<MergingScan>(ReadSource{database_.store_, view, workspace_.get()}, table,
+                                       ScanRange{});
+}
+
+}  // namespace walshift::transaction

@@ -1,0 +1,356 @@
+#include "transaction/database.h"
+#include "transaction/keys.h"
+#include "transaction/primary_state.h"
+#include "types/format.h"
+#include "types/row_codec.h"
+
+namespace walshift::transaction {
+namespace {
+
+// Returns "Key (a, b)=(1, 2)".
+std::string format_key(const catalog::Table& table, const catalog::Index& index,
+                       const RowValues& values) {
+  std::string names;
+  std::string texts;
+  for (const catalog::AttributeNumber number : index.columns) {
+    const catalog::Column& column = table.get_column(number);
+    const char* separator = names.empty() ? "" : ", ";
+    names += separator + column.name;
+    texts += separator + types::format_text(values[number - 1], column.type.oid);
+  }
+  return fmt::format("Key ({})=({})", names, texts);
+}
+
+[[noreturn]] void throw_unique_violation(const catalog::Catalog& catalog,
+                                         const catalog::Table& table, const catalog::Index& index,
+                                         const RowValues& values, bool is_index_build = false) {
+  const catalog::Schema* schema = catalog.find_schema(table.schema_oid);
+  throw Error(sql_state::kUniqueViolation, "{} \"{}\"",
+              is_index_build ? "could not create unique index"
+                             : "duplicate key value violates unique constraint",
+              index.name)
+      .with_detail(format_key(table, index, values) +
+                   (is_index_build ? " is duplicated." : " already exists."))
+      .with_field(ErrorField::kSchema, schema != nullptr ? schema->name : "")
+      .with_field(ErrorField::kTable, table.name)
+      .with_field(ErrorField::kConstraint, index.name);
+}
+
+[[noreturn]] void throw_concurrent_write(std::string_view operation) {
+  throw Error(sql_state::kSerializationFailure, "could not serialize access due to concurrent {}",
+              operation);
+}
+
+std::nullopt_t handle_unavailable_row(const catalog::Table& table, WaitPolicy policy) {
+  if (policy == WaitPolicy::kError) {
+    throw Error(sql_state::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
+                table.name);
+  }
+  return std::nullopt;
+}
+
+std::string_view encode_row(Workspace& workspace, const RowValues& values) {
+  std::string& buffer = workspace.get_value_buffer();
+  buffer.clear();
+  types::append_row(buffer, values);
+  return workspace.copy_bytes(buffer);
+}
+
+}  // namespace
+
+std::optional<Transaction::LockedKey> Transaction::try_lock_key(std::string_view key,
+                                                                bool should_wait) {
+  use_snapshot();
+  Workspace& workspace = get_workspace();
+  const WriteSet& write_set = workspace.get_write_set();
+  if (const Write* write = write_set.find_write(key)) {
+    return LockedKey{
+        .key = write->key,
+        .value = write->value,
+        .is_written_by_statement = write != write_set.find_write(key, view_.write_count)};
+  }
+  // Storage that this transaction created is empty in the store and invisible to others.
+  if (!committed_catalog_->find_storage_owner(get_storage_id(key))) {
+    return LockedKey{workspace.copy_bytes(key)};
+  }
+  const auto lock = workspace.lock_key(key, should_wait, get_lock_deadline());
+  if (!lock) {
+    return std::nullopt;
+  }
+  PendingVersion version = lock->pending_version;
+  if (version.lsn != kInvalidLsn) {
+    dependency_lsn_ = std::max(dependency_lsn_, version.lsn);
+  } else if (const auto lsn =
+                 database_.store_.read_value(nullptr, key, workspace.get_value_buffer())) {
+    version = {*lsn, workspace.get_value_buffer()};
+  }
+  if (version.value) {
+    version.value = workspace.copy_bytes(*version.value);
+  }
+  return LockedKey{.key = workspace.copy_bytes(key),
+                   .value = version.value,
+                   .lsn = version.lsn,
+                   .new_lock = lock->new_lock};
+}
+
+void Transaction::release_lock(LockRequest* lock) {
+  if (lock != nullptr) {
+    primary_state_->get_lock_table().release_lock(*lock);
+  }
+}
+
+void Transaction::unlock_row(const LockedRow& row) { release_lock(row.new_lock); }
+
+bool Transaction::is_in_snapshot(std::string_view key) {
+  return database_.store_.read_value(view_.snapshot->rows, key, workspace_->get_value_buffer())
+      .has_value();
+}
+
+// Returns true if another transaction holds the lock of a row that this statement cannot see.
+// The cheap tests come first, so that the wait for a frequently updated row involves no read.
+bool Transaction::is_uncommitted_insert(std::string_view key) {
+  if (primary_state_->get_lock_table().has_pending_version(key) || is_in_snapshot(key)) {
+    return false;
+  }
+  prepare_read();
+  return !is_in_snapshot(key);
+}
+
+std::optional<LockedRow> Transaction::lock_row(const catalog::Table& table, std::string_view key,
+                                               WaitPolicy policy) {
+  check_writable("a command that locks rows");
+  std::optional<LockedKey> locked = try_lock_key(key, false);
+  if (!locked) {
+    if (is_uncommitted_insert(key)) {
+      return std::nullopt;
+    }
+    if (policy != WaitPolicy::kWait) {
+      return handle_unavailable_row(table, policy);
+    }
+    locked = lock_key(key);
+  }
+  if (locked->value && !(is_repeatable_read() && locked->lsn > view_.snapshot->lsn)) {
+    return make_locked_row(table, *locked);
+  }
+  release_lock(locked->new_lock);
+  if (is_repeatable_read() && workspace_->get_write_set().find_write(key) == nullptr &&
+      is_in_snapshot(key)) {
+    throw_concurrent_write(locked->value ? "update" : "delete");
+  }
+  return std::nullopt;
+}
+
+LockedRow Transaction::make_locked_row(const catalog::Table& table, const LockedKey& locked) const {
+  LockedRow row{{},
+                locked.lsn > view_.snapshot->lsn,
+                locked.is_written_by_statement,
+                locked.key,
+                *locked.value,
+                locked.new_lock};
+  table.decode_row(row.encoded_row, row.values);
+  return row;
+}
+
+std::optional<LockedRow> Transaction::lock_scanned_row(const catalog::Table& table,
+                                                       std::string_view key, WaitPolicy policy) {
+  std::optional<LockedRow> row = lock_row(table, key, policy);
+  const bool is_scanned_version =
+      row && !row->is_newer_than_snapshot && !row->is_written_by_statement;
+  if (is_scanned_version ||
+      workspace_->get_write_set().find_write(key, view_.write_count) != nullptr) {
+    return row;
+  }
+  RowLocation location{std::string(key), view_.snapshot->lsn};
+  while (auto next_location = primary_state_->get_key_update_log().find_next_location(location)) {
+    if (row) {
+      unlock_row(*row);
+    }
+    location = std::move(*next_location);
+    const auto locked = try_lock_key(location.key, policy == WaitPolicy::kWait);
+    if (!locked) {
+      return handle_unavailable_row(table, policy);
+    }
+    if (locked->value) {
+      row = make_locked_row(table, *locked);
+      row->is_newer_than_snapshot = true;
+    } else {
+      release_lock(locked->new_lock);
+      row.reset();
+    }
+  }
+  return row;
+}
+
+// Returns nullopt if no row has the key of `values`.
+std::optional<Transaction::LockedKey> Transaction::lock_conflicting_key(const catalog::Table& table,
+                                                                        const catalog::Index& index,
+                                                                        const RowValues& values) {
+  check_writable("INSERT");
+  if (has_null_column(index, values)) {
+    return std::nullopt;
+  }
+  const LockedKey locked = lock_key(make_index_key(table, index, values));
+  if (!locked.value) {
+    return std::nullopt;
+  }
+  if (is_repeatable_read() && locked.lsn > view_.snapshot->lsn) {
+    throw_concurrent_write("update");
+  }
+  return locked;
+}
+
+bool Transaction::has_conflicting_row(const catalog::Table& table, const catalog::Index& index,
+                                      const RowValues& values) {
+  const auto locked = lock_conflicting_key(table, index, values);
+  if (locked) {
+    release_lock(locked->new_lock);
+  }
+  return locked.has_value();
+}
+
+std::optional<LockedRow> Transaction::lock_conflicting_row(const catalog::Table& table,
+                                                           const catalog::Index& index,
+                                                           const RowValues& values) {
+  while (const auto entry = lock_conflicting_key(table, index, values)) {
+    if (is_primary_key(index)) {
+      return make_locked_row(table, *entry);
+    }
+    // Other writers lock a row before its unique keys, so the opposite order could deadlock.
+    release_lock(entry->new_lock);
+    const LockedKey locked = lock_key(get_indexed_row_key(table, index, entry->key, *entry->value));
+    if (locked.value) {
+      LockedRow row = make_locked_row(table, locked);
+      if (make_index_key(table, index, row.values) == entry->key) {
+        if (is_repeatable_read() && row.is_newer_than_snapshot) {
+          throw_concurrent_write("update");
+        }
+        return row;
+      }
+    }
+    release_lock(locked.new_lock);
+    runtime::yield_if_due();
+  }
+  return std::nullopt;
+}
+
+// Returns false for a duplicate. Only a unique key needs a lock; the row's lock covers the others.
+bool Transaction::add_index_entry(const IndexEntry& entry) {
+  Workspace& workspace = get_workspace();
+  const LockedKey locked =
+      entry.is_unique() ? lock_key(entry.key) : LockedKey{workspace.copy_bytes(entry.key)};
+  if (locked.value) {
+    return false;
+  }
+  workspace.get_write_set().add_write(
+      {.type = EntryType::kPut, .key = locked.key, .value = workspace.copy_bytes(entry.value)});
+  return true;
+}
+
+void Transaction::remove_index_entry(const IndexEntry& entry) {
+  const LockedKey locked =
+      entry.is_unique() ? lock_key(entry.key) : LockedKey{workspace_->copy_bytes(entry.key), ""};
+  workspace_->get_write_set().add_write(
+      {.type = EntryType::kErase, .key = locked.key, .old_value = locked.value});
+}
+
+void Transaction::add_row(const catalog::Table& table, const RowValues& values, EntryType type) {
+  const bool is_rewrite = type == EntryType::kPut;
+  const LockedKey locked = lock_key(
+      table.primary_key ? make_index_key(table, *table.primary_key, values)
+                        : make_row_id_key(table, get_primary_state().get_counters().allocate_value(
+                                                     get_row_id_sequence())));
+  if (locked.value) {
+    throw_unique_violation(*get_catalog(), table, table.primary_key.value(), values, is_rewrite);
+  }
+  workspace_->get_write_set().add_write(
+      {type, table.oid, locked.key, encode_row(*workspace_, values)});
+  for (const catalog::Index& index : table.indexes) {
+    if (!add_index_entry(make_index_entry(table, index, values, locked.key))) {
+      throw_unique_violation(*get_catalog(), table, index, values, is_rewrite);
+    }
+  }
+}
+
+void Transaction::insert_row(const catalog::Table& table, const RowValues& values) {
+  check_writable("INSERT");
+  add_row(table, values, EntryType::kInsert);
+}
+
+void Transaction::update_row(const catalog::Table& table, const LockedRow& row,
+                             const RowValues& new_values) {
+  WriteSet& write_set = workspace_->get_write_set();
+  const std::string_view new_row = encode_row(*workspace_, new_values);
+  const std::string new_key = table.primary_key
+                                  ? make_index_key(table, *table.primary_key, new_values)
+                                  : std::string(row.key);
+  if (new_key == row.key) {
+    write_set.add_write({EntryType::kUpdate, table.oid, row.key, new_row, row.encoded_row});
+  } else {
+    const LockedKey locked = lock_key(new_key);
+    if (locked.value) {
+      throw_unique_violation(*get_catalog(), table, *table.primary_key, new_values);
+    }
+    write_set.add_write({.type = EntryType::kErase, .key = row.key, .old_value = row.encoded_row});
+    write_set.add_write({EntryType::kKeyUpdate, table.oid, locked.key, new_row});
+  }
+  for (const catalog::Index& index : table.indexes) {
+    const IndexEntry old_entry = make_index_entry(table, index, row.values, row.key);
+    const IndexEntry new_entry = make_index_entry(table, index, new_values, new_key);
+    if (old_entry == new_entry) {
+      continue;
+    }
+    remove_index_entry(old_entry);
+    if (!add_index_entry(new_entry)) {
+      throw_unique_violation(*get_catalog(), table, index, new_values);
+    }
+  }
+}
+
+void Transaction::delete_row(const catalog::Table& table, const LockedRow& row) {
+  workspace_->get_write_set().add_write(
+      {EntryType::kDelete, table.oid, row.key, std::nullopt, row.encoded_row});
+  for (const catalog::Index& index : table.indexes) {
+    remove_index_entry(make_index_entry(table, index, row.values, row.key));
+  }
+}
+
+// Throws 40001 unless the snapshot has the newest version of each row of `table`.
+void Transaction::check_table_unchanged(const catalog::Table& table) {
+  const storage::KeyRange range = make_key_range(table, {});
+  const auto old_rows = database_.store_.create_iterator(view_.snapshot->rows, range);
+  const auto new_rows = database_.store_.create_iterator(nullptr, range);
+  for (; old_rows->is_valid() || new_rows->is_valid(); old_rows->advance(), new_rows->advance()) {
+    if (!old_rows->is_valid() || !new_rows->is_valid() ||
+        new_rows->get_value().lsn > view_.snapshot->lsn) {
+      throw_concurrent_write("update");
+    }
+    runtime::yield_if_due();
+  }
+}
+
+void Transaction::build_index(const catalog::Table& table, const catalog::Index& index) {
+  check_writable("CREATE INDEX");
+  // Later statements read the new index together with the snapshot's rows.
+  if (is_snapshot_fixed_) {
+    check_table_unchanged(table);
+  }
+  const auto scan = open_latest_scan(table);
+  for (TableRow row; scan->read_row(row);) {
+    if (!add_index_entry(make_index_entry(table, index, row.values, row.key))) {
+      throw_unique_violation(*get_catalog(), table, index, row.values, true);
+    }
+  }
+}
+
+void Transaction::rewrite_table(const catalog::Table& old_table, const catalog::Table& new_table,
+                                const std::function<void(RowValues&)>& convert_row) {
+  check_writable("ALTER TABLE");
+  const auto scan = open_latest_scan(old_table);
+  for (TableRow row; scan->read_row(row);) {
+    convert_row(row.values);
+    add_row(new_table, row.values, EntryType::kPut);
+  }
+  view_.write_count = workspace_->get_write_set().get_write_count();
+}
+
+}  // namespace walshift::transaction
