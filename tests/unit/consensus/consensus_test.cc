@@ -1,0 +1,134 @@
+#include <gtest/gtest.h>
+
+#include "tests/unit/common/test_support.h"
+#include "tests/unit/consensus/simulated_cluster.h"
+
+namespace walshift::consensus {
+namespace {
+
+TEST(QuorumTest, CommitQuorumIntersectsElectionQuorum) {
+  for (size_t member_count = 1; member_count <= 9; ++member_count) {
+    EXPECT_GT(get_commit_quorum(member_count) + get_election_quorum(member_count), member_count);
+    EXPECT_GE(get_commit_quorum(member_count), std::min<size_t>(member_count, 2));
+  }
+  EXPECT_EQ(get_commit_quorum(4), 2);
+}
+
+TEST(MessageTest, RejectsMalformedInput) {
+  Heartbeat heartbeat{.term = 3, .durable_lsns = {1, 2}};
+  heartbeat.history.add_term(3, 100);
+  std::string bytes;
+  encode_message(heartbeat, bytes);
+  EXPECT_EQ(std::get<Heartbeat>(decode_message(bytes)).history, heartbeat.history);
+  std::vector<std::string> inputs{bytes + "x", "\x7F"};
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    inputs.push_back(bytes.substr(0, size));
+  }
+  for (const std::string& input : inputs) {
+    EXPECT_EQ(capture_sql_state([&] { decode_message(input); }), sql_state::kProtocolViolation);
+  }
+}
+
+// The parameter is the seed.
+class ScenarioTest : public testing::TestWithParam<int> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster.run_until_commit(300ms));
+    cluster.run_for(1s + GetParam() * 7ms);
+    ASSERT_EQ(cluster.find_primary(), 1);
+  }
+
+  Consensus& get_consensus(NodeId id) { return *cluster.get_node(id).consensus; }
+
+  void replace_disk(NodeId id, SimulatedDisk disk) {
+    cluster.crash_node(id);
+    disk.record_terms.resize(disk.flushed_count);
+    cluster.get_node(id).disk = std::move(disk);
+    cluster.start_node(id);
+  }
+
+  SimulatedCluster cluster{4, static_cast<uint64_t>(GetParam())};
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ScenarioTest, testing::Range(0, 30));
+
+TEST_P(ScenarioTest, FailsOverWithin500MsOfACrash) {
+  cluster.crash_node(1);
+  EXPECT_TRUE(cluster.run_until_commit(500ms));
+}
+
+TEST_P(ScenarioTest, FailsOverWithin2SecondsOfSilence) {
+  cluster.isolate_node(1);
+  EXPECT_TRUE(cluster.run_until_commit(2s));
+  cluster.run_for(2s);
+  EXPECT_FALSE(get_consensus(1).is_primary());
+}
+
+TEST_P(ScenarioTest, TransfersLeadershipWithoutWaitingForTheLease) {
+  get_consensus(4).request_leadership();
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.find_primary() == 4; }, 200ms));
+}
+
+TEST_P(ScenarioTest, ResumesWritesWhenTheSuccessorFailsDuringTransfer) {
+  get_consensus(3).request_leadership();
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.find_primary() == kNoNode; }, 200ms));
+  cluster.isolate_node(3);
+  EXPECT_TRUE(cluster.run_until_commit(1s));
+}
+
+TEST_P(ScenarioTest, RejoiningStandbyDoesNotDeposeThePrimary) {
+  cluster.isolate_node(3);
+  cluster.run_for(10s);
+  cluster.blocked_links.clear();
+  cluster.run_for(3s);
+  EXPECT_EQ(get_consensus(3).get_term(), 1);
+  EXPECT_EQ(get_consensus(3).get_primary_id(), 1);
+}
+
+TEST_P(ScenarioTest, EvenPartitionKeepsThePrimary) {
+  cluster.isolate_node(2);
+  cluster.isolate_node(3);
+  cluster.blocked_links.erase({2, 3});
+  cluster.blocked_links.erase({3, 2});
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.run_until_commit(200ms));
+  EXPECT_EQ(get_consensus(2).get_term(), 1);
+}
+
+TEST_P(ScenarioTest, CascadingStandbyBypassesALaggingUpstream) {
+  cluster.get_node(2).is_paused = true;
+  EXPECT_TRUE(cluster.run_until([&] { return get_consensus(4).get_upstream_id() == 1; }, 1500ms));
+  cluster.get_node(2).is_paused = false;
+  EXPECT_TRUE(cluster.run_until([&] { return get_consensus(4).get_upstream_id() == 2; }, 1s));
+}
+
+TEST_P(ScenarioTest, PrimaryWithStalledDiskTransfersLeadership) {
+  cluster.get_node(1).is_disk_stalled = true;
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.find_primary() == 2; }, 3s));
+}
+
+TEST_P(ScenarioTest, EmptyDiskDoesNotHelpElectANodeThatLacksCommits) {
+  cluster.isolate_node(3);
+  cluster.isolate_node(4);
+  ASSERT_TRUE(cluster.run_until_commit(1s));
+  cluster.crash_node(1);
+  replace_disk(2, {});
+  cluster.blocked_links.clear();
+  EXPECT_FALSE(cluster.run_until_commit(10s));
+  cluster.start_node(1);
+  EXPECT_TRUE(cluster.run_until([&] { return get_consensus(2).is_voter(); }, 2s));
+}
+
+TEST_P(ScenarioTest, StandbysDetectAnOlderDisk) {
+  const SimulatedDisk older_disk = cluster.get_node(2).disk;
+  cluster.run_for(1s);
+  cluster.crash_node(1);
+  replace_disk(2, older_disk);
+  EXPECT_FALSE(cluster.run_until_commit(5s));
+  EXPECT_TRUE(cluster.get_node(2).disk.state.is_recovering);
+  cluster.start_node(1);
+  EXPECT_TRUE(cluster.run_until([&] { return get_consensus(2).is_voter(); }, 2s));
+}
+
+}  // namespace
+}  // namespace walshift::consensus
