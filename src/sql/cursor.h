@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "common/identifiers.h"
 #include "types/type.h"
@@ -32,6 +33,22 @@ class Cursor {
 
   // Returns the CommandComplete tag. For a SELECT it counts the rows fetched so far.
   virtual std::string get_command_tag() const = 0;
+};
+
+// The result of a statement that has already run.
+class MaterializedCursor final : public Cursor {
+ public:
+  explicit MaterializedCursor(std::string command_tag, std::vector<types::Row> rows = {})
+      : command_tag_(std::move(command_tag)), rows_(std::move(rows)) {}
+
+  bool fetch_row() override { return fetch_count_++ < rows_.size(); }
+  std::span<const types::Value> get_row() const override { return rows_[fetch_count_ - 1]; }
+  std::string get_command_tag() const override { return command_tag_; }
+
+ private:
+  std::string command_tag_;
+  std::vector<types::Row> rows_;
+  size_t fetch_count_ = 0;
 };
 
 }  // namespace walshift::sql

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -16,6 +17,7 @@ namespace walshift::sql {
 class FunctionRegistry;
 class PlanCache;
 class SessionContext;
+class StatementPlan;
 
 // A prepared statement. Immutable, and shared between sessions.
 class Plan {
@@ -24,11 +26,17 @@ class Plan {
 
   virtual const Statement& get_statement() const = 0;
   virtual const std::vector<types::Type>& get_parameter_types() const = 0;
+  virtual bool is_ddl() const = 0;
   // True for SELECT, which may have no columns, and for statements with RETURNING.
   virtual bool returns_rows() const = 0;
   virtual const std::vector<ResultColumn>& get_result_columns() const = 0;
 };
 using PlanPtr = std::shared_ptr<const Plan>;
+
+struct ParameterizedPlan {
+  PlanPtr plan;
+  std::vector<types::Value> parameters;
+};
 
 // Prepares and executes SELECT, INSERT, UPDATE, DELETE and DDL. Thread-safe once the registries
 // are complete. The session must have a transaction in every call. The engine takes table locks
@@ -51,6 +59,11 @@ class Engine {
   // caller parse_sql, and needs no transaction.
   std::shared_ptr<const Statement> find_cached_statement(std::string_view text) const;
 
+  // Prepares the simple query `text` with its literals as parameters, so that statements that
+  // differ only in literals are parsed and planned once. On nullopt, the caller parses `text`
+  // itself.
+  std::optional<ParameterizedPlan> prepare_template(std::string_view text, SessionContext& session);
+
   // Starts an execution. A statement that writes runs to completion here. If the catalog has
   // changed, `plan` is replaced by a new plan with the same parameter and result types, or the
   // call throws 0A000. `parameters` has one value per parameter type.
@@ -66,6 +79,12 @@ class Engine {
                        SessionContext& session);
 
  private:
+  // Both return a current plan with its tables locked. acquire_plan tries `plan` first, if not
+  // null.
+  PlanPtr acquire_plan(const Statement& statement, std::span<const Oid> parameter_oids,
+                       std::shared_ptr<const StatementPlan> plan, SessionContext& session);
+  const StatementPlan& begin_execution(PlanPtr& plan, SessionContext& session);
+
   std::unique_ptr<FunctionRegistry> functions_;
   VirtualTableRegistry virtual_tables_;
   std::unique_ptr<PlanCache> plan_cache_;

@@ -1,0 +1,158 @@
+#include "sql/executor/aggregate.h"
+
+#include "runtime/task.h"
+#include "sql/executor/evaluator.h"
+#include "sql/executor/sorter.h"
+#include "types/key_codec.h"
+
+namespace walshift::sql {
+namespace {
+
+constexpr size_t kEstimatedAccumulatorSize = 96;
+
+// One aggregate call within one group.
+class AggregateState {
+ public:
+  AggregateState(const AggregateCall& aggregate, Execution& execution)
+      : aggregate_(aggregate), accumulator_(aggregate.call.function->make_accumulator()) {
+    if (aggregate.is_distinct) {
+      seen_arguments_ = std::make_unique<KeySet>(execution);
+    }
+    // PostgreSQL passes DISTINCT arguments in sorted order, which array_agg exposes.
+    if (aggregate.is_distinct || !aggregate.order_by.empty()) {
+      sorter_ = std::make_unique<Sorter>(execution);
+    }
+  }
+
+  void add_row(Execution& execution) {
+    if (!evaluate_condition(aggregate_.filter, execution)) {
+      return;
+    }
+    const CallArguments arguments(aggregate_.call, execution);
+    if (arguments.skips_call()) {
+      return;
+    }
+    if (sorter_) {
+      buffer_arguments(arguments.get_values(), execution);
+    } else {
+      accumulator_->add_row(arguments.get_call());
+    }
+  }
+
+  void store_result(Execution& execution) {
+    if (sorter_) {
+      for (const Sorter::Entry& entry : sorter_->sort_rows()) {
+        runtime::yield_if_due();
+        accumulator_->add_row(CallArguments(aggregate_.call, execution, entry.row).get_call());
+      }
+    }
+    execution.get_variable(aggregate_.variable) = accumulator_->get_result();
+  }
+
+ private:
+  void buffer_arguments(std::span<const types::Value> values, Execution& execution) {
+    std::string distinct_key;
+    if (seen_arguments_) {
+      for (size_t i = 0; i < values.size(); ++i) {
+        types::append_key(distinct_key, values[i], aggregate_.call.arguments[i].type.oid);
+      }
+      if (!seen_arguments_->insert_key(distinct_key).second) {
+        return;
+      }
+    }
+    std::string key;
+    append_sort_key(key, aggregate_.order_by, execution);
+    sorter_->add_row(key + distinct_key, {values.begin(), values.end()});
+  }
+
+  const AggregateCall& aggregate_;
+  std::unique_ptr<Accumulator> accumulator_;
+  std::unique_ptr<KeySet> seen_arguments_;
+  std::unique_ptr<Sorter> sorter_;
+};
+
+// The groups in order of first appearance.
+class GroupTable {
+ public:
+  GroupTable(const Aggregate& aggregate, Execution& execution)
+      : aggregate_(aggregate),
+        execution_(execution),
+        reservation_(execution),
+        group_indexes_(execution),
+        key_rows_(execution) {
+    for (const GroupKey& group_key : aggregate.group_keys) {
+      key_variables_.push_back(group_key.variable);
+    }
+    if (key_variables_.empty()) {
+      add_group();
+    }
+  }
+
+  size_t get_group_count() const { return key_rows_.size(); }
+
+  void add_row() {
+    for (AggregateState& state : get_states(key_variables_.empty() ? 0 : find_or_add_group())) {
+      state.add_row(execution_);
+    }
+  }
+
+  void store_results(size_t group_index) {
+    execution_.restore_variables(key_variables_, key_rows_[group_index]);
+    for (AggregateState& state : get_states(group_index)) {
+      state.store_result(execution_);
+    }
+  }
+
+ private:
+  std::span<AggregateState> get_states(size_t group_index) {
+    return std::span(states_).subspan(group_index * aggregate_.calls.size(),
+                                      aggregate_.calls.size());
+  }
+
+  size_t find_or_add_group() {
+    key_.clear();
+    for (const auto& [expression, variable] : aggregate_.group_keys) {
+      execution_.get_variable(variable) = evaluate_expression(expression, execution_);
+      types::append_key(key_, execution_.get_variable(variable), expression.type.oid);
+    }
+    auto [group_index, is_new] = group_indexes_.insert_key(key_);
+    if (is_new) {
+      group_index = get_group_count();
+      add_group();
+    }
+    return group_index;
+  }
+
+  void add_group() {
+    key_rows_.add_row(execution_.save_variables(key_variables_));
+    reservation_.add_bytes(aggregate_.calls.size() * kEstimatedAccumulatorSize);
+    for (const AggregateCall& call : aggregate_.calls) {
+      states_.emplace_back(call, execution_);
+    }
+  }
+
+  const Aggregate& aggregate_;
+  Execution& execution_;
+  MemoryReservation reservation_;
+  Variables key_variables_;
+  std::string key_;
+  KeyMap<size_t> group_indexes_;
+  RowBuffer key_rows_;
+  std::vector<AggregateState> states_;
+};
+
+}  // namespace
+
+RowStream Aggregate::open_stream(Execution& execution) const {
+  GroupTable groups(*this, execution);
+  for (RowStream rows = input.open_stream(execution); rows.advance();) {
+    groups.add_row();
+  }
+  for (size_t i = 0; i < groups.get_group_count(); ++i) {
+    runtime::yield_if_due();
+    groups.store_results(i);
+    co_yield RowReady{};
+  }
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,196 @@
+#include "sql/executor/evaluator.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "sql/executor/subquery.h"
+#include "types/cast.h"
+#include "types/compare.h"
+#include "types/key_codec.h"
+
+namespace walshift::sql {
+namespace {
+
+using types::Value;
+
+// These functions are not inlined, to keep the stack frame of evaluate_expression small.
+
+[[gnu::noinline]] Value evaluate_call(const Expression& expression, Execution& execution) {
+  const CallArguments arguments(expression, execution);
+  return arguments.skips_call() ? Value() : expression.function->evaluate(arguments.get_call());
+}
+
+[[gnu::noinline]] Value evaluate_cast(const Expression& expression, Execution& execution) {
+  const Expression& source = expression.arguments[0];
+  return types::cast_value(
+      evaluate_expression(source, execution), source.type.oid, expression.type,
+      expression.is_explicit ? types::CastContext::kExplicit : types::CastContext::kAssignment,
+      execution.get_session().get_format_options());
+}
+
+[[gnu::noinline]] Value evaluate_connective(const Expression& expression, Execution& execution) {
+  const bool deciding_value = expression.kind == ExpressionKind::kOr;
+  bool has_null = false;
+  for (const Expression& argument : expression.arguments) {
+    Value value = evaluate_expression(argument, execution);
+    if (value.is_null()) {
+      has_null = true;
+    } else if (value.get_bool() == deciding_value) {
+      return value;
+    }
+  }
+  return has_null ? Value() : Value::from_bool(!deciding_value);
+}
+
+[[gnu::noinline]] Value evaluate_case(const Expression& expression, Execution& execution) {
+  const std::vector<Expression>& arguments = expression.arguments;
+  for (size_t i = 0; i + 1 < arguments.size(); i += 2) {
+    if (evaluate_expression(arguments[i], execution).is_true()) {
+      return evaluate_expression(arguments[i + 1], execution);
+    }
+  }
+  return evaluate_expression(arguments.back(), execution);
+}
+
+[[gnu::noinline]] Value evaluate_coalesce(const Expression& expression, Execution& execution) {
+  for (const Expression& argument : expression.arguments) {
+    if (Value value = evaluate_expression(argument, execution); !value.is_null()) {
+      return value;
+    }
+  }
+  return {};
+}
+
+[[gnu::noinline]] Value evaluate_extremum(const Expression& expression, Execution& execution) {
+  const bool is_greatest = expression.kind == ExpressionKind::kGreatest;
+  const auto is_better = [&](int order) { return is_greatest ? order > 0 : order < 0; };
+  Value result;
+  for (const Expression& argument : expression.arguments) {
+    Value value = evaluate_expression(argument, execution);
+    if (!value.is_null() && (result.is_null() || is_better(types::compare_values(
+                                                     value, result, expression.type.oid)))) {
+      result = std::move(value);
+    }
+  }
+  return result;
+}
+
+types::Row evaluate_arguments(const Expression& expression, Execution& execution) {
+  types::Row values;
+  values.reserve(expression.arguments.size());
+  for (const Expression& argument : expression.arguments) {
+    values.push_back(evaluate_expression(argument, execution));
+  }
+  return values;
+}
+
+// Handles kSubscript and kSlice.
+[[gnu::noinline]] Value evaluate_subscript(const Expression& expression, Execution& execution) {
+  const types::Row arguments = evaluate_arguments(expression, execution);
+  if (std::ranges::any_of(arguments, &Value::is_null)) {
+    return {};
+  }
+  const auto& [elements, lower_bound] = arguments[0].get_array();
+  const int64_t begin =
+      std::clamp<int64_t>(arguments[1].get_integer() - lower_bound, 0, std::ssize(elements));
+  const int64_t end = std::clamp<int64_t>(arguments.back().get_integer() - lower_bound + 1, begin,
+                                          std::ssize(elements));
+  if (expression.kind == ExpressionKind::kSlice) {
+    return Value::from_array({elements.begin() + begin, elements.begin() + end});
+  }
+  return begin < end ? elements[begin] : Value();
+}
+
+}  // namespace
+
+Value evaluate_expression(const Expression& expression, Execution& execution) {
+  switch (expression.kind) {
+    case ExpressionKind::kConstant:
+      return expression.value;
+    case ExpressionKind::kParameter:
+      return execution.get_parameters()[expression.index];
+    case ExpressionKind::kVariable:
+      return execution.get_variable(expression.index);
+    case ExpressionKind::kCall:
+      return evaluate_call(expression, execution);
+    case ExpressionKind::kCast:
+      return evaluate_cast(expression, execution);
+    case ExpressionKind::kAnd:
+    case ExpressionKind::kOr:
+      return evaluate_connective(expression, execution);
+    case ExpressionKind::kNot: {
+      const Value operand = evaluate_expression(expression.arguments[0], execution);
+      return operand.is_null() ? Value() : Value::from_bool(!operand.get_bool());
+    }
+    case ExpressionKind::kIsNull:
+      return Value::from_bool(evaluate_expression(expression.arguments[0], execution).is_null());
+    case ExpressionKind::kCase:
+      return evaluate_case(expression, execution);
+    case ExpressionKind::kCoalesce:
+      return evaluate_coalesce(expression, execution);
+    case ExpressionKind::kGreatest:
+    case ExpressionKind::kLeast:
+      return evaluate_extremum(expression, execution);
+    case ExpressionKind::kLet:
+      execution.get_variable(expression.index) =
+          evaluate_expression(expression.arguments[0], execution);
+      return evaluate_expression(expression.arguments[1], execution);
+    case ExpressionKind::kArray:
+      return Value::from_array(evaluate_arguments(expression, execution));
+    case ExpressionKind::kSubscript:
+    case ExpressionKind::kSlice:
+      return evaluate_subscript(expression, execution);
+    case ExpressionKind::kAnyElement:
+    case ExpressionKind::kAnyRow:
+      return evaluate_any(expression, execution);
+    case ExpressionKind::kScalarSubquery:
+    case ExpressionKind::kExists:
+    case ExpressionKind::kArraySubquery:
+      return evaluate_subquery(expression, execution);
+  }
+  log_fatal("invalid expression kind {}", static_cast<int>(expression.kind));
+}
+
+bool evaluate_condition(const std::optional<Expression>& condition, Execution& execution) {
+  return !condition || evaluate_expression(*condition, execution).is_true();
+}
+
+bool evaluate_conditions(const Expressions& conditions, Execution& execution) {
+  return std::ranges::all_of(conditions, [&](const Expression* condition) {
+    return evaluate_expression(*condition, execution).is_true();
+  });
+}
+
+bool evaluate_key(const Expressions& expressions, Execution& execution, std::string& key) {
+  key.clear();
+  for (const Expression* expression : expressions) {
+    const Value value = evaluate_expression(*expression, execution);
+    if (value.is_null()) {
+      return false;
+    }
+    types::append_key(key, value, expression->type.oid);
+  }
+  return true;
+}
+
+CallArguments::CallArguments(const Expression& call, Execution& execution)
+    : call_(call), session_(execution.get_session()) {
+  for (const Expression& argument : call.arguments) {
+    values_.push_back(evaluate_expression(argument, execution));
+    types_.push_back(argument.type);
+  }
+}
+
+CallArguments::CallArguments(const Expression& call, Execution& execution,
+                             std::span<const Value> values)
+    : call_(call), session_(execution.get_session()), values_(values.begin(), values.end()) {
+  for (const Expression& argument : call.arguments) {
+    types_.push_back(argument.type);
+  }
+}
+
+bool CallArguments::skips_call() const {
+  return call_.function->is_strict && std::ranges::any_of(values_, &Value::is_null);
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,87 @@
+#include "sql/executor/join.h"
+
+#include "runtime/task.h"
+#include "sql/executor/evaluator.h"
+
+namespace walshift::sql {
+namespace {
+
+struct JoinTable {
+  JoinTable(const HashJoin& join, Execution& execution) : rows(execution), row_indexes(execution) {
+    std::string key;
+    for (RowStream input = join.right.open_stream(execution); input.advance();) {
+      if (evaluate_key(join.right_keys, execution, key)) {
+        row_indexes.insert_key(key).first.push_back(rows.size());
+      }
+      rows.add_row(execution.save_variables(join.right_variables));
+    }
+    is_matched.resize(rows.size());
+  }
+
+  std::span<const size_t> find_rows(const Expressions& keys, Execution& execution,
+                                    std::string& key) {
+    const auto* indexes = evaluate_key(keys, execution, key) ? row_indexes.find_key(key) : nullptr;
+    return indexes != nullptr ? std::span<const size_t>(*indexes) : std::span<const size_t>();
+  }
+
+  RowBuffer rows;
+  KeyMap<absl::InlinedVector<size_t, 2>> row_indexes;
+  std::vector<bool> is_matched;
+};
+
+}  // namespace
+
+RowStream NestedLoopJoin::open_stream(Execution& execution) const {
+  execution.check_stack_depth();
+  for (RowStream left_rows = left.open_stream(execution); left_rows.advance();) {
+    bool has_match = false;
+    for (RowStream right_rows = right.open_stream(execution); right_rows.advance();) {
+      has_match = true;
+      co_yield RowReady{};
+    }
+    if (!has_match && keeps_unmatched_left) {
+      execution.clear_variables(right_variables);
+      co_yield RowReady{};
+    }
+  }
+}
+
+RowStream HashJoin::open_stream(Execution& execution) const {
+  execution.check_stack_depth();
+  RowStream left_rows = left.open_stream(execution);
+  bool has_left_row = left_rows.advance();
+  if (!has_left_row && kind != JoinKind::kFull) {
+    co_return;
+  }
+  JoinTable table(*this, execution);
+  std::string key;
+  for (; has_left_row; has_left_row = left_rows.advance()) {
+    bool has_match = false;
+    for (const size_t index : table.find_rows(left_keys, execution, key)) {
+      runtime::yield_if_due();
+      execution.restore_variables(right_variables, table.rows[index]);
+      if (evaluate_conditions(conditions, execution)) {
+        has_match = true;
+        table.is_matched[index] = true;
+        co_yield RowReady{};
+      }
+    }
+    if (!has_match && kind != JoinKind::kInner) {
+      execution.clear_variables(right_variables);
+      co_yield RowReady{};
+    }
+  }
+  if (kind != JoinKind::kFull) {
+    co_return;
+  }
+  execution.clear_variables(left_variables);
+  for (size_t index = 0; index < table.rows.size(); ++index) {
+    runtime::yield_if_due();
+    if (!table.is_matched[index]) {
+      execution.restore_variables(right_variables, table.rows[index]);
+      co_yield RowReady{};
+    }
+  }
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "sql/executor/operator.h"
+
+namespace walshift::sql {
+
+// Opens `right`, which includes the join condition, once for each row of `left`.
+struct NestedLoopJoin {
+  Operator left;
+  Operator right;
+  bool keeps_unmatched_left = false;
+  Variables right_variables;
+
+  RowStream open_stream(Execution& execution) const;
+};
+
+// Buffers `right` and streams `left`. Without keys, it compares every pair of rows.
+struct HashJoin {
+  Operator left;
+  Operator right;
+  JoinKind kind;  // Not kRight.
+  Expressions left_keys;
+  Expressions right_keys;
+  Expressions conditions;
+  Variables left_variables;
+  Variables right_variables;
+
+  RowStream open_stream(Execution& execution) const;
+};
+
+}  // namespace walshift::sql

@@ -1,0 +1,172 @@
+#include "sql/executor/modify.h"
+
+#include "runtime/task.h"
+#include "sql/executor/evaluator.h"
+#include "types/format.h"
+
+namespace walshift::sql {
+namespace {
+
+// Formats a value for an error detail, truncated at a character boundary as PostgreSQL does.
+std::string format_detail_value(const types::Value& value, Oid type,
+                                const types::FormatOptions& options) {
+  constexpr size_t kMaxSize = 64;
+  std::string text = value.is_null() ? "null" : types::format_text(value, type, options);
+  if (text.size() <= kMaxSize) {
+    return text;
+  }
+  size_t size = kMaxSize;
+  while ((text[size] & 0xC0) == 0x80) {
+    --size;
+  }
+  return text.substr(0, size) + "...";
+}
+
+}  // namespace
+
+TableWriter::TableWriter(const ModifyTarget& target, Execution& execution)
+    : target_(target),
+      table_(*target.table),
+      execution_(execution),
+      transaction_(execution.get_transaction()),
+      reservation_(execution) {}
+
+void TableWriter::execute_insert(const Insert& insert, const Operator& source) {
+  if (source) {
+    for (RowStream rows = source.open_stream(execution_); rows.advance();) {
+      insert_row(insert, insert.rows[0]);
+    }
+    return;
+  }
+  for (const std::vector<Expression>& row : insert.rows) {
+    runtime::yield_if_due();
+    insert_row(insert, row);
+  }
+}
+
+void TableWriter::execute_update(const Update& update, const Operator& source) {
+  for (RowStream rows = source.open_stream(execution_); rows.advance();) {
+    // Moved out, because a subquery in SET can lock other rows.
+    const transaction::LockedRow row = *std::move(execution_.get_locked_row());
+    update_row(row, update.assignments);
+  }
+}
+
+void TableWriter::execute_delete(const Operator& source) {
+  for (RowStream rows = source.open_stream(execution_); rows.advance();) {
+    transaction_.delete_row(table_, *execution_.get_locked_row());
+    finish_row();
+  }
+}
+
+void TableWriter::insert_row(const Insert& insert, const std::vector<Expression>& expressions) {
+  new_values_.clear();
+  new_values_.reserve(expressions.size());
+  for (const Expression& expression : expressions) {
+    new_values_.push_back(evaluate_expression(expression, execution_));
+  }
+  check_constraints();
+  if (!insert.on_conflict || !resolve_conflict(*insert.on_conflict)) {
+    transaction_.insert_row(table_, new_values_);
+    finish_row();
+  }
+}
+
+// Returns false if new_values_ conflicts with no row in an arbiter index.
+bool TableWriter::resolve_conflict(const OnConflict& on_conflict) {
+  for (const Oid index_oid : on_conflict.arbiter_index_oids) {
+    const catalog::Index& index = *table_.find_index(index_oid);
+    if (on_conflict.assignments.empty()) {
+      if (transaction_.has_conflicting_row(table_, index, new_values_)) {
+        return true;
+      }
+      continue;
+    }
+    const auto row = transaction_.lock_conflicting_row(table_, index, new_values_);
+    if (!row) {
+      continue;
+    }
+    if (row->is_written_by_statement) {
+      throw Error(sql_state::kCardinalityViolation,
+                  "ON CONFLICT DO UPDATE command cannot affect row a second time")
+          .with_hint(
+              "Ensure that no rows proposed for insertion within the same command have duplicate "
+              "constrained values.");
+    }
+    execution_.move_to_variables(on_conflict.excluded_row, new_values_);
+    execution_.copy_to_variables(target_.old_row, row->values);
+    if (evaluate_condition(on_conflict.where, execution_)) {
+      update_row(*row, on_conflict.assignments);
+    }
+    return true;
+  }
+  return false;
+}
+
+void TableWriter::update_row(const transaction::LockedRow& row,
+                             const std::vector<Assignment>& assignments) {
+  new_values_ = row.values;
+  for (const Assignment& assignment : assignments) {
+    new_values_[assignment.column_index] = evaluate_expression(assignment.expression, execution_);
+  }
+  check_constraints();
+  transaction_.update_row(table_, row, new_values_);
+  finish_row();
+}
+
+// Also stores new_values_ in the frame if an expression reads it there.
+void TableWriter::check_constraints() {
+  for (const catalog::Column& column : table_.columns) {
+    if (column.is_not_null && !column.is_dropped && new_values_[column.number - 1].is_null()) {
+      throw describe_violation(
+          Error(sql_state::kNotNullViolation,
+                R"(null value in column "{}" of relation "{}" violates not-null constraint)",
+                column.name, table_.name)
+              .with_field(ErrorField::kColumn, column.name));
+    }
+  }
+  if (!target_.checks.empty() || !target_.returning.empty()) {
+    execution_.copy_to_variables(target_.new_row, new_values_);
+  }
+  for (const BoundCheck& check : target_.checks) {
+    const types::Value result = evaluate_expression(check.expression, execution_);
+    if (!result.is_null() && !result.get_bool()) {
+      throw describe_violation(Error(sql_state::kCheckViolation,
+                                     R"(new row for relation "{}" violates check constraint "{}")",
+                                     table_.name, check.name)
+                                   .with_field(ErrorField::kConstraint, check.name));
+    }
+  }
+}
+
+Error TableWriter::describe_violation(Error error) const {
+  std::string values;
+  std::string_view separator;
+  for (const catalog::Column& column : table_.columns) {
+    if (!column.is_dropped) {
+      values += std::exchange(separator, ", ");
+      values += format_detail_value(new_values_[column.number - 1], column.type.oid,
+                                    execution_.get_session().get_format_options());
+    }
+  }
+  return std::move(error)
+      .with_detail(fmt::format("Failing row contains ({}).", values))
+      .with_field(ErrorField::kSchema,
+                  transaction_.get_catalog()->find_schema(table_.schema_oid)->name)
+      .with_field(ErrorField::kTable, table_.name);
+}
+
+void TableWriter::finish_row() {
+  ++row_count_;
+  if (target_.returning.empty()) {
+    return;
+  }
+  types::Row& row = returned_rows_.emplace_back();
+  row.reserve(target_.returning.size());
+  for (const OutputColumn& output : target_.returning) {
+    row.push_back(evaluate_expression(output.expression, execution_));
+  }
+  reservation_.add_row(row);
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+
+#include "sql/executor/execution.h"
+
+namespace walshift::sql {
+
+// Writes the rows of one INSERT, UPDATE or DELETE: checks constraints, and collects RETURNING.
+// `target` and `execution` must outlive it.
+class TableWriter {
+ public:
+  TableWriter(const ModifyTarget& target, Execution& execution);
+
+  // `source` produces the rows of insert.source, and is empty without one.
+  void execute_insert(const Insert& insert, const Operator& source);
+
+  // `source` is a locking operator (row_lock.h) on the target table.
+  void execute_update(const Update& update, const Operator& source);
+  void execute_delete(const Operator& source);
+
+  uint64_t get_row_count() const { return row_count_; }
+  std::vector<types::Row> take_returned_rows() { return std::move(returned_rows_); }
+
+ private:
+  void insert_row(const Insert& insert, const std::vector<Expression>& expressions);
+  bool resolve_conflict(const OnConflict& on_conflict);
+  void update_row(const transaction::LockedRow& row, const std::vector<Assignment>& assignments);
+  void check_constraints();
+  Error describe_violation(Error error) const;
+  void finish_row();
+
+  const ModifyTarget& target_;
+  const catalog::Table& table_;
+  Execution& execution_;
+  transaction::Transaction& transaction_;
+  types::Row new_values_;
+  uint64_t row_count_ = 0;
+  MemoryReservation reservation_;
+  std::vector<types::Row> returned_rows_;
+};
+
+}  // namespace walshift::sql

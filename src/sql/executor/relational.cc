@@ -1,0 +1,160 @@
+#include "sql/executor/relational.h"
+
+#include "runtime/task.h"
+#include "sql/executor/evaluator.h"
+#include "sql/executor/sorter.h"
+
+namespace walshift::sql {
+namespace {
+
+std::optional<int64_t> evaluate_row_count(const std::optional<Expression>& expression,
+                                          std::string_view clause, SqlState state,
+                                          Execution& execution) {
+  const types::Value count =
+      expression ? evaluate_expression(*expression, execution) : types::Value();
+  if (count.is_null()) {
+    return std::nullopt;
+  }
+  if (count.get_integer() < 0) {
+    throw Error(state, "{} must not be negative", clause);
+  }
+  return count.get_integer();
+}
+
+RowStream open_union_stream(const SetOperation& operation, Execution& execution) {
+  const FromItem& item = *operation.item;
+  const std::vector<KeyColumn> columns = list_output_columns(*item.query, item.variables);
+  KeySet seen_keys(execution);
+  std::string key;
+  for (const Operator* input : {&operation.left, &operation.right}) {
+    for (RowStream rows = input->open_stream(execution); rows.advance();) {
+      if (item.keeps_duplicates ||
+          seen_keys.insert_key(encode_key(columns, execution, key)).second) {
+        co_yield RowReady{};
+      }
+    }
+  }
+}
+
+// INTERSECT keeps the left rows that have a match on the right, and EXCEPT the others.
+RowStream open_matching_stream(const SetOperation& operation, Execution& execution) {
+  const FromItem& item = *operation.item;
+  const std::vector<KeyColumn> columns = list_output_columns(*item.query, item.variables);
+  KeyMap<size_t> right_counts(execution);
+  KeySet seen_keys(execution);
+  std::string key;
+  for (RowStream rows = operation.right.open_stream(execution); rows.advance();) {
+    ++right_counts.insert_key(encode_key(columns, execution, key)).first;
+  }
+  for (RowStream rows = operation.left.open_stream(execution); rows.advance();) {
+    size_t* count = right_counts.find_key(encode_key(columns, execution, key));
+    const bool has_match = count != nullptr && *count > 0;
+    if (has_match && item.keeps_duplicates) {
+      --*count;
+    }
+    if (has_match == (item.set_operator == SetOperator::kIntersect) &&
+        (item.keeps_duplicates || seen_keys.insert_key(key).second)) {
+      co_yield RowReady{};
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<KeyColumn> list_output_columns(const Query& query, VariableRange outputs) {
+  std::vector<KeyColumn> columns;
+  for (uint32_t i = 0; i < outputs.count; ++i) {
+    columns.push_back({outputs.first + i, query.outputs[i].expression.type.oid});
+  }
+  return columns;
+}
+
+const std::string& encode_key(const std::vector<KeyColumn>& columns, Execution& execution,
+                              std::string& key) {
+  key.clear();
+  for (const KeyColumn& column : columns) {
+    types::append_key(key, execution.get_variable(column.variable), column.type, column.order);
+  }
+  return key;
+}
+
+RowStream Filter::open_stream(Execution& execution) const {
+  for (RowStream rows = input.open_stream(execution); rows.advance();) {
+    if (evaluate_conditions(conditions, execution)) {
+      co_yield RowReady{};
+    }
+  }
+}
+
+RowStream Project::open_stream(Execution& execution) const {
+  for (RowStream rows = input.open_stream(execution); rows.advance();) {
+    for (size_t i = 0; i < outputs.size(); ++i) {
+      execution.get_variable(outputs[i]) = evaluate_expression(*expressions[i], execution);
+    }
+    co_yield RowReady{};
+  }
+}
+
+RowStream Sort::open_stream(Execution& execution) const {
+  Sorter sorter(execution, row_count_variable
+                               ? execution.get_variable(*row_count_variable).get_integer()
+                               : SIZE_MAX);
+  std::string key;
+  for (RowStream rows = input.open_stream(execution); rows.advance();) {
+    if (sorter.accepts_key(encode_key(keys, execution, key))) {
+      sorter.add_row(key, execution.save_variables(saved_variables));
+    }
+  }
+  for (const Sorter::Entry& entry : sorter.sort_rows()) {
+    runtime::yield_if_due();
+    execution.restore_variables(saved_variables, entry.row);
+    co_yield RowReady{};
+  }
+}
+
+RowStream Distinct::open_stream(Execution& execution) const {
+  KeySet seen_keys(execution);
+  std::string key;
+  for (RowStream rows = input.open_stream(execution); rows.advance();) {
+    if (seen_keys.insert_key(encode_key(keys, execution, key)).second) {
+      co_yield RowReady{};
+    }
+  }
+}
+
+RowStream Limit::open_stream(Execution& execution) const {
+  const int64_t offset =
+      evaluate_row_count(query->offset, "OFFSET", sql_state::kInvalidRowCountInResultOffsetClause,
+                         execution)
+          .value_or(0);
+  const int64_t limit =
+      evaluate_row_count(query->limit, "LIMIT", sql_state::kInvalidRowCountInLimitClause, execution)
+          .value_or(INT64_MAX);
+  if (limit == 0) {
+    co_return;
+  }
+  const int64_t end = offset + std::min(limit, INT64_MAX - offset);
+  execution.get_variable(row_count_variable) = types::Value::from_integer(end);
+  RowStream rows = input.open_stream(execution);
+  for (int64_t index = 0; index < end && rows.advance(); ++index) {
+    if (index >= offset) {
+      co_yield RowReady{};
+    }
+  }
+}
+
+RowStream FirstNonNull::open_stream(Execution& execution) const {
+  for (RowStream rows = input.open_stream(execution); rows.advance();) {
+    if (!evaluate_expression(*expression, execution).is_null()) {
+      co_yield RowReady{};
+      break;
+    }
+  }
+}
+
+RowStream SetOperation::open_stream(Execution& execution) const {
+  return item->set_operator == SetOperator::kUnion ? open_union_stream(*this, execution)
+                                                   : open_matching_stream(*this, execution);
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,120 @@
+#include "sql/executor/row_lock.h"
+
+#include <algorithm>
+
+#include "sql/executor/evaluator.h"
+
+namespace walshift::sql {
+namespace {
+
+using transaction::LockedRow;
+
+bool is_read_committed(const Execution& execution) {
+  return execution.get_transaction().get_options().isolation_level ==
+         transaction::IsolationLevel::kReadCommitted;
+}
+
+// Publishes `row` if `is_match`, and otherwise releases its lock. Returns `is_match`.
+bool keep_row_if(bool is_match, std::optional<LockedRow>& row, Execution& execution) {
+  if (is_match) {
+    execution.get_locked_row() = std::move(row);
+  } else {
+    execution.get_transaction().unlock_row(*row);
+  }
+  return is_match;
+}
+
+RowStream open_key_stream(const LockByKey& step, Execution& execution) {
+  const FromItem* item = step.item;
+  const std::optional<std::string> key = evaluate_row_key(*item->table, step.path, execution);
+  if (!key) {
+    co_return;
+  }
+  std::optional<LockedRow> row = execution.get_transaction().lock_row(*item->table, *key);
+  if (!row || row->is_written_by_statement) {
+    co_return;
+  }
+  execution.copy_to_variables(item->variables, row->values);
+  if (keep_row_if(evaluate_conditions(step.conditions, execution), row, execution)) {
+    co_yield RowReady{};
+  }
+}
+
+void clear_item(const FromItem& item, Execution& execution) {
+  execution.clear_variables(list_variables(item.variables));
+  for (const FromItem& child : item.children) {
+    clear_item(child, execution);
+  }
+}
+
+// Returns whether the joins of `item` still produce a row. An outer join whose condition has become
+// false produces one with NULL on its nullable side, which never has a locked table.
+bool recheck_joins(const FromItem& item, Execution& execution) {
+  if (item.kind != FromKind::kJoin || item.join_kind == JoinKind::kFull) {
+    return true;
+  }
+  if (item.join_kind == JoinKind::kInner) {
+    return recheck_joins(item.children[0], execution) &&
+           recheck_joins(item.children[1], execution) &&
+           evaluate_condition(item.condition, execution);
+  }
+  const size_t nullable_side = item.join_kind == JoinKind::kLeft ? 1 : 0;
+  if (!recheck_joins(item.children[1 - nullable_side], execution)) {
+    return false;
+  }
+  if (!evaluate_condition(item.condition, execution)) {
+    clear_item(item.children[nullable_side], execution);
+  }
+  return true;
+}
+
+bool recheck_conditions(const LockRows& step, Execution& execution) {
+  return std::ranges::all_of(
+             step.items, [&](const FromItem* item) { return recheck_joins(*item, execution); }) &&
+         evaluate_condition(*step.where, execution);
+}
+
+// Returns whether the input row still qualifies. Sets `snapshot_values` if it changed the frame.
+bool lock_targets(const LockRows& step, Execution& execution,
+                  std::optional<types::Row>& snapshot_values) {
+  std::optional<LockedRow> row;
+  for (const auto& [item, row_key_variable] : step.targets) {
+    const std::string_view key = execution.get_variable(row_key_variable).get_bytes();
+    row = execution.get_transaction().lock_scanned_row(*item->table, key);
+    if (!row || row->is_written_by_statement) {
+      return false;
+    }
+    if (row->is_newer_than_snapshot) {
+      if (!snapshot_values) {
+        snapshot_values = execution.save_variables(step.input_variables);
+      }
+      execution.copy_to_variables(item->variables, row->values);
+    }
+  }
+  return keep_row_if(!snapshot_values || recheck_conditions(step, execution), row, execution);
+}
+
+}  // namespace
+
+RowStream LockByKey::open_stream(Execution& execution) const {
+  const transaction::StatementView& view = execution.get_transaction().get_view();
+  const bool would_read_wait = view.snapshot->lsn < view.dependency_lsn;
+  return conditions.empty() || (would_read_wait && is_read_committed(execution))
+             ? open_key_stream(*this, execution)
+             : snapshot_plan.open_stream(execution);
+}
+
+RowStream LockRows::open_stream(Execution& execution) const {
+  for (RowStream rows = input.open_stream(execution); rows.advance();) {
+    std::optional<types::Row> snapshot_values;
+    if (lock_targets(*this, execution, snapshot_values)) {
+      co_yield RowReady{};
+    }
+    // A join continues with the row that it read.
+    if (snapshot_values) {
+      execution.restore_variables(input_variables, *snapshot_values);
+    }
+  }
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <vector>
+
+#include "sql/executor/table_scan.h"
+
+// The operators that lock rows, for UPDATE, DELETE and SELECT ... FOR UPDATE. Each stores the
+// newest version of a row in the table's variables, and its lock in Execution::get_locked_row.
+namespace walshift::sql {
+
+// Locks the row with the primary key of `path`, without reading the snapshot first.
+//
+// PostgreSQL does not wait for a row whose snapshot version fails the other `conditions`. If there
+// are any, the equivalent `snapshot_plan` therefore runs instead, unless its read would have to
+// wait for an unconfirmed commit while the transaction holds row locks.
+struct LockByKey {
+  const FromItem* item;
+  AccessPath path;
+  Expressions conditions;
+  Operator snapshot_plan;
+
+  RowStream open_stream(Execution& execution) const;
+};
+
+struct LockTarget {
+  const FromItem* item;
+  VariableIndex row_key_variable;
+};
+
+// Locks the rows that `input` read from the snapshot. If one has changed since, the conditions are
+// evaluated again on its newest version and the same rows of the other tables, as in PostgreSQL.
+struct LockRows {
+  Operator input;
+  std::vector<LockTarget> targets;
+  std::vector<const FromItem*> items;
+  const std::optional<Expression>* where;
+  Variables input_variables;
+
+  RowStream open_stream(Execution& execution) const;
+};
+
+}  // namespace walshift::sql

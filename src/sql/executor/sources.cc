@@ -1,0 +1,82 @@
+#include "sql/executor/sources.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "runtime/task.h"
+#include "sql/executor/evaluator.h"
+#include "sql/virtual_table.h"
+
+namespace walshift::sql {
+namespace {
+
+RowStream open_function_stream(const RowFunction& function, Execution& execution) {
+  const Expression& call = function.call;
+  if (call.kind != ExpressionKind::kCall || !call.function->is_set_returning()) {
+    execution.get_variable(function.variables.first) = evaluate_expression(call, execution);
+    co_yield RowReady{};
+    co_return;
+  }
+  const CallArguments arguments(call, execution);
+  if (arguments.skips_call()) {
+    co_return;
+  }
+  const RowGenerator generate_row = call.function->generate(arguments.get_call());
+  for (types::Row row; generate_row(row);) {
+    WALSHIFT_CHECK(row.size() == function.variables.count);
+    execution.move_to_variables(function.variables, row);
+    co_yield RowReady{};
+  }
+}
+
+}  // namespace
+
+RowStream SingleRow::open_stream(Execution&) const { co_yield RowReady{}; }
+
+RowStream ValuesScan::open_stream(Execution& execution) const {
+  for (const std::vector<Expression>& row : item->rows) {
+    runtime::yield_if_due();
+    for (uint32_t i = 0; i < item->variables.count; ++i) {
+      execution.get_variable(item->variables.first + i) = evaluate_expression(row[i], execution);
+    }
+    co_yield RowReady{};
+  }
+}
+
+RowStream VirtualTableScan::open_stream(Execution& execution) const {
+  const VirtualRows& rows = execution.get_state(
+      item->virtual_table, [&] { return item->virtual_table->read_rows(execution.get_session()); });
+  for (const types::Row& row : rows) {
+    runtime::yield_if_due();
+    WALSHIFT_CHECK(row.size() == item->variables.count);
+    execution.copy_to_variables(item->variables, row);
+    co_yield RowReady{};
+  }
+}
+
+RowStream FunctionScan::open_stream(Execution& execution) const {
+  std::vector<RowStream> streams;
+  for (const RowFunction& function : functions) {
+    streams.push_back(open_function_stream(function, execution));
+  }
+  for (int64_t row_number = 1;; ++row_number) {
+    runtime::yield_if_due();
+    bool has_row = false;
+    for (size_t i = 0; i < streams.size(); ++i) {
+      if (streams[i].advance()) {
+        has_row = true;
+      } else {
+        std::ranges::fill(execution.get_variables(functions[i].variables), types::Value());
+      }
+    }
+    if (!has_row) {
+      co_return;
+    }
+    if (ordinality_variable) {
+      execution.get_variable(*ordinality_variable) = types::Value::from_integer(row_number);
+    }
+    co_yield RowReady{};
+  }
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,216 @@
+#include "sql/executor/subquery.h"
+
+#include "runtime/task.h"
+#include "sql/executor/evaluator.h"
+#include "sql/executor/relational.h"
+
+namespace walshift::sql {
+namespace {
+
+using types::Value;
+
+const SubqueryPlan& get_subquery_plan(const Expression& expression, Execution& execution) {
+  return execution.get_subplans().subqueries.at(expression.query.get());
+}
+
+Value run_subquery(ExpressionKind kind, const SubqueryPlan& plan, Execution& execution) {
+  RowStream rows = plan.root.open_stream(execution);
+  if (kind == ExpressionKind::kExists) {
+    return Value::from_bool(rows.advance());
+  }
+  MemoryReservation reservation(execution);
+  types::Row values;
+  while (rows.advance()) {
+    if (kind == ExpressionKind::kScalarSubquery && !values.empty()) {
+      throw Error(sql_state::kCardinalityViolation,
+                  "more than one row returned by a subquery used as an expression");
+    }
+    reservation.add_row(execution.get_variables(plan.outputs));
+    values.push_back(execution.get_variable(plan.outputs.first));
+  }
+  if (kind == ExpressionKind::kArraySubquery) {
+    return Value::from_array(std::move(values));
+  }
+  return values.empty() ? Value() : values[0];
+}
+
+RowStream open_element_stream(Value array, VariableIndex variable, Execution& execution) {
+  if (array.is_null()) {
+    co_return;
+  }
+  for (const Value& element : array.get_array().elements) {
+    runtime::yield_if_due();
+    execution.get_variable(variable) = element;
+    co_yield RowReady{};
+  }
+}
+
+// Rows that are computed on demand and kept for later readers.
+struct Spool {
+  RowStream source;
+  RowBuffer rows;
+  // For a recursive WITH query: the rows of the previous iteration.
+  size_t working_begin = 0;
+  size_t working_end = 0;
+
+  // Returns whether rows[index] exists. Readers proceed in order, so index <= rows.size().
+  bool fill_row(size_t index, VariableRange source_outputs, Execution& execution) {
+    runtime::yield_if_due();
+    if (index == rows.size() && source.advance()) {
+      rows.add_row(execution.save_variables(source_outputs));
+    }
+    return index < rows.size();
+  }
+};
+
+RowStream open_subquery_stream(const Expression& expression, Execution& execution) {
+  const SubqueryPlan& plan = get_subquery_plan(expression, execution);
+  const VariableRange variables{expression.index, plan.outputs.count};
+  if (plan.is_correlated) {
+    for (RowStream rows = plan.root.open_stream(execution); rows.advance();) {
+      execution.copy_to_variables(variables, execution.get_variables(plan.outputs));
+      co_yield RowReady{};
+    }
+    co_return;
+  }
+  Spool& spool = execution.get_state(
+      &plan, [&] { return Spool{plan.root.open_stream(execution), RowBuffer(execution)}; });
+  for (size_t i = 0; spool.fill_row(i, plan.outputs, execution); ++i) {
+    execution.copy_to_variables(variables, spool.rows[i]);
+    co_yield RowReady{};
+  }
+}
+
+Value test_candidates(RowStream candidates, const Expression& test, Execution& execution) {
+  bool has_null = false;
+  while (candidates.advance()) {
+    Value result = evaluate_expression(test, execution);
+    if (result.is_true()) {
+      return result;
+    }
+    has_null |= result.is_null();
+  }
+  return has_null ? Value() : Value::from_bool(false);
+}
+
+struct CandidateSet {
+  KeySet keys;
+  bool has_null = false;
+};
+
+// Returns nullopt if the result depends on a comparison with each candidate.
+std::optional<Value> probe_candidates(const Expression& expression, const HashedAnyPlan& plan,
+                                      Execution& execution) {
+  std::string key;
+  CandidateSet& candidates = execution.get_state(&plan, [&] {
+    CandidateSet result{KeySet(execution)};
+    for (RowStream rows = open_candidate_stream(expression, execution); rows.advance();) {
+      if (evaluate_key(plan.candidates, execution, key)) {
+        result.keys.insert_key(key);
+      } else {
+        result.has_null = true;
+      }
+    }
+    return result;
+  });
+  if (candidates.keys.empty() && !candidates.has_null) {
+    return std::nullopt;  // False for an empty array, but NULL for a NULL array.
+  }
+  const bool has_key = evaluate_key(plan.probes, execution, key);
+  if (has_key && candidates.keys.find_key(key) != nullptr) {
+    return Value::from_bool(true);
+  }
+  if (has_key && !candidates.has_null) {
+    return Value::from_bool(false);
+  }
+  // Rows that are partly NULL can still differ in another column.
+  return plan.probes.size() == 1 ? std::optional(Value()) : std::nullopt;
+}
+
+Spool& get_common_table_spool(const CommonTable& table, Execution& execution);
+
+RowStream open_recursive_stream(const CommonTable& table, const CommonTablePlan& plan,
+                                Execution& execution) {
+  Spool& spool = get_common_table_spool(table, execution);
+  const std::vector<KeyColumn> columns = list_output_columns(*table.query, plan.outputs);
+  KeySet seen_keys(execution);
+  std::string key;
+  const Operator* term = &plan.root;
+  do {
+    for (RowStream rows = term->open_stream(execution); rows.advance();) {
+      if (!table.is_distinct || seen_keys.insert_key(encode_key(columns, execution, key)).second) {
+        co_yield RowReady{};
+      }
+    }
+    term = &plan.recursive_root;
+    spool.working_begin = std::exchange(spool.working_end, spool.rows.size());
+  } while (spool.working_begin < spool.working_end);
+}
+
+Spool& get_common_table_spool(const CommonTable& table, Execution& execution) {
+  return execution.get_state(&table, [&] {
+    const CommonTablePlan& plan = execution.get_subplans().common_tables.at(&table);
+    return Spool{plan.recursive_root ? open_recursive_stream(table, plan, execution)
+                                     : plan.root.open_stream(execution),
+                 RowBuffer(execution)};
+  });
+}
+
+}  // namespace
+
+Value evaluate_subquery(const Expression& expression, Execution& execution) {
+  const SubqueryPlan& plan = get_subquery_plan(expression, execution);
+  const auto compute_result = [&] { return run_subquery(expression.kind, plan, execution); };
+  return plan.is_correlated ? compute_result() : execution.get_state(&plan, compute_result);
+}
+
+Value evaluate_any(const Expression& expression, Execution& execution) {
+  const auto& hashed_tests = execution.get_subplans().hashed_tests;
+  if (const auto entry = hashed_tests.find(&expression); entry != hashed_tests.end()) {
+    if (std::optional<Value> result = probe_candidates(expression, entry->second, execution)) {
+      return *result;
+    }
+  }
+  const Expression& test = expression.arguments.back();
+  if (expression.kind == ExpressionKind::kAnyRow) {
+    return test_candidates(open_subquery_stream(expression, execution), test, execution);
+  }
+  Value array = evaluate_expression(expression.arguments[0], execution);
+  if (array.is_null()) {
+    return {};
+  }
+  return test_candidates(open_element_stream(std::move(array), expression.index, execution), test,
+                         execution);
+}
+
+RowStream open_candidate_stream(const Expression& expression, Execution& execution) {
+  if (expression.kind == ExpressionKind::kAnyRow) {
+    return open_subquery_stream(expression, execution);
+  }
+  return open_element_stream(evaluate_expression(expression.arguments[0], execution),
+                             expression.index, execution);
+}
+
+RowStream CommonTableScope::open_stream(Execution& execution) const {
+  for (const CommonTable* table : correlated_tables) {
+    execution.discard_state(table);
+  }
+  return input.open_stream(execution);
+}
+
+RowStream CommonTableScan::open_stream(Execution& execution) const {
+  execution.check_stack_depth();
+  Spool& spool = get_common_table_spool(*item->common_table, execution);
+  const VariableRange outputs =
+      execution.get_subplans().common_tables.at(item->common_table).outputs;
+  const bool is_working_table = item->kind == FromKind::kWorkingTable;
+  const size_t end = is_working_table ? spool.working_end : SIZE_MAX;
+  for (size_t i = is_working_table ? spool.working_begin : 0;
+       i < end && spool.fill_row(i, outputs, execution); ++i) {
+    execution.copy_to_variables(item->variables, spool.rows[i]);
+    co_yield RowReady{};
+    execution.check_stack_depth();
+  }
+}
+
+}  // namespace walshift::sql

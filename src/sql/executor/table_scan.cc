@@ -1,0 +1,125 @@
+#include "sql/executor/table_scan.h"
+
+#include <algorithm>
+
+#include "runtime/task.h"
+#include "sql/executor/evaluator.h"
+#include "sql/executor/sorter.h"
+#include "sql/executor/subquery.h"
+#include "types/key_codec.h"
+
+namespace walshift::sql {
+namespace {
+
+using transaction::ScanRange;
+
+// The evaluate functions return false if a value is NULL, which no row matches.
+
+// Leaves the element of an equality with several values NULL.
+bool evaluate_equalities(const AccessPath& path, Execution& execution,
+                         std::span<types::Value> values) {
+  for (size_t i = 0; i < values.size(); ++i) {
+    if (path.equalities[i].has_single_value()) {
+      values[i] = evaluate_expression(*path.equalities[i].sources[0].value, execution);
+      if (values[i].is_null()) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+bool evaluate_bound(const std::optional<KeyBound>& bound, Execution& execution,
+                    std::optional<transaction::ScanBound>& result) {
+  if (bound) {
+    result = {evaluate_expression(*bound->value, execution), bound->is_inclusive};
+  }
+  return !bound || !result->value.is_null();
+}
+
+// Returns the distinct values that are not NULL, in scan order.
+types::Row list_key_values(const KeyEquality& equality, bool is_backward, Execution& execution) {
+  Sorter sorter(execution);
+  KeySet seen_keys(execution);
+  const auto add_value = [&](const Expression& expression) {
+    const types::Value value = evaluate_expression(expression, execution);
+    std::string key;
+    types::append_key(key, value, expression.type.oid, {.is_descending = is_backward});
+    if (!value.is_null() && seen_keys.insert_key(key).second) {
+      sorter.add_row(std::move(key), {value});
+    }
+  };
+  for (const KeySource& source : equality.sources) {
+    if (source.any_test == nullptr) {
+      add_value(*source.value);
+      continue;
+    }
+    for (RowStream candidates = open_candidate_stream(*source.any_test, execution);
+         candidates.advance();) {
+      add_value(*source.value);
+    }
+  }
+  types::Row values;
+  for (const Sorter::Entry& entry : sorter.sort_rows()) {
+    values.push_back(entry.row[0]);
+  }
+  return values;
+}
+
+void store_row(const TableScan& scan, transaction::TableRow& row, Execution& execution) {
+  execution.move_to_variables(scan.item->variables, row.values);
+  if (scan.row_key_variable) {
+    execution.get_variable(*scan.row_key_variable) = types::Value::from_bytes(row.key);
+  }
+}
+
+}  // namespace
+
+std::optional<std::string> evaluate_row_key(const catalog::Table& table, const AccessPath& path,
+                                            Execution& execution) {
+  absl::InlinedVector<types::Value, 4> values(path.equalities.size());
+  if (!evaluate_equalities(path, execution, values)) {
+    return std::nullopt;
+  }
+  return transaction::make_row_key(table, values);
+}
+
+RowStream TableScan::open_stream(Execution& execution) const {
+  ScanRange range{
+      .index = path.index,
+      .equal_values = types::Row(path.equalities.size()),
+      .direction = path.is_backward ? storage::Direction::kBackward : storage::Direction::kForward};
+  if (!evaluate_equalities(path, execution, range.equal_values) ||
+      !evaluate_bound(path.lower_bound, execution, range.lower_bound) ||
+      !evaluate_bound(path.upper_bound, execution, range.upper_bound)) {
+    co_return;
+  }
+  const auto list = std::ranges::find_if_not(path.equalities, &KeyEquality::has_single_value);
+  const bool has_list = list != path.equalities.end();
+  const types::Row list_values =
+      has_list ? list_key_values(*list, path.is_backward, execution) : types::Row();
+
+  transaction::Transaction& transaction = execution.get_transaction();
+  const catalog::Table& table = *item->table;
+  transaction::TableRow row;
+  for (size_t i = 0; i < (has_list ? list_values.size() : 1); ++i) {
+    runtime::yield_if_due();
+    if (has_list) {
+      range.equal_values[list - path.equalities.begin()] = list_values[i];
+    }
+    if (path.has_whole_primary_key) {
+      row.key = transaction::make_row_key(table, range.equal_values);
+      if (transaction.read_row(table, row.key, row.values)) {
+        store_row(*this, row, execution);
+        co_yield RowReady{};
+      }
+      continue;
+    }
+    for (const auto scan = transaction.open_scan(table, range); scan->read_row(row);) {
+      store_row(*this, row, execution);
+      co_yield RowReady{};
+    }
+  }
+}
+
+}  // namespace walshift::sql

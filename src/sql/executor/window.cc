@@ -1,0 +1,196 @@
+#include "sql/executor/window.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "runtime/task.h"
+#include "sql/executor/evaluator.h"
+#include "sql/executor/sorter.h"
+#include "types/key_codec.h"
+
+namespace walshift::sql {
+namespace {
+
+using types::Value;
+
+std::string evaluate_partition_key(const WindowCall& call, Execution& execution) {
+  std::string key;
+  for (const Expression& expression : call.partition_by) {
+    types::append_key(key, evaluate_expression(expression, execution), expression.type.oid);
+  }
+  return key;
+}
+
+std::string_view get_key_prefix(std::string_view key, size_t value_count) {
+  size_t size = 0;
+  for (size_t i = 0; i < value_count; ++i) {
+    size += types::get_key_value_size(key.substr(size));
+  }
+  return key.substr(0, size);
+}
+
+// Returns the signed distance of `bound` from the current row.
+int64_t evaluate_frame_offset(const FrameBound& bound, std::string_view bound_name,
+                              Execution& execution) {
+  if (!bound.offset) {
+    return 0;
+  }
+  const Value offset = evaluate_expression(*bound.offset, execution);
+  if (offset.is_null()) {
+    throw Error(sql_state::kNullValueNotAllowed, "frame {} offset must not be null", bound_name);
+  }
+  if (offset.get_integer() < 0) {
+    throw Error(sql_state::kInvalidPrecedingOrFollowingSize, "frame {} offset must not be negative",
+                bound_name);
+  }
+  const int64_t distance = std::min(offset.get_integer(), INT64_MAX / 2);
+  return bound.kind == FrameBoundKind::kPreceding ? -distance : distance;
+}
+
+// Computes one window call for the rows of one partition, in order.
+class PartitionEvaluator {
+ public:
+  PartitionEvaluator(const Window& window, std::span<const Sorter::Entry> rows,
+                     Execution& execution)
+      : window_(window),
+        call_(*window.call),
+        rows_(rows),
+        execution_(execution),
+        start_offset_(evaluate_frame_offset(call_.frame_start, "starting", execution)),
+        end_offset_(evaluate_frame_offset(call_.frame_end, "ending", execution)) {}
+
+  // Stores the next row with its result in the frame. Returns false at the end of the partition.
+  bool advance() {
+    if (++current_ == std::ssize(rows_)) {
+      return false;
+    }
+    if (current_ == peer_end_) {
+      peer_begin_ = current_;
+      ++peer_group_count_;
+      while (peer_end_ < std::ssize(rows_) && rows_[peer_end_].key == rows_[current_].key) {
+        ++peer_end_;
+      }
+    }
+    execution_.get_variable(call_.variable) = compute_result();
+    load_row(current_);
+    return true;
+  }
+
+ private:
+  void load_row(int64_t index) {
+    runtime::yield_if_due();
+    execution_.restore_variables(window_.saved_variables, rows_[index].row);
+  }
+
+  Value evaluate_argument(size_t argument_index, int64_t row_index) {
+    load_row(row_index);
+    return evaluate_expression(call_.call.arguments[argument_index], execution_);
+  }
+
+  // Returns the current row's window frame as a half-open range.
+  std::pair<int64_t, int64_t> get_frame_range() const {
+    const int64_t row_count = std::ssize(rows_);
+    int64_t begin = 0;
+    int64_t end = row_count;
+    if (call_.frame_start.kind != FrameBoundKind::kUnbounded) {
+      begin = std::clamp<int64_t>(call_.is_rows_mode ? current_ + start_offset_ : peer_begin_, 0,
+                                  row_count);
+    }
+    if (call_.frame_end.kind != FrameBoundKind::kUnbounded) {
+      end =
+          std::clamp(call_.is_rows_mode ? current_ + end_offset_ + 1 : peer_end_, begin, row_count);
+    }
+    return {begin, end};
+  }
+
+  Value compute_result() {
+    const auto [begin, end] = get_frame_range();
+    switch (call_.function) {
+      case WindowFunction::kAggregate:
+        return aggregate_rows(begin, end);
+      case WindowFunction::kRowNumber:
+        return Value::from_integer(current_ + 1);
+      case WindowFunction::kRank:
+        return Value::from_integer(peer_begin_ + 1);
+      case WindowFunction::kDenseRank:
+        return Value::from_integer(peer_group_count_);
+      case WindowFunction::kLag:
+        return read_relative_row(-1);
+      case WindowFunction::kLead:
+        return read_relative_row(1);
+      case WindowFunction::kFirstValue:
+        return begin < end ? evaluate_argument(0, begin) : Value();
+      case WindowFunction::kLastValue:
+        return begin < end ? evaluate_argument(0, end - 1) : Value();
+    }
+    log_fatal("invalid window function {}", static_cast<int>(call_.function));
+  }
+
+  Value read_relative_row(int64_t direction) {
+    const Value offset = evaluate_argument(1, current_);
+    if (offset.is_null()) {
+      return {};
+    }
+    const int64_t index = current_ + direction * offset.get_integer();
+    return index >= 0 && index < std::ssize(rows_) ? evaluate_argument(0, index)
+                                                   : evaluate_argument(2, current_);
+  }
+
+  // An accumulator cannot remove rows, so it restarts whenever the start of the range moves.
+  Value aggregate_rows(int64_t begin, int64_t end) {
+    if (!accumulator_ || begin != aggregated_begin_) {
+      accumulator_ = call_.call.function->make_accumulator();
+      aggregated_begin_ = aggregated_end_ = begin;
+    } else if (end == aggregated_end_) {
+      return aggregate_result_;
+    }
+    for (; aggregated_end_ < end; ++aggregated_end_) {
+      load_row(aggregated_end_);
+      if (evaluate_condition(call_.filter, execution_)) {
+        if (const CallArguments arguments(call_.call, execution_); !arguments.skips_call()) {
+          accumulator_->add_row(arguments.get_call());
+        }
+      }
+    }
+    aggregate_result_ = accumulator_->get_result();
+    return aggregate_result_;
+  }
+
+  const Window& window_;
+  const WindowCall& call_;
+  const std::span<const Sorter::Entry> rows_;
+  Execution& execution_;
+  const int64_t start_offset_;
+  const int64_t end_offset_;
+  int64_t current_ = -1;
+  int64_t peer_begin_ = 0;
+  int64_t peer_end_ = 0;
+  int64_t peer_group_count_ = 0;
+  std::unique_ptr<Accumulator> accumulator_;
+  int64_t aggregated_begin_ = 0;
+  int64_t aggregated_end_ = 0;
+  Value aggregate_result_;
+};
+
+}  // namespace
+
+RowStream Window::open_stream(Execution& execution) const {
+  execution.check_stack_depth();
+  Sorter sorter(execution);
+  for (RowStream rows = input.open_stream(execution); rows.advance();) {
+    std::string key = evaluate_partition_key(*call, execution);
+    append_sort_key(key, call->order_by, execution);
+    sorter.add_row(std::move(key), execution.save_variables(saved_variables));
+  }
+  const std::vector<Sorter::Entry>& rows = sorter.sort_rows();
+  for (auto begin = rows.begin(), end = begin; begin != rows.end(); begin = end) {
+    end = std::find_if(begin + 1, rows.end(),
+                       [prefix = get_key_prefix(begin->key, call->partition_by.size())](
+                           const Sorter::Entry& entry) { return !entry.key.starts_with(prefix); });
+    for (PartitionEvaluator partition(*this, {begin, end}, execution); partition.advance();) {
+      co_yield RowReady{};
+    }
+  }
+}
+
+}  // namespace walshift::sql

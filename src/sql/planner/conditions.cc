@@ -1,0 +1,112 @@
+#include "sql/planner/conditions.h"
+
+#include <algorithm>
+
+#include "sql/functions/function.h"
+#include "types/cast.h"
+
+namespace walshift::sql {
+namespace {
+
+struct ComparisonOperator {
+  std::string_view name;
+  ComparisonKind kind;
+  ComparisonKind commuted_kind;
+};
+
+constexpr ComparisonOperator kComparisonOperators[] = {
+    {"=", ComparisonKind::kEqual, ComparisonKind::kEqual},
+    {"<", ComparisonKind::kLess, ComparisonKind::kGreater},
+    {"<=", ComparisonKind::kLessOrEqual, ComparisonKind::kGreaterOrEqual},
+    {">", ComparisonKind::kGreater, ComparisonKind::kLess},
+    {">=", ComparisonKind::kGreaterOrEqual, ComparisonKind::kLessOrEqual},
+};
+
+// Returns one representative for all types that share a key encoding (types/key_codec.h).
+Oid get_key_type(Oid type) {
+  if (types::is_integer_type(type)) {
+    return types::kInt8;
+  }
+  if (types::is_float_type(type)) {
+    return types::kFloat8;
+  }
+  return type == types::kVarchar || type == types::kName ? types::kText : type;
+}
+
+void append_operands(Expressions& operands, const Expression& condition) {
+  if (condition.kind != ExpressionKind::kAnd) {
+    operands.push_back(&condition);
+    return;
+  }
+  for (const Expression& argument : condition.arguments) {
+    append_operands(operands, argument);
+  }
+}
+
+}  // namespace
+
+Expressions split_conjunction(const Expression& condition) {
+  Expressions operands;
+  append_operands(operands, condition);
+  return operands;
+}
+
+void append_conjuncts(Conjuncts& conjuncts, const std::optional<Expression>& condition) {
+  for (const Expression* operand : condition ? split_conjunction(*condition) : Expressions()) {
+    Usage usage(*operand);
+    conjuncts.push_back({operand, std::move(usage.read_variables), usage.is_volatile});
+  }
+}
+
+Expressions list_expressions(const Conjuncts& conjuncts) {
+  Expressions expressions;
+  for (const Conjunct& conjunct : conjuncts) {
+    expressions.push_back(conjunct.expression);
+  }
+  return expressions;
+}
+
+Conjuncts take_independent_conjuncts(Conjuncts& conjuncts, const VariableSet& variables) {
+  Conjuncts independent;
+  for (Conjunct& conjunct : std::exchange(conjuncts, {})) {
+    (conjunct.is_volatile || conjunct.reads_any(variables) ? conjuncts : independent)
+        .push_back(std::move(conjunct));
+  }
+  return independent;
+}
+
+std::optional<Comparison> match_comparison(const Expression& expression,
+                                           const VariableSet& inner_variables) {
+  if (expression.kind != ExpressionKind::kCall || expression.arguments.size() != 2) {
+    return std::nullopt;
+  }
+  const Expression& left = expression.arguments[0];
+  const Expression& right = expression.arguments[1];
+  const auto* match =
+      std::ranges::find(kComparisonOperators, expression.function->name, &ComparisonOperator::name);
+  if (match == std::end(kComparisonOperators) ||
+      get_key_type(left.type.oid) != get_key_type(right.type.oid)) {
+    return std::nullopt;
+  }
+  const Usage left_usage(left);
+  const Usage right_usage(right);
+  const bool is_left_inner = left_usage.reads_any(inner_variables);
+  if (left_usage.is_volatile || right_usage.is_volatile ||
+      is_left_inner == right_usage.reads_any(inner_variables)) {
+    return std::nullopt;
+  }
+  return is_left_inner ? Comparison{&left, match->kind, &right}
+                       : Comparison{&right, match->commuted_kind, &left};
+}
+
+bool is_variable_reference(const Expression& expression, VariableIndex variable) {
+  if (expression.kind != ExpressionKind::kCast) {
+    return expression.kind == ExpressionKind::kVariable && expression.index == variable;
+  }
+  const Expression& source = expression.arguments[0];
+  return get_key_type(source.type.oid) == get_key_type(expression.type.oid) &&
+         types::is_identity_cast(source.type, expression.type) &&
+         is_variable_reference(source, variable);
+}
+
+}  // namespace walshift::sql

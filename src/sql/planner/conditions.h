@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "sql/executor/operator.h"
+#include "sql/planner/usage.h"
+
+// Analysis of WHERE and ON conditions.
+namespace walshift::sql {
+
+// One operand of a condition's top-level AND.
+struct Conjunct {
+  const Expression* expression;
+  VariableSet read_variables;
+  bool is_volatile;
+
+  bool reads_any(const VariableSet& variables) const {
+    return have_common_variable(read_variables, variables);
+  }
+};
+using Conjuncts = std::vector<Conjunct>;
+
+Expressions split_conjunction(const Expression& condition);
+void append_conjuncts(Conjuncts& conjuncts, const std::optional<Expression>& condition);
+Expressions list_expressions(const Conjuncts& conjuncts);
+
+// Removes and returns the conjuncts that can be evaluated before `variables` are set.
+Conjuncts take_independent_conjuncts(Conjuncts& conjuncts, const VariableSet& variables);
+
+enum class ComparisonKind { kEqual, kLess, kLessOrEqual, kGreater, kGreaterOrEqual };
+
+// `inner` KIND `outer`. The operands have the same key encoding, and neither is volatile.
+struct Comparison {
+  const Expression* inner;
+  ComparisonKind kind;
+  const Expression* outer;
+};
+
+// Matches a comparison in which exactly one operand, returned as `inner`, reads `inner_variables`.
+std::optional<Comparison> match_comparison(const Expression& expression,
+                                           const VariableSet& inner_variables);
+
+// True if `expression` is `variable`, possibly under casts that preserve its key encoding.
+bool is_variable_reference(const Expression& expression, VariableIndex variable);
+
+}  // namespace walshift::sql

@@ -1,0 +1,287 @@
+#include <algorithm>
+#include <tuple>
+
+#include "common/log.h"
+#include "runtime/task.h"
+#include "sql/executor/join.h"
+#include "sql/executor/relational.h"
+#include "sql/executor/sources.h"
+#include "sql/planner/planner.h"
+
+namespace walshift::sql {
+
+namespace {
+
+Variables list_variables(const VariableSet& variables) {
+  return {variables.begin(), variables.end()};
+}
+
+void flatten_inner_joins(const FromItem& item, Planner::FromItems& inputs, Conjuncts& conjuncts) {
+  if (item.kind != FromKind::kJoin || item.join_kind != JoinKind::kInner) {
+    inputs.push_back(&item);
+    return;
+  }
+  for (const FromItem& child : item.children) {
+    flatten_inner_joins(child, inputs, conjuncts);
+  }
+  append_conjuncts(conjuncts, item.condition);
+}
+
+// Returns how narrowly an index restricts `item` under `conditions`; a higher result is narrower.
+std::pair<Selectivity, size_t> rate_access(const FromItem& item, const Expressions& conditions) {
+  if (item.kind != FromKind::kTable) {
+    return {Selectivity::kWholeTable, 0};
+  }
+  const AccessChoice choice = choose_access_path(item, conditions);
+  return {choice.selectivity, choice.path.equalities.size()};
+}
+
+// Turns the equalities between the two sides into hash keys, and the rest into conditions.
+void assign_join_conditions(HashJoin& join, const Conjuncts& conjuncts,
+                            const VariableSet& left_variables, const VariableSet& right_variables) {
+  for (const Conjunct& conjunct : conjuncts) {
+    const auto comparison = match_comparison(*conjunct.expression, right_variables);
+    if (comparison && comparison->kind == ComparisonKind::kEqual &&
+        !Usage(*comparison->inner).reads_any(left_variables)) {
+      join.left_keys.push_back(comparison->outer);
+      join.right_keys.push_back(comparison->inner);
+    } else {
+      join.conditions.push_back(conjunct.expression);
+    }
+  }
+}
+
+}  // namespace
+
+struct Planner::JoinInput {
+  const FromItem* item;
+  VariableSet variables;
+  VariableSet read_variables;  // Those of outer queries and, if it is LATERAL, of other inputs.
+
+  // The input with the highest rank is joined next. The criteria, in order: its LATERAL references
+  // are available; a condition connects it to the joined inputs; an index restricts it now; it
+  // would not get a narrower index access later; it has a filter.
+  auto compute_rank(const Conjuncts& conjuncts, const VariableSet& joined_variables,
+                    const VariableSet& pending_variables) const {
+    runtime::yield_if_due();
+    const auto is_available = [&](VariableIndex variable) {
+      return variables.contains(variable) || !pending_variables.contains(variable);
+    };
+    Expressions conditions;
+    Expressions ready_conditions;
+    bool is_connected = have_common_variable(read_variables, joined_variables);
+    for (const Conjunct& conjunct : conjuncts) {
+      if (!conjunct.reads_any(variables)) {
+        continue;
+      }
+      conditions.push_back(conjunct.expression);
+      if (std::all_of(conjunct.read_variables.begin(), conjunct.read_variables.end(),
+                      is_available)) {
+        ready_conditions.push_back(conjunct.expression);
+        is_connected |= conjunct.reads_any(joined_variables);
+      }
+    }
+    const Selectivity selectivity = rate_access(*item, ready_conditions).first;
+    const bool has_best_access = selectivity == rate_access(*item, conditions).first;
+    return std::tuple(!have_common_variable(read_variables, pending_variables), is_connected,
+                      selectivity, has_best_access, !ready_conditions.empty());
+  }
+};
+
+std::optional<VariableIndex> Planner::get_row_key_variable(const FromItem& item) {
+  if (item.kind != FromKind::kTable || !item.locks_rows) {
+    return std::nullopt;
+  }
+  const auto [entry, is_new] = row_key_variables_.try_emplace(&item);
+  if (is_new) {
+    entry->second = allocate_variables(1).first;
+  }
+  return entry->second;
+}
+
+VariableSet Planner::collect_live_variables(const FromItem& item) {
+  VariableSet variables = make_variable_set(item.variables);
+  absl::erase_if(variables,
+                 [&](VariableIndex variable) { return !usage_.read_variables.contains(variable); });
+  if (const auto row_key_variable = get_row_key_variable(item)) {
+    variables.insert(*row_key_variable);
+  }
+  for (const FromItem& child : item.children) {
+    variables.merge(collect_live_variables(child));
+  }
+  return variables;
+}
+
+Planner::JoinInput Planner::describe_input(const FromItem& item) {
+  JoinInput input{&item, collect_live_variables(item), Usage(item).read_variables};
+  absl::erase_if(input.read_variables,
+                 [&](VariableIndex variable) { return input.variables.contains(variable); });
+  return input;
+}
+
+Operator Planner::plan_from(const FromItems& items, const std::optional<Expression>& where) {
+  Conjuncts conjuncts;
+  append_conjuncts(conjuncts, where);
+  if (items.empty()) {
+    return add_filter(SingleRow{}, list_expressions(conjuncts));
+  }
+  VariableSet variables;
+  for (const FromItem* item : items) {
+    variables.merge(collect_live_variables(*item));
+  }
+  // A condition such as 1 = 0 is checked once, before any table is read.
+  const Conjuncts constant_conjuncts = take_independent_conjuncts(conjuncts, variables);
+  Operator plan = items.size() == 1 ? plan_item(*items[0], std::move(conjuncts))
+                                    : plan_inner_join(items, std::move(conjuncts));
+  if (constant_conjuncts.empty()) {
+    return plan;
+  }
+  return NestedLoopJoin{Filter{SingleRow{}, list_expressions(constant_conjuncts)}, std::move(plan)};
+}
+
+// The result applies all of `conjuncts`.
+Operator Planner::plan_item(const FromItem& item, Conjuncts conjuncts) {
+  stack_guard_.check_depth();
+  const auto apply_conjuncts = [&](Operator input) {
+    return add_filter(std::move(input), list_expressions(conjuncts));
+  };
+  switch (item.kind) {
+    case FromKind::kTable:
+      return plan_table(item, choose_access_path(item, list_expressions(conjuncts)));
+    case FromKind::kVirtualTable:
+      return apply_conjuncts(VirtualTableScan{&item});
+    case FromKind::kFunction:
+      return apply_conjuncts(FunctionScan{
+          item.functions, item.has_ordinality
+                              ? std::optional(item.variables.first + item.variables.count - 1)
+                              : std::nullopt});
+    case FromKind::kValues:
+      return apply_conjuncts(ValuesScan{&item});
+    case FromKind::kSubquery:
+      return apply_conjuncts(plan_query(*item.query, item.variables));
+    case FromKind::kCommonTable:
+    case FromKind::kWorkingTable:
+      return apply_conjuncts(CommonTableScan{&item});
+    case FromKind::kSetOperation:
+      return apply_conjuncts(SetOperation{plan_query(*item.query, item.variables),
+                                          plan_query(*item.right_query, item.variables), &item});
+    case FromKind::kJoin:
+      return item.join_kind == JoinKind::kInner ? plan_inner_join({&item}, std::move(conjuncts))
+                                                : plan_outer_join(item, std::move(conjuncts));
+  }
+  log_fatal("invalid FROM item kind {}", static_cast<int>(item.kind));
+}
+
+Operator Planner::plan_table(const FromItem& item, AccessChoice choice) {
+  return add_filter(TableScan{&item, std::move(choice.path), get_row_key_variable(item)},
+                    std::move(choice.remaining_conditions));
+}
+
+// Orders the inputs greedily, and applies each conjunct as early as possible.
+Operator Planner::plan_inner_join(const FromItems& items, Conjuncts conjuncts) {
+  FromItems leaves;
+  for (const FromItem* item : items) {
+    flatten_inner_joins(*item, leaves, conjuncts);
+  }
+  std::vector<JoinInput> inputs;
+  VariableSet pending_variables;
+  for (const FromItem* leaf : leaves) {
+    inputs.push_back(describe_input(*leaf));
+    pending_variables.insert(inputs.back().variables.begin(), inputs.back().variables.end());
+  }
+  VariableSet joined_variables;
+  Operator plan;
+  while (!inputs.empty()) {
+    const auto next = std::ranges::max_element(inputs, {}, [&](const JoinInput& input) {
+      return input.compute_rank(conjuncts, joined_variables, pending_variables);
+    });
+    absl::erase_if(pending_variables,
+                   [&](VariableIndex variable) { return next->variables.contains(variable); });
+    Conjuncts ready = take_independent_conjuncts(conjuncts, pending_variables);
+    plan = plan ? add_join(std::move(plan), joined_variables, *next, std::move(ready),
+                           JoinKind::kInner)
+                : plan_item(*next->item, std::move(ready));
+    joined_variables.merge(next->variables);
+    inputs.erase(next);
+  }
+  return add_filter(std::move(plan), list_expressions(conjuncts));
+}
+
+Operator Planner::plan_outer_join(const FromItem& join, Conjuncts conjuncts) {
+  const bool is_swapped = join.join_kind == JoinKind::kRight;
+  const JoinKind kind = is_swapped ? JoinKind::kLeft : join.join_kind;
+  const FromItem& left = join.children[is_swapped ? 1 : 0];
+  const JoinInput right = describe_input(join.children[is_swapped ? 0 : 1]);
+  Operator left_plan = plan_item(left, kind == JoinKind::kLeft
+                                           ? take_independent_conjuncts(conjuncts, right.variables)
+                                           : Conjuncts());
+  Conjuncts join_conjuncts;
+  append_conjuncts(join_conjuncts, join.condition);
+  return add_filter(add_join(std::move(left_plan), collect_live_variables(left), right,
+                             std::move(join_conjuncts), kind),
+                    list_expressions(conjuncts));
+}
+
+// Uses a nested loop if `right` is LATERAL or the left row narrows its index access.
+Operator Planner::add_join(Operator left, const VariableSet& left_variables, const JoinInput& right,
+                           Conjuncts conjuncts, JoinKind kind) {
+  Conjuncts pair_conjuncts = conjuncts;
+  Conjuncts right_conjuncts;
+  if (kind != JoinKind::kFull) {
+    right_conjuncts = take_independent_conjuncts(pair_conjuncts, left_variables);
+  }
+  HashJoin join{.kind = kind,
+                .left_variables = list_variables(left_variables),
+                .right_variables = list_variables(right.variables)};
+  assign_join_conditions(join, pair_conjuncts, left_variables, right.variables);
+
+  const auto access = rate_access(*right.item, list_expressions(conjuncts));
+  const bool prefers_lookup =
+      access > rate_access(*right.item, list_expressions(right_conjuncts)) &&
+      (access.first > Selectivity::kRange || join.left_keys.empty());
+  if (kind != JoinKind::kFull &&
+      (prefers_lookup || have_common_variable(right.read_variables, left_variables))) {
+    return NestedLoopJoin{std::move(left), plan_item(*right.item, std::move(conjuncts)),
+                          kind == JoinKind::kLeft, std::move(join.right_variables)};
+  }
+  join.left = std::move(left);
+  join.right = plan_item(*right.item, std::move(right_conjuncts));
+  return join;
+}
+
+Operator Planner::plan_locking_scan(const FromItems& items,
+                                    const std::optional<Expression>& where) {
+  Operator snapshot_plan = add_row_locks(plan_from(items, where), items, where);
+  if (items.size() > 1 || items[0]->kind != FromKind::kTable || !where) {
+    return snapshot_plan;
+  }
+  AccessChoice choice = choose_access_path(*items[0], split_conjunction(*where));
+  if (!choice.path.has_whole_primary_key ||
+      !std::ranges::all_of(choice.path.equalities, &KeyEquality::has_single_value)) {
+    return snapshot_plan;
+  }
+  return LockByKey{items[0], std::move(choice.path), std::move(choice.remaining_conditions),
+                   std::move(snapshot_plan)};
+}
+
+Operator Planner::add_row_locks(Operator input, const FromItems& items,
+                                const std::optional<Expression>& where) {
+  LockRows step{.input = std::move(input), .items = items, .where = &where};
+  for (const FromItem* item : items) {
+    collect_lock_targets(*item, step.targets);
+    const VariableSet variables = collect_live_variables(*item);
+    step.input_variables.insert(step.input_variables.end(), variables.begin(), variables.end());
+  }
+  return step;
+}
+
+void Planner::collect_lock_targets(const FromItem& item, std::vector<LockTarget>& targets) {
+  if (const auto row_key_variable = get_row_key_variable(item)) {
+    targets.push_back({&item, *row_key_variable});
+  }
+  for (const FromItem& child : item.children) {
+    collect_lock_targets(child, targets);
+  }
+}
+
+}  // namespace walshift::sql

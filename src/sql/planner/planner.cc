@@ -1,0 +1,260 @@
+#include "sql/planner/planner.h"
+
+#include <algorithm>
+
+#include "sql/executor/aggregate.h"
+#include "sql/executor/join.h"
+#include "sql/executor/relational.h"
+#include "sql/executor/sources.h"
+#include "sql/executor/window.h"
+#include "sql/functions/function.h"
+
+namespace walshift::sql {
+namespace {
+
+Planner::FromItems list_from_items(const Query& query) {
+  return query.from ? Planner::FromItems{&*query.from} : Planner::FromItems();
+}
+
+bool has_row_locks(const FromItem& item) {
+  return (item.kind == FromKind::kTable && item.locks_rows) ||
+         std::ranges::any_of(item.children, has_row_locks);
+}
+
+// Returns a path that provides `order`, if the query reads a single table and its best path does.
+std::optional<AccessChoice> find_ordered_path(const Query& query, const OrderRequest& order) {
+  if (order.keys.empty() || !query.from || query.from->kind != FromKind::kTable) {
+    return std::nullopt;
+  }
+  AccessChoice choice = choose_access_path(
+      *query.from, query.where ? split_conjunction(*query.where) : Expressions(), order);
+  return choice.provides_order ? std::optional(std::move(choice)) : std::nullopt;
+}
+
+OrderRequest make_order_request(const Query& query) {
+  OrderRequest order{.has_limit = query.limit.has_value()};
+  for (const OutputSortKey& key : query.order_by) {
+    order.keys.push_back(
+        {&query.outputs[key.output_index].expression, key.is_descending, key.nulls_first});
+  }
+  return order;
+}
+
+bool is_sort_output(const Query& query, size_t output_index) {
+  return std::ranges::count(query.order_by, output_index, &OutputSortKey::output_index) > 0;
+}
+
+// Computes the outputs whose index satisfies `is_selected`.
+template <typename Predicate>
+Operator add_projection(Operator input, const Query& query, const Variables& outputs,
+                        const Predicate& is_selected) {
+  Project project{std::move(input)};
+  for (size_t i = 0; i < outputs.size(); ++i) {
+    if (is_selected(i)) {
+      project.expressions.push_back(&query.outputs[i].expression);
+      project.outputs.push_back(outputs[i]);
+    }
+  }
+  return project;
+}
+
+std::optional<HashedAnyPlan> plan_hashed_test(const Expression& any_test) {
+  const Usage candidates = analyze_candidates(any_test);
+  if (candidates.is_correlated() || (candidates.is_volatile && !any_test.query)) {
+    return std::nullopt;
+  }
+  const VariableSet candidate_variables = make_variable_set(
+      {any_test.index, any_test.query ? static_cast<uint32_t>(any_test.query->visible_count) : 1});
+  HashedAnyPlan plan;
+  for (const Expression* condition : split_conjunction(any_test.arguments.back())) {
+    const auto comparison = match_comparison(*condition, candidate_variables);
+    if (!comparison || comparison->kind != ComparisonKind::kEqual) {
+      return std::nullopt;
+    }
+    plan.probes.push_back(comparison->outer);
+    plan.candidates.push_back(comparison->inner);
+  }
+  return plan;
+}
+
+}  // namespace
+
+Operator add_filter(Operator input, Expressions conditions) {
+  if (conditions.empty()) {
+    return input;
+  }
+  return Filter{std::move(input), std::move(conditions)};
+}
+
+VariableRange Planner::allocate_variables(size_t count) {
+  const VariableRange range{static_cast<VariableIndex>(variable_count_),
+                            static_cast<uint32_t>(count)};
+  variable_count_ += count;
+  return range;
+}
+
+Operator Planner::plan_query(const Query& query, VariableRange outputs) {
+  Variables variables = list_variables(outputs);
+  while (variables.size() < query.outputs.size()) {
+    variables.push_back(allocate_variables(1).first);
+  }
+  std::optional<VariableIndex> row_count_variable;
+  if (query.limit || query.offset) {
+    row_count_variable = allocate_variables(1).first;
+  }
+  Operator plan = plan_outputs(query, variables,
+                               query.distinct_outputs.empty() ? row_count_variable : std::nullopt);
+  if (!query.distinct_outputs.empty()) {
+    Distinct distinct{std::move(plan)};
+    for (const size_t index : query.distinct_outputs) {
+      distinct.keys.push_back({variables[index], query.outputs[index].expression.type.oid});
+    }
+    plan = std::move(distinct);
+  }
+  if (row_count_variable) {
+    plan = Limit{std::move(plan), &query, *row_count_variable};
+  }
+  std::vector<const CommonTable*> correlated_tables;
+  for (const auto& table : query.common_tables) {
+    if (Usage(*table).is_correlated()) {
+      correlated_tables.push_back(table.get());
+    }
+  }
+  if (correlated_tables.empty()) {
+    return plan;
+  }
+  return CommonTableScope{std::move(plan), std::move(correlated_tables)};
+}
+
+// Plans everything up to and including ORDER BY and row locks.
+Operator Planner::plan_outputs(const Query& query, const Variables& outputs,
+                               std::optional<VariableIndex> row_count_variable) {
+  const auto select_all = [](size_t) { return true; };
+  const bool locks_rows = query.from && has_row_locks(*query.from);
+  if (locks_rows && query.order_by.empty() && query.row_functions.empty()) {
+    return add_projection(plan_locking_scan(list_from_items(query), query.where), query, outputs,
+                          select_all);
+  }
+  const auto add_locks = [&](Operator input) {
+    return locks_rows ? add_row_locks(std::move(input), list_from_items(query), query.where)
+                      : std::move(input);
+  };
+  Variables input_variables;
+  bool is_ordered = query.order_by.empty();
+  Operator input = plan_input(query, input_variables, is_ordered);
+  if (is_ordered) {
+    return add_projection(add_locks(std::move(input)), query, outputs, select_all);
+  }
+
+  Sort sort{.row_count_variable = locks_rows ? std::nullopt : row_count_variable};
+  for (const auto& [index, is_descending, nulls_first] : query.order_by) {
+    sort.keys.push_back(
+        {outputs[index], query.outputs[index].expression.type.oid, {is_descending, nulls_first}});
+    input_variables.push_back(outputs[index]);
+  }
+  if (!locks_rows && !Usage(query.outputs).is_volatile) {
+    sort.input = add_projection(std::move(input), query, outputs, select_all);
+    sort.saved_variables = outputs;
+    return sort;
+  }
+  // Locks and volatile calls follow the sort, so they happen in result order and stop at the LIMIT.
+  // A lock can find a newer row version, so the other sort keys are computed again.
+  sort.input = add_projection(std::move(input), query, outputs,
+                              [&](size_t i) { return is_sort_output(query, i); });
+  sort.saved_variables = std::move(input_variables);
+  return add_projection(add_locks(std::move(sort)), query, outputs, [&](size_t i) {
+    return !is_sort_output(query, i) || !Usage(query.outputs[i]).is_volatile;
+  });
+}
+
+// Plans everything before the select list, and lists the variables that the select list can read.
+Operator Planner::plan_input(const Query& query, Variables& input_variables, bool& is_ordered) {
+  Operator plan;
+  if (query.is_grouped) {
+    plan = plan_grouping(query);
+    std::ranges::transform(query.group_keys, std::back_inserter(input_variables),
+                           &GroupKey::variable);
+    std::ranges::transform(query.aggregates, std::back_inserter(input_variables),
+                           &AggregateCall::variable);
+  } else if (auto choice = query.windows.empty()
+                               ? find_ordered_path(query, make_order_request(query))
+                               : std::nullopt) {
+    plan = plan_table(*query.from, *std::move(choice));
+    is_ordered = true;
+  } else {
+    plan = plan_from(list_from_items(query), query.where);
+  }
+  if (query.from && !query.is_grouped) {
+    const VariableSet from_variables = collect_live_variables(*query.from);
+    input_variables.assign(from_variables.begin(), from_variables.end());
+  }
+  for (const WindowCall& call : query.windows) {
+    plan = Window{std::move(plan), &call, input_variables};
+    input_variables.push_back(call.variable);
+  }
+  if (!query.row_functions.empty()) {
+    plan = NestedLoopJoin{std::move(plan), FunctionScan{query.row_functions}};
+    for (const RowFunction& function : query.row_functions) {
+      std::ranges::copy(list_variables(function.variables), std::back_inserter(input_variables));
+    }
+  }
+  return plan;
+}
+
+Operator Planner::plan_grouping(const Query& query) {
+  Operator plan = query.group_keys.empty() ? plan_extremum_lookups(query) : Operator();
+  if (!plan) {
+    plan = Aggregate{plan_from(list_from_items(query), query.where), query.group_keys,
+                     query.aggregates};
+  }
+  return add_filter(std::move(plan), query.having ? Expressions{&*query.having} : Expressions());
+}
+
+// If the aggregates are one or two calls of min or max on indexed columns, each reads one row.
+// Otherwise returns an empty operator.
+Operator Planner::plan_extremum_lookups(const Query& query) {
+  if (query.aggregates.size() > 2) {
+    return {};
+  }
+  Operator plan;
+  for (const AggregateCall& aggregate : query.aggregates) {
+    const bool is_maximum = aggregate.call.function->name == "max";
+    if ((!is_maximum && aggregate.call.function->name != "min") || aggregate.filter) {
+      return {};
+    }
+    const Expression& argument = aggregate.call.arguments[0];
+    auto choice = find_ordered_path(
+        query, {.keys = {{&argument, is_maximum, is_maximum}}, .has_limit = true});
+    if (!choice) {
+      return {};
+    }
+    Operator lookup = Aggregate{
+        FirstNonNull{plan_table(*query.from, *std::move(choice)), &argument}, {}, {&aggregate, 1}};
+    plan = plan ? NestedLoopJoin{std::move(plan), std::move(lookup)} : std::move(lookup);
+  }
+  return plan;
+}
+
+Subplans Planner::plan_subplans() {
+  Subplans subplans;
+  for (const Query* query : usage_.subqueries) {
+    const VariableRange outputs = allocate_variables(query->visible_count);
+    subplans.subqueries[query] = {plan_query(*query, outputs), outputs,
+                                  Usage(*query).is_correlated()};
+  }
+  for (const CommonTable* table : usage_.common_tables) {
+    const VariableRange outputs = allocate_variables(table->query->visible_count);
+    subplans.common_tables[table] = {
+        plan_query(*table->query, outputs),
+        table->recursive_query ? plan_query(*table->recursive_query, outputs) : Operator(),
+        outputs};
+  }
+  for (const Expression* any_test : usage_.any_tests) {
+    if (auto plan = plan_hashed_test(*any_test)) {
+      subplans.hashed_tests[any_test] = *std::move(plan);
+    }
+  }
+  return subplans;
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "sql/executor/row_lock.h"
+#include "sql/executor/subquery.h"
+#include "sql/planner/access_path.h"
+
+namespace walshift::sql {
+
+// Turns the parts of one bound statement into operators, which point into that statement.
+// planner.cc has the clauses of a query, and join_planner.cc has FROM.
+class Planner {
+ public:
+  using FromItems = std::vector<const FromItem*>;
+
+  explicit Planner(const BoundStatement& statement)
+      : usage_(statement), variable_count_(statement.variable_types.size()) {}
+
+  const Usage& get_usage() const { return usage_; }
+
+  // Includes the variables that planning has added.
+  size_t get_variable_count() const { return variable_count_; }
+  VariableRange allocate_variables(size_t count);
+
+  // The operator stores each result row in `outputs`.
+  Operator plan_query(const Query& query, VariableRange outputs);
+
+  // Joins `items`, applies `where`, and locks the rows of the tables that have locks_rows set.
+  Operator plan_locking_scan(const FromItems& items, const std::optional<Expression>& where);
+
+  Subplans plan_subplans();
+
+ private:
+  struct JoinInput;
+
+  Operator plan_grouping(const Query& query);
+  Operator plan_extremum_lookups(const Query& query);
+  Operator plan_input(const Query& query, Variables& input_variables, bool& is_ordered);
+  Operator plan_outputs(const Query& query, const Variables& outputs,
+                        std::optional<VariableIndex> row_count_variable);
+
+  Operator plan_from(const FromItems& items, const std::optional<Expression>& where);
+  Operator plan_item(const FromItem& item, Conjuncts conjuncts);
+  Operator plan_table(const FromItem& item, AccessChoice choice);
+  Operator plan_inner_join(const FromItems& items, Conjuncts conjuncts);
+  Operator plan_outer_join(const FromItem& join, Conjuncts conjuncts);
+  Operator add_join(Operator left, const VariableSet& left_variables, const JoinInput& right,
+                    Conjuncts conjuncts, JoinKind kind);
+  Operator add_row_locks(Operator input, const FromItems& items,
+                         const std::optional<Expression>& where);
+  void collect_lock_targets(const FromItem& item, std::vector<LockTarget>& targets);
+
+  JoinInput describe_input(const FromItem& item);
+  std::optional<VariableIndex> get_row_key_variable(const FromItem& item);
+
+  // Returns the variables that `item` sets and something reads.
+  VariableSet collect_live_variables(const FromItem& item);
+
+  StackGuard stack_guard_;
+  const Usage usage_;
+  size_t variable_count_;
+  absl::flat_hash_map<const FromItem*, VariableIndex> row_key_variables_;
+};
+
+// Returns `input` itself if there are no conditions.
+Operator add_filter(Operator input, Expressions conditions);
+
+}  // namespace walshift::sql

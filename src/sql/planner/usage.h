@@ -1,0 +1,86 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "sql/binder/statement.h"
+#include "sql/executor/stack_guard.h"
+
+namespace walshift::sql {
+
+using VariableSet = absl::flat_hash_set<VariableIndex>;
+
+VariableSet make_variable_set(VariableRange range);
+bool have_common_variable(const VariableSet& left, const VariableSet& right);
+
+// What parts of a statement read and contain, including their subqueries and the WITH queries that
+// they refer to.
+class Usage {
+ public:
+  template <typename Part>
+  explicit Usage(const Part& part) {
+    add_part(part);
+  }
+
+  bool reads_any(const VariableSet& variables) const {
+    return have_common_variable(read_variables, variables);
+  }
+
+  // True if the result depends on the current row of an enclosing query.
+  bool is_correlated() const;
+
+  VariableSet read_variables;
+  absl::flat_hash_set<const Query*> subqueries;  // Those in expressions.
+  absl::flat_hash_set<const Expression*> any_tests;
+  absl::flat_hash_set<const CommonTable*> common_tables;
+  absl::flat_hash_set<Oid> row_locked_tables;
+  bool is_volatile = false;
+
+ private:
+  template <typename... Parts>
+  void add_parts(const Parts&... parts) {
+    (add_part(parts), ...);
+  }
+  template <typename Part>
+  void add_part(const std::vector<Part>& parts) {
+    for (const Part& part : parts) {
+      add_part(part);
+    }
+  }
+  template <typename Part>
+  void add_part(const std::optional<Part>& part) {
+    if (part) {
+      add_part(*part);
+    }
+  }
+  template <typename Part>
+    requires requires(const Part& part) { part.expression; }
+  void add_part(const Part& part) {
+    add_part(part.expression);
+  }
+
+  void add_part(VariableRange defined_variables);
+  void add_part(const Expression& expression);
+  void add_part(const RowFunction& function);
+  void add_part(const GroupKey& key);
+  void add_part(const AggregateCall& call);
+  void add_part(const WindowCall& call);
+  void add_part(const CommonTable& table);
+  void add_part(const FromItem& item);
+  void add_part(const Query& query);
+  void add_part(const std::shared_ptr<const Query>& query);
+  void add_part(const ModifyTarget& target);
+  void add_part(const OnConflict& on_conflict);
+  void add_part(const Insert& statement);
+  void add_part(const Update& statement);
+  void add_part(const Delete& statement);
+  void add_part(const BoundStatement& statement);
+
+  StackGuard stack_guard_;
+  VariableSet defined_variables_;
+  std::vector<const CommonTable*> working_tables_;
+};
+
+// Returns the usage of the array or subquery of a kAnyElement or kAnyRow.
+Usage analyze_candidates(const Expression& any_test);
+
+}  // namespace walshift::sql
