@@ -143,24 +143,15 @@ class DatetimeParser {
       throw Error(sql_state::kFeatureNotSupported, "date/time value \"{}\" is not supported", word)
           .with_hint("Use now() or current_date.");
     } else if (find_name(kWeekdayNames, word) == 0) {
-      read_zone(word, word_start);
+      scanner_ = word_start;
+      read_zone();
     }
   }
 
-  void read_zone(const std::string& word, Scanner word_start) {
-    static const std::map<std::string, int64_t> hours_by_abbreviation = {
-        {"z", 0},    {"utc", 0},  {"gmt", 0},  {"wet", 0},  {"bst", 1},  {"cet", 1},  {"met", 1},
-        {"cest", 2}, {"eet", 2},  {"eest", 3}, {"jst", 9},  {"edt", -4}, {"est", -5}, {"cdt", -5},
-        {"cst", -6}, {"mdt", -6}, {"mst", -7}, {"pdt", -7}, {"pst", -8}};
+  void read_zone() {
     check_syntax(!offset_seconds_ && !zone_);
-    scanner_ = word_start;
-    const std::string_view name =
-        scanner_.read_while([](char character) { return !absl::ascii_isspace(character); });
-    if (name.size() == word.size() && hours_by_abbreviation.contains(word)) {
-      offset_seconds_ = hours_by_abbreviation.at(word) * 3600;
-      return;
-    }
-    zone_ = TimeZone::find_by_name(name);
+    zone_ = TimeZone::find_by_abbreviation_or_name(
+        scanner_.read_while([](char character) { return !absl::ascii_isspace(character); }));
     check_syntax(zone_.has_value());
   }
 

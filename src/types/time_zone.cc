@@ -53,6 +53,16 @@ std::optional<TimeZone> TimeZone::find_by_name(std::string_view name) {
   return TimeZone(absl::FixedTimeZone(static_cast<int>(-*seconds)));
 }
 
+std::optional<TimeZone> TimeZone::find_by_abbreviation_or_name(std::string_view name) {
+  static const std::map<std::string, int> hours_by_abbreviation = {
+      {"z", 0},    {"utc", 0},  {"gmt", 0},  {"wet", 0},  {"bst", 1},  {"cet", 1},  {"met", 1},
+      {"cest", 2}, {"eet", 2},  {"eest", 3}, {"jst", 9},  {"edt", -4}, {"est", -5}, {"cdt", -5},
+      {"cst", -6}, {"mdt", -6}, {"mst", -7}, {"pdt", -7}, {"pst", -8}};
+  const auto entry = hours_by_abbreviation.find(convert_to_lower(name));
+  return entry == hours_by_abbreviation.end() ? find_by_name(name)
+                                              : TimeZone(absl::FixedTimeZone(entry->second * 3600));
+}
+
 std::optional<TimeZone> TimeZone::parse_setting(std::string_view value) {
   double hours = 0;
   if (absl::SimpleAtod(std::string(value), &hours) && std::abs(hours * 3600) <= kMaxOffsetSeconds) {

@@ -18,6 +18,9 @@ class TimeZone {
   // as "UTC+3" or "-05:30", which is positive west of Greenwich.
   static std::optional<TimeZone> find_by_name(std::string_view name);
 
+  // Also accepts a common abbreviation, which has a fixed offset even if a zone has the same name.
+  static std::optional<TimeZone> find_by_abbreviation_or_name(std::string_view name);
+
   // Parses the value of the setting TimeZone: a name, or a number of hours east of Greenwich.
   static std::optional<TimeZone> parse_setting(std::string_view value);
 

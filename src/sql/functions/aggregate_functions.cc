@@ -1,0 +1,152 @@
+#include "sql/functions/builtins.h"
+#include "types/cast.h"
+#include "types/compare.h"
+#include "types/interval.h"
+#include "types/numeric.h"
+
+namespace walshift::sql {
+namespace {
+
+using namespace types;
+
+class CountAccumulator : public Accumulator {
+ public:
+  void add_row(const FunctionCall&) override { ++row_count_; }
+  Value get_result() const override { return Value::from_integer(row_count_); }
+
+ private:
+  int64_t row_count_ = 0;
+};
+
+class SumAccumulator : public Accumulator {
+ public:
+  SumAccumulator(Oid result_type, bool is_average)
+      : result_type_(result_type), is_average_(is_average) {}
+
+  void add_row(const FunctionCall& call) override {
+    ++row_count_;
+    if (call[0].get_kind() == Value::Kind::kInteger) {
+      integer_sum_ += call[0].get_integer();
+    } else {
+      sum_ = sum_.is_null() ? call[0] : add_values(sum_, call[0], result_type_);
+    }
+  }
+
+  Value get_result() const override {
+    if (row_count_ == 0) {
+      return {};
+    }
+    if (result_type_ == kInt8) {
+      return Value::from_integer(check_integer_range(integer_sum_, kInt8));
+    }
+    Value sum = sum_.is_null() ? make_numeric(integer_sum_) : sum_;
+    if (!is_average_) {
+      return sum;
+    }
+    if (result_type_ == kNumeric) {
+      return divide_numerics(sum, make_numeric(row_count_));
+    }
+    const auto divisor = static_cast<double>(row_count_);
+    return result_type_ == kFloat8
+               ? Value::from_float(sum.get_float() / divisor)
+               : scale_interval(Interval::from_value(sum), 1, divisor).to_value();
+  }
+
+ private:
+  Oid result_type_;
+  bool is_average_;
+  int64_t row_count_ = 0;
+  __int128 integer_sum_ = 0;
+  Value sum_;  // Stays NULL for integer input.
+};
+
+// Keeps the greatest value if `direction` is 1, and the least if it is -1.
+class ExtremumAccumulator : public Accumulator {
+ public:
+  explicit ExtremumAccumulator(int direction) : direction_(direction) {}
+
+  void add_row(const FunctionCall& call) override {
+    if (extremum_.is_null() ||
+        direction_ * compare_values(call[0], extremum_, call.argument_types[0].oid) >= 0) {
+      extremum_ = call[0];
+    }
+  }
+  Value get_result() const override { return extremum_; }
+
+ private:
+  int direction_;
+  Value extremum_;
+};
+
+class StringAccumulator : public Accumulator {
+ public:
+  void add_row(const FunctionCall& call) override {
+    if (call[0].is_null()) {
+      return;
+    }
+    if (!text_) {
+      text_.emplace();
+    } else if (!call[1].is_null()) {
+      *text_ += call[1].get_bytes();
+    }
+    check_value_size(text_->append(call[0].get_bytes()).size());
+  }
+  Value get_result() const override { return text_ ? Value::from_bytes(*text_) : Value(); }
+
+ private:
+  std::optional<std::string> text_;
+};
+
+class ArrayAccumulator : public Accumulator {
+ public:
+  void add_row(const FunctionCall& call) override {
+    check_value_size(elements_.size() * sizeof(Value));
+    elements_.push_back(call[0]);
+  }
+  Value get_result() const override {
+    return elements_.empty() ? Value() : Value::from_array(elements_);
+  }
+
+ private:
+  std::vector<Value> elements_;
+};
+
+template <typename Implementation, bool kIsStrict = true>
+void add_aggregate(FunctionRegistry& registry, const char* name,
+                   std::vector<FunctionParameter> parameters, Oid result_type, auto... arguments) {
+  registry.add_function(
+      {.name = name,
+       .parameters = std::move(parameters),
+       .result_type = result_type,
+       .is_strict = kIsStrict,
+       .make_accumulator = [=] { return std::make_unique<Implementation>(arguments...); }});
+}
+
+}  // namespace
+
+void add_aggregate_functions(FunctionRegistry& registry) {
+  add_aggregate<CountAccumulator>(registry, "count", {}, kInt8);
+  add_aggregate<CountAccumulator>(registry, "count", {kAny}, kInt8);
+  constexpr Oid kSumTypes[][3] = {{kInt2, kInt8, kNumeric},         {kInt4, kInt8, kNumeric},
+                                  {kInt8, kNumeric, kNumeric},      {kNumeric, kNumeric, kNumeric},
+                                  {kFloat4, kFloat4, kFloat8},      {kFloat8, kFloat8, kFloat8},
+                                  {kInterval, kInterval, kInterval}};
+  for (const auto& [input_type, sum_type, average_type] : kSumTypes) {
+    add_aggregate<SumAccumulator>(registry, "sum", {input_type}, sum_type, sum_type, false);
+    add_aggregate<SumAccumulator>(registry, "avg", {input_type}, average_type, average_type, true);
+  }
+  for (const Oid type :
+       {kInt2, kInt4, kInt8, kNumeric, kFloat4, kFloat8, kText, kBpchar, kBytea, kOid, kDate, kTime,
+        kTimestamp, kTimestamptz, kInterval, kPgLsn, kXid8, kAnyArray}) {
+    add_aggregate<ExtremumAccumulator>(registry, "min", {type}, type, -1);
+    add_aggregate<ExtremumAccumulator>(registry, "max", {type}, type, 1);
+  }
+  add_aggregate<ExtremumAccumulator>(registry, "bool_and", {kBool}, kBool, -1);
+  add_aggregate<ExtremumAccumulator>(registry, "every", {kBool}, kBool, -1);
+  add_aggregate<ExtremumAccumulator>(registry, "bool_or", {kBool}, kBool, 1);
+  add_aggregate<StringAccumulator, false>(registry, "string_agg", {kText, kText}, kText);
+  add_aggregate<StringAccumulator, false>(registry, "string_agg", {kBytea, kBytea}, kBytea);
+  add_aggregate<ArrayAccumulator, false>(registry, "array_agg", {kAnyElement}, kAnyArray);
+}
+
+}  // namespace walshift::sql

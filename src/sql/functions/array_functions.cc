@@ -1,0 +1,212 @@
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "sql/functions/builtins.h"
+#include "sql/session_context.h"
+#include "types/compare.h"
+#include "types/format.h"
+#include "types/key_codec.h"
+#include "types/text.h"
+
+namespace walshift::sql {
+namespace {
+
+using namespace types;
+
+bool has_dimension(const Array& array, const Value& dimension) {
+  return !array.elements.empty() && dimension.get_integer() == 1;
+}
+
+void add_dimension_function(FunctionRegistry& registry, const char* name,
+                            int64_t (*get_property)(const Array&)) {
+  registry.add_scalar(name, {kAnyArray, kInt4}, kInt4, [get_property](const FunctionCall& call) {
+    const Array& array = call[0].get_array();
+    return has_dimension(array, call[1]) ? Value::from_integer(get_property(array)) : Value();
+  });
+}
+
+// Each argument is an array or an element. A NULL array counts as empty.
+Value concatenate_arrays(const FunctionCall& call) {
+  std::vector<Value> elements;
+  std::optional<int32_t> lower_bound;
+  for (size_t i = 0; i < 2; ++i) {
+    if (!is_array_type(call.argument_types[i].oid)) {
+      elements.push_back(call[i]);
+    } else if (!call[i].is_null() && !call[i].get_array().elements.empty()) {
+      lower_bound = lower_bound.value_or(call[i].get_array().lower_bound);
+      std::ranges::copy(call[i].get_array().elements, std::back_inserter(elements));
+    }
+  }
+  if (elements.empty() && call[0].is_null() && call[1].is_null()) {
+    return {};
+  }
+  check_value_size(elements.size() * sizeof(Value));
+  return Value::from_array(std::move(elements), lower_bound.value_or(1));
+}
+
+// Returns how many elements of call[`probe_index`] occur in the other array. NULL matches nothing.
+size_t count_shared_elements(const FunctionCall& call, size_t probe_index) {
+  const auto make_key = [type =
+                             get_element_type(call.argument_types[0].oid)](const Value& element) {
+    std::string key;
+    append_key(key, element, type);
+    return key;
+  };
+  absl::flat_hash_set<std::string> keys;
+  for (const Value& element : call[1 - probe_index].get_array().elements) {
+    keys.insert(make_key(element));
+  }
+  return std::ranges::count_if(call[probe_index].get_array().elements, [&](const Value& element) {
+    return !element.is_null() && keys.contains(make_key(element));
+  });
+}
+
+template <size_t kIndex>
+Value is_contained(const FunctionCall& call) {
+  return Value::from_bool(count_shared_elements(call, kIndex) ==
+                          call[kIndex].get_array().elements.size());
+}
+
+Value find_element_position(const FunctionCall& call) {
+  if (call[0].is_null()) {
+    return {};
+  }
+  int64_t position = call[0].get_array().lower_bound;
+  for (const Value& element : call[0].get_array().elements) {
+    if (compare_values(element, call[1], call.argument_types[1].oid) == 0) {
+      return Value::from_integer(position);
+    }
+    ++position;
+  }
+  return {};
+}
+
+Value join_elements(const FunctionCall& call) {
+  if (call[0].is_null() || call[1].is_null()) {
+    return {};
+  }
+  const Oid element_type = get_element_type(call.argument_types[0].oid);
+  std::string text;
+  std::string_view separator;
+  for (const Value& element : call[0].get_array().elements) {
+    const Value& value = element.is_null() ? call[2] : element;
+    if (!value.is_null()) {
+      text += std::exchange(separator, call[1].get_text());
+      append_text(text, value, element.is_null() ? kText : element_type,
+                  call.session.get_format_options());
+      check_value_size(text.size());
+    }
+  }
+  return Value::from_text(text);
+}
+
+Value split_into_array(const FunctionCall& call) {
+  if (call[0].is_null()) {
+    return {};
+  }
+  std::string_view text = call[0].get_text();
+  const std::string_view delimiter = call[1].is_null() ? "" : call[1].get_text();
+  std::vector<Value> elements;
+  for (bool has_more = !text.empty(); has_more;) {
+    const std::string_view part = call[1].is_null()   ? get_character_prefix(text, 1)
+                                  : delimiter.empty() ? text
+                                                      : text.substr(0, text.find(delimiter));
+    const Value element = Value::from_text(part);
+    elements.push_back(element == call[2] ? Value() : element);
+    check_value_size(elements.size() * sizeof(Value));
+    has_more = part.size() < text.size();
+    text.remove_prefix(has_more ? part.size() + delimiter.size() : 0);
+  }
+  return Value::from_array(std::move(elements));
+}
+
+// Yields `make_row(array, index)` for each element.
+RowGenerator generate_element_rows(const Value& array, Row (*make_row)(const Array&, int64_t)) {
+  return [=, index = int64_t{0}](Row& row) mutable {
+    if (index == std::ssize(array.get_array().elements)) {
+      return false;
+    }
+    row = make_row(array.get_array(), index++);
+    return true;
+  };
+}
+
+RowGenerator generate_elements(const FunctionCall& call) {
+  return generate_element_rows(
+      call[0], [](const Array& array, int64_t index) { return Row{array.elements[index]}; });
+}
+
+RowGenerator generate_numbered_elements(const FunctionCall& call) {
+  return generate_element_rows(call[0], [](const Array& array, int64_t index) {
+    return Row{array.elements[index], Value::from_integer(index + 1)};
+  });
+}
+
+RowGenerator generate_subscripts(const FunctionCall& call) {
+  if (!has_dimension(call[0].get_array(), call[1])) {
+    return make_row_generator({});
+  }
+  return generate_element_rows(call[0], [](const Array& array, int64_t index) {
+    return Row{Value::from_integer(array.lower_bound + index)};
+  });
+}
+
+}  // namespace
+
+void add_array_functions(FunctionRegistry& registry) {
+  add_dimension_function(registry, "array_length",
+                         [](const Array& array) { return std::ssize(array.elements); });
+  add_dimension_function(registry, "array_lower",
+                         [](const Array& array) { return int64_t{array.lower_bound}; });
+  add_dimension_function(registry, "array_upper", [](const Array& array) {
+    return array.lower_bound + std::ssize(array.elements) - 1;
+  });
+  registry.add_scalar("cardinality", {kAnyArray}, kInt4, [](const FunctionCall& call) {
+    return Value::from_integer(std::ssize(call[0].get_array().elements));
+  });
+  registry.add_scalar("<@", {kAnyArray, kAnyArray}, kBool, is_contained<0>);
+  registry.add_scalar("@>", {kAnyArray, kAnyArray}, kBool, is_contained<1>);
+  registry.add_scalar("&&", {kAnyArray, kAnyArray}, kBool, [](const FunctionCall& call) {
+    return Value::from_bool(count_shared_elements(call, 0) > 0);
+  });
+
+  const auto add_non_strict = [&](const char* name, std::vector<FunctionParameter> parameters,
+                                  Oid result_type, auto evaluate,
+                                  Volatility volatility = Volatility::kImmutable) {
+    registry.add_function({.name = name,
+                           .parameters = std::move(parameters),
+                           .result_type = result_type,
+                           .volatility = volatility,
+                           .is_strict = false,
+                           .evaluate = evaluate});
+  };
+  const auto add_concatenation = [&](const char* function_name, Oid left, Oid right) {
+    add_non_strict(function_name, {left, right}, kAnyCompatibleArray, concatenate_arrays);
+    add_non_strict("||", {left, right}, kAnyCompatibleArray, concatenate_arrays);
+  };
+  add_concatenation("array_cat", kAnyCompatibleArray, kAnyCompatibleArray);
+  add_concatenation("array_append", kAnyCompatibleArray, kAnyCompatible);
+  add_concatenation("array_prepend", kAnyCompatible, kAnyCompatibleArray);
+  add_non_strict("array_position", {kAnyCompatibleArray, kAnyCompatible}, kInt4,
+                 find_element_position);
+  const FunctionParameter null_string(kText, "", Value());
+  add_non_strict("array_to_string", {kAnyArray, kText, null_string}, kText, join_elements,
+                 Volatility::kStable);
+  add_non_strict("string_to_array", {kText, kText, null_string}, kTextArray, split_into_array);
+
+  registry.add_function({.name = "unnest",
+                         .parameters = {kAnyArray},
+                         .result_type = kAnyElement,
+                         .generate = generate_elements});
+  registry.add_function({.name = "generate_subscripts",
+                         .parameters = {kAnyArray, kInt4},
+                         .result_type = kInt4,
+                         .generate = generate_subscripts});
+  registry.add_function({.name = "_pg_expandarray",
+                         .parameters = {kAnyArray},
+                         .output_columns = {{"x", kAnyElement}, {"n", kInt4}},
+                         .generate = generate_numbered_elements});
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "sql/functions/registry.h"
+
+// The groups of built-in functions and operators that FunctionRegistry's constructor adds.
+namespace walshift::sql {
+
+void add_aggregate_functions(FunctionRegistry& registry);
+void add_array_functions(FunctionRegistry& registry);
+void add_bytea_functions(FunctionRegistry& registry);
+void add_comparison_operators(FunctionRegistry& registry);
+void add_datetime_functions(FunctionRegistry& registry);
+void add_math_functions(FunctionRegistry& registry);
+void add_pattern_operators(FunctionRegistry& registry);
+void add_sequence_functions(FunctionRegistry& registry);
+void add_series_functions(FunctionRegistry& registry);
+void add_string_functions(FunctionRegistry& registry);
+void add_system_functions(FunctionRegistry& registry);
+
+// Addition for the type `type`, which throws 22003 on overflow. The + operator and sum share it.
+types::Value add_values(const types::Value& left, const types::Value& right, Oid type);
+
+}  // namespace walshift::sql

@@ -1,0 +1,111 @@
+#include <absl/strings/escaping.h>
+#include <openssl/evp.h>
+
+#include "common/crypto.h"
+#include "common/error.h"
+#include "sql/functions/builtins.h"
+#include "types/bytea.h"
+#include "types/text.h"
+
+namespace walshift::sql {
+namespace {
+
+using namespace types;
+
+void add_digest_function(FunctionRegistry& registry, const char* name, Oid input_type,
+                         Oid result_type) {
+  // OpenSSL takes a global lock to look up an algorithm, so that happens once.
+  const std::shared_ptr<EVP_MD> algorithm(EVP_MD_fetch(nullptr, name, nullptr), EVP_MD_free);
+  registry.add_scalar(name, {input_type}, result_type, [=](const FunctionCall& call) {
+    const std::string_view input = call[0].get_bytes();
+    unsigned char buffer[EVP_MAX_MD_SIZE];
+    unsigned size = 0;
+    if (EVP_Digest(input.data(), input.size(), buffer, &size, algorithm.get(), nullptr) != 1) {
+      throw Error(sql_state::kInternalError, "could not compute {} hash", name);
+    }
+    const std::string_view digest(reinterpret_cast<const char*>(buffer), size);
+    return result_type == kText ? Value::from_text(encode_hex(digest)) : Value::from_bytes(digest);
+  });
+}
+
+std::string encode_base64(std::string_view bytes) {
+  constexpr size_t kBytesPerLine = 57;
+  std::string text;
+  for (size_t offset = 0; offset < bytes.size(); offset += kBytesPerLine) {
+    const std::string line(bytes.substr(offset, kBytesPerLine));
+    text.append(absl::Base64Escape(line)).append(line.size() == kBytesPerLine ? "\n" : "");
+  }
+  return text;
+}
+
+std::string decode_base64(std::string_view text) {
+  std::string bytes;
+  if (!absl::Base64Unescape({text.data(), text.size()}, &bytes)) {
+    throw Error(sql_state::kInvalidParameterValue, "invalid base64 sequence");
+  }
+  return bytes;
+}
+
+struct Codec {
+  std::string_view name;
+  std::string (*encode)(std::string_view);
+  std::string (*decode)(std::string_view);
+};
+
+const Codec& get_codec(const Value& name) {
+  static constexpr Codec kCodecs[] = {{"hex", encode_hex, decode_hex},
+                                      {"base64", encode_base64, decode_base64},
+                                      {"escape", encode_escape, decode_escape}};
+  const Codec* codec = std::ranges::find(kCodecs, convert_to_lower(name.get_text()), &Codec::name);
+  if (codec == std::end(kCodecs)) {
+    throw Error(sql_state::kInvalidParameterValue, "unrecognized encoding: \"{}\"",
+                name.get_text());
+  }
+  return *codec;
+}
+
+Value convert_character_encoding(const FunctionCall& call) {
+  if (const std::string name = convert_to_lower(call[1].get_text());
+      name != "utf8" && name != "utf-8") {
+    throw_unsupported(fmt::format("encoding \"{}\"", name));
+  }
+  check_utf8(call[0].get_bytes());
+  return call[0];
+}
+
+Value generate_random_uuid(const FunctionCall&) {
+  std::string bytes = generate_random_bytes(16);
+  // The version and variant fields of RFC 9562.
+  bytes[6] = static_cast<char>((bytes[6] & 0x0F) | 0x40);
+  bytes[8] = static_cast<char>((bytes[8] & 0x3F) | 0x80);
+  return Value::from_bytes(bytes);
+}
+
+}  // namespace
+
+void add_bytea_functions(FunctionRegistry& registry) {
+  add_digest_function(registry, "md5", kText, kText);
+  add_digest_function(registry, "md5", kBytea, kText);
+  add_digest_function(registry, "sha256", kBytea, kBytea);
+  add_digest_function(registry, "sha512", kBytea, kBytea);
+  registry.add_scalar("encode", {kBytea, kText}, kText, [](const FunctionCall& call) {
+    return Value::from_text(get_codec(call[1]).encode(call[0].get_bytes()));
+  });
+  registry.add_scalar("decode", {kText, kText}, kBytea, [](const FunctionCall& call) {
+    return Value::from_bytes(get_codec(call[1]).decode(call[0].get_text()));
+  });
+  registry.add_scalar("convert_from", {kBytea, kName}, kText, convert_character_encoding);
+  registry.add_scalar("convert_to", {kText, kName}, kBytea, convert_character_encoding);
+  registry.add_scalar("get_byte", {kBytea, kInt4}, kInt4, [](const FunctionCall& call) {
+    const std::string_view bytes = call[0].get_bytes();
+    const int64_t index = call[1].get_integer();
+    if (index < 0 || index >= std::ssize(bytes)) {
+      throw Error(sql_state::kArraySubscriptError, "index {} out of valid range, 0..{}", index,
+                  std::ssize(bytes) - 1);
+    }
+    return Value::from_integer(static_cast<uint8_t>(bytes[index]));
+  });
+  registry.add_scalar("gen_random_uuid", {}, kUuid, generate_random_uuid, Volatility::kVolatile);
+}
+
+}  // namespace walshift::sql

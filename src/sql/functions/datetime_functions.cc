@@ -1,0 +1,320 @@
+#include <cmath>
+
+#include "sql/functions/builtins.h"
+#include "sql/session_context.h"
+#include "types/cast.h"
+#include "types/interval.h"
+#include "types/numeric.h"
+
+namespace walshift::sql {
+namespace {
+
+using namespace types;
+
+TimeZone get_zone(const FunctionCall& call, Oid type) {
+  return type == kTimestamptz ? call.session.get_format_options().time_zone : TimeZone();
+}
+
+[[noreturn]] void throw_infinite_argument() {
+  throw_unsupported("this operation on an infinite date or timestamp");
+}
+
+int64_t get_finite_timestamp(const Value& value) {
+  if (!is_finite_timestamp(value.get_integer())) {
+    throw_infinite_argument();
+  }
+  return value.get_integer();
+}
+
+// Computes `base` + `sign` * `offset`.
+using OffsetOperation = Value (*)(const FunctionCall& call, const Value& base, const Value& offset,
+                                  int sign);
+
+Interval get_signed_interval(const Value& value, int sign) {
+  const Interval interval = Interval::from_value(value);
+  return sign < 0 ? negate_interval(interval) : interval;
+}
+
+Value offset_timestamp(const FunctionCall& call, const Value& time, const Value& offset, int sign) {
+  return Value::from_integer(add_interval_to_timestamp(
+      time.get_integer(), get_signed_interval(offset, sign), get_zone(call, call.result_type.oid)));
+}
+
+Value offset_date_by_interval(const FunctionCall& call, const Value& date, const Value& offset,
+                              int sign) {
+  return offset_timestamp(call, Value::from_integer(convert_date_to_timestamp(date.get_integer())),
+                          offset, sign);
+}
+
+Value offset_date_by_days(const FunctionCall&, const Value& date, const Value& offset, int sign) {
+  return is_finite_date(date.get_integer()) ? Value::from_integer(check_date_range(
+                                                  date.get_integer() + sign * offset.get_integer()))
+                                            : date;
+}
+
+Value offset_time(const FunctionCall&, const Value& time, const Value& offset, int sign) {
+  return Value::from_integer(get_time_of_day(
+      time.get_integer() + sign * get_time_of_day(Interval::from_value(offset).microseconds)));
+}
+
+Value offset_interval(const FunctionCall&, const Value& interval, const Value& offset, int sign) {
+  return add_intervals(Interval::from_value(interval), get_signed_interval(offset, sign))
+      .to_value();
+}
+
+Volatility get_volatility(Oid type) {
+  return type == kTimestamptz ? Volatility::kStable : Volatility::kImmutable;
+}
+
+void add_offset_operators(FunctionRegistry& registry, Oid base_type, Oid offset_type,
+                          Oid result_type, OffsetOperation operation) {
+  const auto bind_operands = [operation](size_t base_index, int sign) {
+    return [=](const FunctionCall& call) {
+      return operation(call, call[base_index], call[1 - base_index], sign);
+    };
+  };
+  const Volatility volatility = get_volatility(result_type);
+  registry.add_scalar("+", {base_type, offset_type}, result_type, bind_operands(0, 1), volatility);
+  registry.add_scalar("+", {offset_type, base_type}, result_type, bind_operands(1, 1), volatility);
+  registry.add_scalar("-", {base_type, offset_type}, result_type, bind_operands(0, -1), volatility);
+}
+
+Value subtract_timestamps(const FunctionCall& call) {
+  const __int128 difference =
+      __int128{get_finite_timestamp(call[0])} - get_finite_timestamp(call[1]);
+  return make_interval(0, static_cast<int64_t>(difference / kMicrosecondsPerDay),
+                       difference % kMicrosecondsPerDay)
+      .to_value();
+}
+
+Value subtract_dates(const FunctionCall& call) {
+  if (!is_finite_date(call[0].get_integer()) || !is_finite_date(call[1].get_integer())) {
+    throw Error(sql_state::kDatetimeFieldOverflow, "cannot subtract infinite dates");
+  }
+  return Value::from_integer(call[0].get_integer() - call[1].get_integer());
+}
+
+void add_arithmetic_operators(FunctionRegistry& registry) {
+  for (const Oid type : {kTimestamp, kTimestamptz}) {
+    add_offset_operators(registry, type, kInterval, type, offset_timestamp);
+    registry.add_scalar("-", {type, type}, kInterval, subtract_timestamps);
+  }
+  add_offset_operators(registry, kDate, kInterval, kTimestamp, offset_date_by_interval);
+  add_offset_operators(registry, kDate, kInt4, kDate, offset_date_by_days);
+  add_offset_operators(registry, kTime, kInterval, kTime, offset_time);
+  add_offset_operators(registry, kInterval, kInterval, kInterval, offset_interval);
+  registry.add_scalar("-", {kDate, kDate}, kInt4, subtract_dates);
+  registry.add_scalar("-", {kTime, kTime}, kInterval, [](const FunctionCall& call) {
+    return make_interval(0, 0, call[0].get_integer() - call[1].get_integer()).to_value();
+  });
+  registry.add_scalar("-", {kInterval}, kInterval, [](const FunctionCall& call) {
+    return get_signed_interval(call[0], -1).to_value();
+  });
+  registry.add_scalar("*", {kInterval, kFloat8}, kInterval, [](const FunctionCall& call) {
+    return scale_interval(Interval::from_value(call[0]), call[1].get_float()).to_value();
+  });
+  registry.add_scalar("*", {kFloat8, kInterval}, kInterval, [](const FunctionCall& call) {
+    return scale_interval(Interval::from_value(call[1]), call[0].get_float()).to_value();
+  });
+  registry.add_scalar("/", {kInterval, kFloat8}, kInterval, [](const FunctionCall& call) {
+    if (call[1].get_float() == 0) {
+      throw_division_by_zero();
+    }
+    return scale_interval(Interval::from_value(call[0]), 1, call[1].get_float()).to_value();
+  });
+}
+
+[[noreturn]] void throw_unsupported_unit(std::string_view name, Oid type) {
+  throw_unsupported(fmt::format("unit \"{}\" for type {}", name, format_type(type)));
+}
+
+TimeUnit get_unit(std::string_view name, Oid type) {
+  const auto unit = find_time_unit(name);
+  if (!unit || unit > TimeUnit::kYear || type == (unit < TimeUnit::kDay ? kDate : kTime)) {
+    throw_unsupported_unit(name, type);
+  }
+  return *unit;
+}
+
+absl::CivilDay get_week_start(absl::CivilDay day) {
+  return absl::PrevWeekday(day + 1, absl::Weekday::monday);
+}
+
+int64_t extract_calendar_field(absl::CivilDay day, TimeUnit unit) {
+  switch (unit) {
+    case TimeUnit::kDay:
+      return day.day();
+    // An ISO week belongs to the year of its Thursday.
+    case TimeUnit::kWeek:
+      return (absl::GetYearDay(get_week_start(day) + 3) + 6) / 7;
+    case TimeUnit::kMonth:
+      return day.month();
+    case TimeUnit::kQuarter:
+      return (day.month() + 2) / 3;
+    default:
+      return day.year() > 0 ? day.year() : day.year() - 1;
+  }
+}
+
+Value extract_clock_field(int64_t microseconds, TimeUnit unit) {
+  switch (unit) {
+    case TimeUnit::kHour:
+      return make_numeric(microseconds / kMicrosecondsPerHour);
+    case TimeUnit::kMinute:
+      return make_numeric(microseconds / kMicrosecondsPerMinute % 60);
+    default:
+      return make_numeric(microseconds % kMicrosecondsPerMinute, unit == TimeUnit::kSecond ? 6
+                                                                 : unit == TimeUnit::kMillisecond
+                                                                     ? 3
+                                                                     : 0);
+  }
+}
+
+Value extract_interval_field(Interval interval, std::string_view name) {
+  if (name == "epoch") {
+    // A whole year counts 365.25 days instead of 360.
+    return make_numeric(interval.get_total_microseconds() +
+                            __int128{interval.months / 12} * (kMicrosecondsPerDay * 21 / 4),
+                        6);
+  }
+  switch (const TimeUnit unit = get_unit(name, kInterval)) {
+    case TimeUnit::kDay:
+      return make_numeric(interval.days);
+    case TimeUnit::kWeek:
+      return make_numeric(interval.days / 7);
+    case TimeUnit::kMonth:
+      return make_numeric(interval.months % 12);
+    case TimeUnit::kQuarter:
+      throw_unsupported_unit(name, kInterval);
+    case TimeUnit::kYear:
+      return make_numeric(interval.months / 12);
+    default:
+      return extract_clock_field(interval.microseconds, unit);
+  }
+}
+
+Value extract_field(const FunctionCall& call) {
+  const std::string name = convert_to_lower(call[0].get_text());
+  const Oid type = call.argument_types[1].oid;
+  if (type == kInterval) {
+    return extract_interval_field(Interval::from_value(call[1]), name);
+  }
+  const int64_t value = call[1].get_integer();
+  if (type == kTime) {
+    return name == "epoch" ? make_numeric(value, 6)
+                           : extract_clock_field(value, get_unit(name, type));
+  }
+  const int64_t time = type == kDate ? convert_date_to_timestamp(value) : value;
+  if (!is_finite_timestamp(time)) {
+    throw_infinite_argument();
+  }
+  if (name == "epoch") {
+    return round_numeric(make_numeric(__int128{time} + kPostgresEpochOffset / 1us, 6),
+                         type == kDate ? 0 : 6);
+  }
+  const int64_t local_time = get_zone(call, type).convert_to_local(time);
+  const absl::CivilDay day = get_civil_day(local_time);
+  if (name == "dow" || name == "isodow") {
+    const int64_t iso_weekday = day - get_week_start(day) + 1;
+    return make_numeric(name == "dow" ? iso_weekday % 7 : iso_weekday);
+  }
+  if (name == "doy") {
+    return make_numeric(absl::GetYearDay(day));
+  }
+  const TimeUnit unit = get_unit(name, type);
+  return unit < TimeUnit::kDay ? extract_clock_field(get_time_of_day(local_time), unit)
+                               : make_numeric(extract_calendar_field(day, unit));
+}
+
+Value extract_float_field(const FunctionCall& call) {
+  return cast_value(extract_field(call), kNumeric, kFloat8, CastContext::kImplicit);
+}
+
+Value truncate_timestamp(const FunctionCall& call) {
+  const TimeUnit unit = get_unit(convert_to_lower(call[0].get_text()), call.result_type.oid);
+  const int64_t time = call[1].get_integer();
+  if (!is_finite_timestamp(time)) {
+    return call[1];
+  }
+  const TimeZone zone = get_zone(call, call.result_type.oid);
+  const int64_t local_time = zone.convert_to_local(time);
+  const Interval length = get_unit_length(unit);
+  if (unit < TimeUnit::kDay) {
+    return Value::from_integer(time - get_time_of_day(local_time) % length.microseconds);
+  }
+  absl::CivilDay day = get_civil_day(local_time);
+  if (unit == TimeUnit::kWeek) {
+    day = get_week_start(day);
+  } else if (unit >= TimeUnit::kMonth) {
+    day = absl::CivilMonth(day) - (day.month() - 1) % length.months;
+  }
+  return Value::from_integer(zone.convert_to_utc(make_timestamp(day)));
+}
+
+Value convert_time_zone(const FunctionCall& call) {
+  const auto zone = TimeZone::find_by_abbreviation_or_name(call[0].get_text());
+  if (!zone) {
+    throw Error(sql_state::kInvalidParameterValue, "time zone \"{}\" not recognized",
+                call[0].get_text());
+  }
+  const int64_t time = call[1].get_integer();
+  if (!is_finite_timestamp(time)) {
+    return call[1];
+  }
+  return Value::from_integer(call.result_type.oid == kTimestamptz
+                                 ? zone->convert_to_utc(time)
+                                 : check_timestamp_range(zone->convert_to_local(time)));
+}
+
+Value convert_unix_time(const FunctionCall& call) {
+  const double seconds = call[0].get_float() - kPostgresEpochOffset.count();
+  if (std::isinf(seconds)) {
+    return Value::from_integer(seconds < 0 ? INT64_MIN : INT64_MAX);
+  }
+  const double time = std::rint(seconds * kMicrosecondsPerSecond);
+  return Value::from_integer(
+      check_timestamp_range(std::abs(time) < 0x1p63 ? static_cast<int64_t>(time) : INT64_MAX));
+}
+
+Value get_transaction_time(const FunctionCall& call) {
+  return cast_value(Value::from_integer(call.session.get_transaction_start_time()), kTimestamptz,
+                    call.result_type, CastContext::kAssignment, call.session.get_format_options());
+}
+
+Value get_statement_time(const FunctionCall& call) {
+  return Value::from_integer(call.session.get_statement_start_time());
+}
+
+Value get_clock_time(const FunctionCall&) { return Value::from_integer(get_wall_time()); }
+
+}  // namespace
+
+void add_datetime_functions(FunctionRegistry& registry) {
+  add_arithmetic_operators(registry);
+  const std::pair<const char*, Oid> transaction_time_functions[] = {
+      {"now", kTimestamptz},
+      {"transaction_timestamp", kTimestamptz},
+      {"localtimestamp", kTimestamp},
+      {"localtime", kTime},
+      {"current_date", kDate}};
+  for (const auto& [name, type] : transaction_time_functions) {
+    registry.add_scalar(name, {}, type, get_transaction_time, Volatility::kStable);
+  }
+  registry.add_scalar("statement_timestamp", {}, kTimestamptz, get_statement_time,
+                      Volatility::kStable);
+  registry.add_scalar("clock_timestamp", {}, kTimestamptz, get_clock_time, Volatility::kVolatile);
+  for (const Oid type : {kDate, kTime, kTimestamp, kTimestamptz, kInterval}) {
+    registry.add_scalar("extract", {kText, type}, kNumeric, extract_field, get_volatility(type));
+    registry.add_scalar("date_part", {kText, type}, kFloat8, extract_float_field,
+                        get_volatility(type));
+  }
+  for (const Oid type : {kTimestamp, kTimestamptz}) {
+    registry.add_scalar("date_trunc", {kText, type}, type, truncate_timestamp,
+                        get_volatility(type));
+  }
+  registry.add_scalar("timezone", {kText, kTimestamp}, kTimestamptz, convert_time_zone);
+  registry.add_scalar("timezone", {kText, kTimestamptz}, kTimestamp, convert_time_zone);
+  registry.add_scalar("to_timestamp", {kFloat8}, kTimestamptz, convert_unix_time);
+}
+
+}  // namespace walshift::sql

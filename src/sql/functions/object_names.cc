@@ -1,0 +1,67 @@
+#include "sql/functions/object_names.h"
+
+#include "catalog/catalog.h"
+#include "sql/engine.h"
+#include "sql/session_context.h"
+#include "transaction/transaction.h"
+#include "types/identifier.h"
+
+namespace walshift::sql {
+
+Oid CatalogNameResolver::find_relation_oid(std::string_view schema_name,
+                                           std::string_view name) const {
+  const VirtualTableRegistry& virtual_tables = session_.get_engine().get_virtual_tables();
+  if (const auto* table =
+          virtual_tables.find_table(schema_name.empty() ? "pg_catalog" : schema_name, name)) {
+    return table->oid;
+  }
+  const auto [table, index, sequence] = session_.get_transaction().get_catalog()->resolve_relation(
+      schema_name, name, session_.get_search_path());
+  return sequence ? sequence->oid : index ? index->oid : table ? table->oid : kInvalidOid;
+}
+
+Oid CatalogNameResolver::resolve_object_name(Oid alias_type, std::string_view name) const {
+  const std::vector<std::string> names = types::split_identifiers(name);
+  if (alias_type == types::kRegnamespace && names.size() == 1) {
+    if (const auto* schema = session_.get_transaction().get_catalog()->find_schema(names[0])) {
+      return schema->oid;
+    }
+    throw Error(sql_state::kInvalidSchemaName, "schema \"{}\" does not exist", names[0]);
+  }
+  if (alias_type == types::kRegclass && names.size() <= 2) {
+    if (const Oid oid = find_relation_oid(names.size() == 2 ? names[0] : "", names.back())) {
+      return oid;
+    }
+    throw Error(sql_state::kUndefinedTable, "relation \"{}\" does not exist", name);
+  }
+  throw_unsupported(fmt::format("the {} name \"{}\"", types::format_type(alias_type), name));
+}
+
+std::optional<std::string> CatalogNameResolver::find_object_name(Oid alias_type, Oid oid) const {
+  const catalog::CatalogPtr catalog = session_.get_transaction().get_catalog();
+  if (alias_type == types::kRegnamespace && catalog->find_schema(oid) != nullptr) {
+    return types::quote_identifier(catalog->find_schema(oid)->name);
+  }
+  if (alias_type != types::kRegclass) {
+    return std::nullopt;
+  }
+  const auto qualify_name = [&](std::string_view schema_name, std::string_view name) {
+    const bool is_visible = find_relation_oid("", name) == oid;
+    return (is_visible ? "" : types::quote_identifier(schema_name) + '.') +
+           types::quote_identifier(name);
+  };
+  if (const auto* table = session_.get_engine().get_virtual_tables().find_table(oid)) {
+    return qualify_name(table->schema_name, table->name);
+  }
+  const auto [table, index, sequence] = catalog->find_relation(oid);
+  if (sequence != nullptr) {
+    return qualify_name(catalog->find_schema(sequence->schema_oid)->name, sequence->name);
+  }
+  if (table != nullptr) {
+    return qualify_name(catalog->find_schema(table->schema_oid)->name,
+                        index ? index->name : table->name);
+  }
+  return std::nullopt;
+}
+
+}  // namespace walshift::sql

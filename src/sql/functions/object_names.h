@@ -1,0 +1,25 @@
+#pragma once
+
+#include "types/format.h"
+
+namespace walshift::sql {
+
+class SessionContext;
+
+// Resolves regclass and regnamespace with the catalog of the current transaction and the search
+// path of `session`, which must outlive it. For the session's own task only.
+class CatalogNameResolver : public types::ObjectNameResolver {
+ public:
+  explicit CatalogNameResolver(SessionContext& session) : session_(session) {}
+
+  Oid resolve_object_name(Oid alias_type, std::string_view name) const override;
+  std::optional<std::string> find_object_name(Oid alias_type, Oid oid) const override;
+
+ private:
+  // Returns kInvalidOid if there is no match. An empty `schema_name` selects the search path.
+  Oid find_relation_oid(std::string_view schema_name, std::string_view name) const;
+
+  SessionContext& session_;
+};
+
+}  // namespace walshift::sql

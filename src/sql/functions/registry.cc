@@ -1,0 +1,148 @@
+#include "sql/functions/registry.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "sql/functions/builtins.h"
+#include "sql/functions/overload_resolution.h"
+
+namespace walshift::sql {
+namespace {
+
+using namespace types;
+
+// Wraps `implementation` so that it receives the elements of the last argument separately.
+template <typename Result>
+void expand_last_argument(std::function<Result(const FunctionCall&)>& implementation,
+                          bool is_strict) {
+  if (!implementation) {
+    return;
+  }
+  implementation = [implementation, is_strict](const FunctionCall& call) {
+    Row arguments(call.arguments.begin(), call.arguments.end() - 1);
+    const Value& array = call.arguments.back();
+    if (array.is_null() ||
+        (is_strict && std::ranges::any_of(array.get_array().elements, &Value::is_null))) {
+      throw Error(sql_state::kNullValueNotAllowed, "VARIADIC argument must not be or contain null");
+    }
+    std::ranges::copy(array.get_array().elements, std::back_inserter(arguments));
+    std::vector argument_types(call.argument_types.begin(), call.argument_types.end() - 1);
+    argument_types.resize(arguments.size(), get_element_type(call.argument_types.back().oid));
+    return implementation({call.session, arguments, argument_types, call.result_type});
+  };
+}
+
+Function make_variadic_array_adapter(Function function) {
+  FunctionParameter& parameter = function.parameters.back();
+  parameter = {parameter.type == kAny ? kAnyArray : get_array_type(parameter.type), parameter.name};
+  function.is_variadic = false;
+  expand_last_argument(function.evaluate, function.is_strict);
+  expand_last_argument(function.generate, function.is_strict);
+  return function;
+}
+
+void replace_overload(std::list<Function>& overloads, Function function) {
+  overloads.remove_if([&](const Function& other) {
+    return std::ranges::equal(function.parameters, other.parameters, {}, &FunctionParameter::type,
+                              &FunctionParameter::type);
+  });
+  overloads.push_back(std::move(function));
+}
+
+const std::list<Function>& find_overloads(const auto& overloads_by_name, std::string_view name) {
+  static const std::list<Function> no_overloads;
+  const auto entry = overloads_by_name.find(name);
+  return entry == overloads_by_name.end() ? no_overloads : entry->second;
+}
+
+constexpr const char* kCastHint = "You might need to add explicit type casts.";
+
+}  // namespace
+
+RowGenerator make_row_generator(std::vector<Row> rows) {
+  return [rows = std::move(rows), index = size_t{0}](Row& row) mutable {
+    if (index == rows.size()) {
+      return false;
+    }
+    row = std::move(rows[index++]);
+    return true;
+  };
+}
+
+FunctionRegistry::FunctionRegistry() {
+  add_aggregate_functions(*this);
+  add_array_functions(*this);
+  add_bytea_functions(*this);
+  add_comparison_operators(*this);
+  add_datetime_functions(*this);
+  add_math_functions(*this);
+  add_pattern_operators(*this);
+  add_sequence_functions(*this);
+  add_series_functions(*this);
+  add_string_functions(*this);
+  add_system_functions(*this);
+}
+
+void FunctionRegistry::add_function(Function function) {
+  if (function.is_variadic) {
+    replace_overload(variadic_array_overloads_[function.name],
+                     make_variadic_array_adapter(function));
+  }
+  std::list<Function>& overloads = overloads_[function.name];
+  replace_overload(overloads, std::move(function));
+}
+
+void FunctionRegistry::add_scalar(std::string name, std::vector<FunctionParameter> parameters,
+                                  Oid result_type,
+                                  std::function<Value(const FunctionCall&)> evaluate,
+                                  Volatility volatility) {
+  add_function({.name = std::move(name),
+                .parameters = std::move(parameters),
+                .result_type = result_type,
+                .volatility = volatility,
+                .evaluate = std::move(evaluate)});
+}
+
+ResolvedFunction FunctionRegistry::resolve_function(std::string_view name,
+                                                    std::span<const Type> argument_types,
+                                                    std::span<const std::string> argument_names,
+                                                    bool has_variadic_array) const {
+  const auto& overloads =
+      find_overloads(has_variadic_array ? variadic_array_overloads_ : overloads_, name);
+  auto matches = select_overloads(overloads, argument_types, argument_names, false);
+  if (matches.size() == 1) {
+    return std::move(matches[0]);
+  }
+  std::string signature;
+  for (size_t i = 0; i < argument_types.size(); ++i) {
+    signature += i == 0 ? "" : ", ";
+    signature +=
+        argument_names.empty() || argument_names[i].empty() ? "" : argument_names[i] + " => ";
+    signature += format_type(argument_types[i].oid);
+  }
+  if (matches.empty()) {
+    throw Error(sql_state::kUndefinedFunction, "function {}({}) does not exist", name, signature)
+        .with_hint(kCastHint);
+  }
+  throw Error(sql_state::kAmbiguousFunction, "function {}({}) is not unique", name, signature)
+      .with_hint(kCastHint);
+}
+
+ResolvedFunction FunctionRegistry::resolve_operator(std::string_view name,
+                                                    std::span<const Type> operand_types) const {
+  auto matches = select_overloads(find_overloads(overloads_, name), operand_types, {}, true);
+  if (matches.size() == 1) {
+    return std::move(matches[0]);
+  }
+  throw Error(matches.empty() ? sql_state::kUndefinedFunction : sql_state::kAmbiguousFunction,
+              "operator {}: {}{} {}", matches.empty() ? "does not exist" : "is not unique",
+              operand_types.size() == 2 ? format_type(operand_types[0].oid) + " " : "", name,
+              format_type(operand_types.back().oid))
+      .with_hint(kCastHint);
+}
+
+bool FunctionRegistry::is_aggregate(std::string_view name) const {
+  return std::ranges::any_of(find_overloads(overloads_, name), &Function::is_aggregate);
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,273 @@
+#include "sql/functions/builtins.h"
+#include "sql/session_context.h"
+#include "types/cast.h"
+#include "types/identifier.h"
+#include "types/text.h"
+
+namespace walshift::sql {
+namespace {
+
+using namespace types;
+
+constexpr size_t kNotFound = std::string_view::npos;
+
+Value make_count(size_t count) { return Value::from_integer(static_cast<int64_t>(count)); }
+
+Value concatenate_bytes(const Value& left, const Value& right) {
+  return Value::from_bytes(std::string(left.get_bytes()).append(right.get_bytes()));
+}
+
+Value cast_to_text(const FunctionCall& call, size_t index) {
+  return cast_value(call[index], call.argument_types[index].oid, kText, CastContext::kExplicit,
+                    call.session.get_format_options());
+}
+
+std::string format_argument(const FunctionCall& call, size_t index) {
+  return format_text(call[index], call.argument_types[index].oid,
+                     call.session.get_format_options());
+}
+
+Value join_arguments(const FunctionCall& call, size_t first_index, std::string_view separator) {
+  std::string text;
+  std::string_view next_separator;
+  for (size_t i = first_index; i < call.arguments.size(); ++i) {
+    if (!call[i].is_null()) {
+      text.append(std::exchange(next_separator, separator)).append(format_argument(call, i));
+    }
+  }
+  return Value::from_text(text);
+}
+
+Value apply_format(const FunctionCall& call) {
+  if (call[0].is_null()) {
+    return {};
+  }
+  std::string text;
+  size_t index = 0;
+  for (Scanner scanner(call[0].get_text()); !scanner.is_at_end();) {
+    if (!scanner.consume('%') || scanner.peek_character() == '%') {
+      text += scanner.read_character();
+      continue;
+    }
+    const char specifier = scanner.read_character();
+    if (absl::ascii_isdigit(specifier) || specifier == '-' || specifier == '*') {
+      throw_unsupported("a position or width in format()");
+    }
+    if (specifier != 's' && specifier != 'I' && specifier != 'L') {
+      throw Error(sql_state::kInvalidParameterValue, "format() type specifier must be s, I or L");
+    }
+    if (++index == call.arguments.size()) {
+      throw Error(sql_state::kInvalidParameterValue, "too few arguments for format()");
+    }
+    if (!call[index].is_null()) {
+      const std::string argument = format_argument(call, index);
+      text += specifier == 's'   ? argument
+              : specifier == 'I' ? quote_identifier(argument)
+                                 : quote_literal(argument);
+    } else if (specifier == 'I') {
+      throw Error(sql_state::kNullValueNotAllowed,
+                  "null values cannot be formatted as an SQL identifier");
+    } else if (specifier == 'L') {
+      text += "NULL";
+    }
+  }
+  return Value::from_text(text);
+}
+
+Value extract_substring(const FunctionCall& call) {
+  const int64_t start = call[1].get_integer();
+  const int64_t length = call.arguments.size() == 3 ? call[2].get_integer() : UINT32_MAX;
+  if (length < 0) {
+    throw Error(sql_state::kSubstringError, "negative substring length not allowed");
+  }
+  const auto get_prefix_before = [&](int64_t position) {
+    const size_t count = std::max<int64_t>(position - 1, 0);
+    return call.result_type.oid == kBytea ? call[0].get_bytes().substr(0, count)
+                                          : get_character_prefix(call[0].get_text(), count);
+  };
+  return Value::from_bytes(
+      get_prefix_before(start + length).substr(get_prefix_before(start).size()));
+}
+
+std::string_view remove_last_characters(std::string_view text, size_t count) {
+  return get_character_prefix(text, std::max(count_characters(text), count) - count);
+}
+
+Value extract_left(const FunctionCall& call) {
+  const std::string_view text = call[0].get_text();
+  const int64_t count = call[1].get_integer();
+  return Value::from_text(count < 0 ? remove_last_characters(text, -count)
+                                    : get_character_prefix(text, count));
+}
+
+Value extract_right(const FunctionCall& call) {
+  const std::string_view text = call[0].get_text();
+  const int64_t count = call[1].get_integer();
+  const auto prefix =
+      count < 0 ? get_character_prefix(text, -count) : remove_last_characters(text, count);
+  return Value::from_text(text.substr(prefix.size()));
+}
+
+template <bool kTrimsLeft, bool kTrimsRight>
+Value trim_characters(const FunctionCall& call) {
+  std::string_view text = call[0].get_text();
+  const auto get_trimmed_size = [&](std::string_view character) {
+    return call[1].get_text().find(character) == kNotFound ? 0 : character.size();
+  };
+  for (size_t size = 1; kTrimsLeft && size > 0 && !text.empty(); text.remove_prefix(size)) {
+    size = get_trimmed_size(get_character_prefix(text, 1));
+  }
+  for (size_t size = 1; kTrimsRight && size > 0 && !text.empty(); text.remove_suffix(size)) {
+    size = get_trimmed_size(text.substr(get_byte_prefix(text, text.size() - 1).size()));
+  }
+  return Value::from_text(text);
+}
+
+Value find_position(const FunctionCall& call) {
+  const size_t offset = call[0].get_text().find(call[1].get_text());
+  return make_count(
+      offset == kNotFound ? 0 : count_characters(call[0].get_text().substr(0, offset)) + 1);
+}
+
+std::vector<std::string_view> split_text(std::string_view text, std::string_view delimiter) {
+  std::vector<std::string_view> parts;
+  for (size_t offset; !delimiter.empty() && (offset = text.find(delimiter)) != kNotFound;) {
+    parts.push_back(text.substr(0, offset));
+    text.remove_prefix(offset + delimiter.size());
+  }
+  parts.push_back(text);
+  return parts;
+}
+
+Value replace_substrings(const FunctionCall& call) {
+  std::string text;
+  std::string_view replacement;
+  for (const std::string_view part : split_text(call[0].get_text(), call[1].get_text())) {
+    text.append(std::exchange(replacement, call[2].get_text())).append(part);
+    check_value_size(text.size());
+  }
+  return Value::from_text(text);
+}
+
+Value extract_part(const FunctionCall& call) {
+  const int64_t position = call[2].get_integer();
+  if (position == 0) {
+    throw Error(sql_state::kInvalidParameterValue, "field position must not be zero");
+  }
+  const auto parts = split_text(call[0].get_text(), call[1].get_text());
+  const size_t index = position > 0 ? position - 1 : parts.size() + position;
+  return Value::from_text(index < parts.size() ? parts[index] : "");
+}
+
+std::string repeat_text(std::string_view text, int64_t count) {
+  const size_t size = text.size() * std::max<int64_t>(count, 0);
+  check_value_size(size);
+  std::string result(text.substr(0, size));
+  result.reserve(size);
+  while (result.size() < size) {
+    result.append(result, 0, size - result.size());
+  }
+  return result;
+}
+
+template <bool kPadsLeft>
+Value pad_text(const FunctionCall& call) {
+  const int64_t length = std::max<int64_t>(call[1].get_integer(), 0);
+  std::string text(get_character_prefix(call[0].get_text(), length));
+  if (const std::string_view fill = call[2].get_text(); !fill.empty()) {
+    const size_t padding_length = length - count_characters(text);
+    const std::string padding =
+        repeat_text(fill, static_cast<int64_t>(padding_length / count_characters(fill)) + 1);
+    text.insert(kPadsLeft ? 0 : text.size(), get_character_prefix(padding, padding_length));
+  }
+  return Value::from_text(text);
+}
+
+void add_concatenation_functions(FunctionRegistry& registry) {
+  for (const Oid type : {kText, kBytea}) {
+    registry.add_scalar("||", {type, type}, type, [](const FunctionCall& call) {
+      return concatenate_bytes(call[0], call[1]);
+    });
+  }
+  const auto concatenate_as_text = [](const FunctionCall& call) {
+    return concatenate_bytes(cast_to_text(call, 0), cast_to_text(call, 1));
+  };
+  registry.add_scalar("||", {kText, kAnyNonArray}, kText, concatenate_as_text, Volatility::kStable);
+  registry.add_scalar("||", {kAnyNonArray, kText}, kText, concatenate_as_text, Volatility::kStable);
+
+  const auto add_variadic = [&](const char* name, std::vector<FunctionParameter> parameters,
+                                auto evaluate) {
+    registry.add_function({.name = name,
+                           .parameters = std::move(parameters),
+                           .result_type = kText,
+                           .volatility = Volatility::kStable,
+                           .is_strict = false,
+                           .is_variadic = true,
+                           .evaluate = evaluate});
+  };
+  add_variadic("concat", {kAny},
+               [](const FunctionCall& call) { return join_arguments(call, 0, ""); });
+  add_variadic("concat_ws", {kText, kAny}, [](const FunctionCall& call) {
+    return call[0].is_null() ? Value() : join_arguments(call, 1, call[0].get_text());
+  });
+  add_variadic("format", {kText, {kAny, "", Value()}}, apply_format);
+}
+
+void add_length_functions(FunctionRegistry& registry) {
+  const auto count_bytes = [](const FunctionCall& call) {
+    return make_count(call[0].get_bytes().size());
+  };
+  for (const Oid type : {kText, kBpchar, kBytea}) {
+    registry.add_scalar("octet_length", {type}, kInt4, count_bytes);
+  }
+  registry.add_scalar("length", {kBytea}, kInt4, count_bytes);
+  for (const char* name : {"length", "char_length", "character_length"}) {
+    registry.add_scalar(name, {kText}, kInt4, [](const FunctionCall& call) {
+      return make_count(count_characters(call[0].get_text()));
+    });
+  }
+}
+
+}  // namespace
+
+void add_string_functions(FunctionRegistry& registry) {
+  add_concatenation_functions(registry);
+  add_length_functions(registry);
+  for (const Oid type : {kText, kBytea}) {
+    for (const char* name : {"substr", "substring"}) {
+      registry.add_scalar(name, {type, kInt4}, type, extract_substring);
+      registry.add_scalar(name, {type, kInt4, kInt4}, type, extract_substring);
+    }
+  }
+  const FunctionParameter characters(kText, "", Value::from_text(" "));
+  registry.add_scalar("btrim", {kText, characters}, kText, trim_characters<true, true>);
+  registry.add_scalar("ltrim", {kText, characters}, kText, trim_characters<true, false>);
+  registry.add_scalar("rtrim", {kText, characters}, kText, trim_characters<false, true>);
+  registry.add_scalar("lpad", {kText, kInt4, characters}, kText, pad_text<true>);
+  registry.add_scalar("rpad", {kText, kInt4, characters}, kText, pad_text<false>);
+  registry.add_scalar("left", {kText, kInt4}, kText, extract_left);
+  registry.add_scalar("right", {kText, kInt4}, kText, extract_right);
+  registry.add_scalar("position", {kText, kText}, kInt4, find_position);
+  registry.add_scalar("strpos", {kText, kText}, kInt4, find_position);
+  registry.add_scalar("replace", {kText, kText, kText}, kText, replace_substrings);
+  registry.add_scalar("split_part", {kText, kText, kInt4}, kText, extract_part);
+  registry.add_scalar("repeat", {kText, kInt4}, kText, [](const FunctionCall& call) {
+    return Value::from_text(repeat_text(call[0].get_text(), call[1].get_integer()));
+  });
+  registry.add_scalar("starts_with", {kText, kText}, kBool, [](const FunctionCall& call) {
+    return Value::from_bool(call[0].get_text().starts_with(call[1].get_text()));
+  });
+
+  const auto add_conversion = [&](const char* name, std::string (*convert)(std::string_view)) {
+    registry.add_scalar(name, {kText}, kText, [convert](const FunctionCall& call) {
+      return Value::from_text(convert(call[0].get_text()));
+    });
+  };
+  add_conversion("lower", convert_to_lower);
+  add_conversion("upper",
+                 [](std::string_view text) { return absl::AsciiStrToUpper(std::string(text)); });
+  add_conversion("quote_ident", quote_identifier);
+  add_conversion("quote_literal", quote_literal);
+}
+
+}  // namespace walshift::sql
