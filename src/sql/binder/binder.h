@@ -7,6 +7,7 @@
 
 #include "sql/binder/statement.h"
 #include "sql/parser/node.h"
+#include "types/format.h"
 
 // Resolves names and types. The functions are thread-safe and never block.
 namespace walshift::sql {
@@ -20,6 +21,8 @@ struct BindEnvironment {
   const FunctionRegistry& functions;
   const VirtualTableRegistry* virtual_tables = nullptr;
   std::span<const std::string> search_path;
+  // If set, regclass literals and the like are resolved once instead of at each execution.
+  const types::ObjectNameResolver* object_names = nullptr;
 };
 
 // Binds a SelectStmt, InsertStmt, UpdateStmt or DeleteStmt. The type of a parameter is inferred if

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "types/type.h"
@@ -45,6 +46,11 @@ enum class ExpressionKind : uint8_t {
   kAnyRow,
 };
 
+struct RecordField {
+  std::string name;
+  types::Type type;
+};
+
 // A typed expression. BETWEEN, IN, NULLIF, IS DISTINCT FROM, IS TRUE and the like are expressed in
 // the kinds above. Arguments already have the types that their consumer expects.
 struct Expression {
@@ -56,6 +62,8 @@ struct Expression {
   types::Value value;
   const Function* function = nullptr;  // Owned by the FunctionRegistry.
   std::shared_ptr<const Query> query;
+  // The fields of a record value, if the binder knows them.
+  std::shared_ptr<const std::vector<RecordField>> record_fields;
 };
 
 // Compares structurally. Subqueries are equal only if they are the same object.

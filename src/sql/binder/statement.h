@@ -8,6 +8,7 @@
 
 #include "catalog/catalog.h"
 #include "sql/binder/expression.h"
+#include "transaction/lock_mode.h"
 
 // The binder's output. Immutable once returned, and therefore shareable between threads.
 namespace walshift::sql {
@@ -57,6 +58,7 @@ struct FromItem {
   VariableRange variables;
   std::shared_ptr<const catalog::Table> table;
   bool locks_rows = false;  // kTable: FOR UPDATE or a weaker row lock.
+  transaction::WaitPolicy wait_policy = transaction::WaitPolicy::kWait;
   const VirtualTable* virtual_table = nullptr;
   // kFunction: advanced together and padded with NULL.
   std::vector<RowFunction> functions;

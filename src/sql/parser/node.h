@@ -28,6 +28,9 @@ class Node {
   // The name of the field that holds this node in its parent.
   std::string_view get_field_name() const { return field_name_; }
 
+  // The 1-based character position in the input, or 0 if the node has no location.
+  uint32_t get_position() const { return position_; }
+
   // Elements of a list field or a List node; fields of any other node.
   std::vector<Node>::const_iterator begin() const { return children_.begin(); }
   std::vector<Node>::const_iterator end() const { return children_.end(); }
@@ -47,6 +50,7 @@ class Node {
   friend class TreeBuilder;
 
   bool is_present_ = false;
+  uint32_t position_ = 0;
   std::string type_;
   std::string field_name_;
   std::string string_;

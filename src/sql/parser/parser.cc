@@ -5,6 +5,7 @@
 #include <pg_query.h>
 #include <simdjson.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "common/error.h"
@@ -73,7 +74,13 @@ simdjson::padded_string parse_to_json(std::string_view text) {
 // Converts libpg_query's JSON for `text` to nodes.
 class TreeBuilder {
  public:
-  explicit TreeBuilder(std::string_view text) : text_(text) {}
+  explicit TreeBuilder(std::string_view text) : text_(text) {
+    for (uint32_t offset = 0; offset < text.size(); ++offset) {
+      if ((text[offset] & 0xC0) == 0x80) {
+        continuation_offsets_.push_back(offset);
+      }
+    }
+  }
 
   void build_node(simdjson::dom::element element, size_t depth, Node& node) const {
     if (depth > kMaximumTreeDepth) {
@@ -126,15 +133,19 @@ class TreeBuilder {
       child.field_name_ = key;
       build_node(value, depth + 1, child);
     }
-    restore_omitted_integer(node);
+    if (const Node& location = node["location"]; location && location.integer_ >= 0) {
+      node.position_ = location.integer_ + 1 -
+                       (std::ranges::lower_bound(continuation_offsets_, location.integer_) -
+                        continuation_offsets_.begin());
+      restore_omitted_integer(text_.substr(location.integer_), node);
+    }
   }
 
-  void restore_omitted_integer(Node& node) const {
+  static void restore_omitted_integer(std::string_view text, Node& node) {
     const bool is_option = node.has_type("DefElem");
-    if ((!is_option && !node.has_type("A_Const")) || node["location"].get_integer() < 0) {
+    if (!is_option && !node.has_type("A_Const")) {
       return;
     }
-    const std::string_view text = text_.substr(node["location"].get_integer());
     for (Node& child : node.children_) {
       if (is_option && child.has_type("Integer") && child.integer_ == 0) {
         child.integer_ = read_omitted_integer(text, true);
@@ -148,6 +159,7 @@ class TreeBuilder {
   }
 
   std::string_view text_;
+  std::vector<uint32_t> continuation_offsets_;  // Of the bytes that start no UTF-8 character.
 };
 
 std::vector<Statement> parse_sql(std::string_view text) {

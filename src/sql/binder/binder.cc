@@ -1,0 +1,81 @@
+#include "sql/binder/binder.h"
+
+#include "sql/binder/grouping.h"
+#include "sql/binder/modify_binder.h"
+#include "sql/binder/query_binder.h"
+
+namespace walshift::sql {
+
+BoundStatement bind_statement(const Node& statement, const BindEnvironment& environment,
+                              std::span<const Oid> parameter_oids) {
+  BindState state{.environment = environment, .allows_parameters = true};
+  for (const Oid oid : parameter_oids) {
+    state.parameter_types.emplace_back(oid == kInvalidOid ? types::kUnknown
+                                                          : types::get_type_info(oid).oid);
+  }
+  Scope scope(state);
+  BoundStatement result;
+  if (statement.has_type("SelectStmt")) {
+    result.body = std::move(*bind_query(statement, scope));
+  } else if (statement.has_type("InsertStmt")) {
+    result.body = bind_insert(statement, scope);
+  } else if (statement.has_type("UpdateStmt")) {
+    result.body = bind_update(statement, scope);
+  } else if (statement.has_type("DeleteStmt")) {
+    result.body = bind_delete(statement, scope);
+  } else {
+    throw_unsupported(fmt::format("statement {}", statement.get_type()));
+  }
+  for (size_t index = 0; index < state.parameter_types.size(); ++index) {
+    if (state.parameter_types[index].oid == types::kUnknown) {
+      throw_indeterminate_parameter(index);
+    }
+  }
+  result.parameter_types = std::move(state.parameter_types);
+  result.variable_types = std::move(state.variable_types);
+  result.tables = std::move(state.tables);
+  return result;
+}
+
+StandaloneExpression bind_default_expression(const Node& expression, const catalog::Column& column,
+                                             const BindEnvironment& environment) {
+  BindState state{environment};
+  return {bind_column_default(expression, column, state), std::move(state.variable_types)};
+}
+
+StandaloneExpression bind_table_expression(const Node& expression, const catalog::Table& table,
+                                           types::Type type, std::string_view clause_name,
+                                           const BindEnvironment& environment) {
+  BindState state{environment};
+  Scope scope(state);
+  VariableRange row;
+  scope.add_relation({.name = table.name, .columns = allocate_table_row(table, row, scope)});
+  StandaloneExpression result{
+      *bind_clause(expression,
+                   {.name = clause_name, .allows_subqueries = false, .allows_whole_rows = false},
+                   scope, type),
+      std::move(state.variable_types)};
+  for (const OutputColumn& column : scope.relations[0].columns) {
+    if (reads_variables(result.expression, {column.expression.index, 1})) {
+      result.columns.push_back(column.attnum);
+    }
+  }
+  return result;
+}
+
+types::Type resolve_type_name(const Node& type_name) {
+  if (type_name["setof"] || type_name["pct_type"]) {
+    throw_unsupported("SETOF or %TYPE");
+  }
+  std::vector<int32_t> modifiers;
+  for (const Node& modifier : type_name["typmods"]) {
+    if (!modifier["ival"]) {
+      throw Error(sql_state::kSyntaxError, "type modifiers must be integer constants");
+    }
+    modifiers.push_back(modifier["ival"]["ival"].get_integer());
+  }
+  return types::resolve_type(get_builtin_name(type_name["names"], sql_state::kUndefinedObject),
+                             modifiers, !type_name["arrayBounds"].empty());
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,419 @@
+#include "sql/binder/expression_binder.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <unordered_map>
+
+#include "sql/binder/column_name.h"
+#include "sql/binder/record.h"
+
+namespace walshift::sql {
+namespace {
+
+using types::CastContext;
+using types::Value;
+
+constexpr int64_t kMaximumParameterCount = 65535;
+
+Expression bind_constant(const Node& node, Scope&) {
+  if (node["ival"]) {
+    return make_integer(node["ival"]["ival"].get_integer());
+  }
+  if (node["sval"]) {
+    return make_constant(types::kUnknown, Value::from_text(node["sval"]["sval"].get_string()));
+  }
+  if (node["boolval"]) {
+    return make_boolean(node["boolval"]["boolval"].get_boolean());
+  }
+  if (node["fval"]) {
+    const std::string& text = node["fval"]["fval"].get_string();
+    if (int64_t value = 0; absl::SimpleAtoi(text, &value)) {
+      return make_constant(std::in_range<int32_t>(value) ? types::kInt4 : types::kInt8,
+                           Value::from_integer(value));
+    }
+    return make_constant(types::kNumeric, types::parse_text(text, types::kNumeric));
+  }
+  if (node["bsval"]) {
+    throw_unsupported("a bit string constant");
+  }
+  return make_constant(types::kUnknown);
+}
+
+Expression bind_parameter(const Node& node, Scope& scope) {
+  const int64_t number = node["number"].get_integer();
+  if (!scope.state.allows_parameters || number < 1 || number > kMaximumParameterCount) {
+    throw Error(sql_state::kUndefinedParameter, "there is no parameter ${}", number);
+  }
+  std::vector<types::Type>& parameter_types = scope.state.parameter_types;
+  parameter_types.resize(std::max<size_t>(parameter_types.size(), number));
+  const uint32_t index = number - 1;
+  return {.kind = ExpressionKind::kParameter, .type = parameter_types[index], .index = index};
+}
+
+bool ends_with_star(const Node& list) { return list.at(list.size() - 1).has_type("A_Star"); }
+
+std::vector<OutputColumn> expand_star(const Node& fields, const Scope& scope) {
+  std::vector<std::string> qualifier = fields.get_strings();
+  qualifier.pop_back();
+  if (qualifier.empty() && scope.relations.empty()) {
+    throw Error(sql_state::kSyntaxError, "SELECT * with no tables specified is not valid");
+  }
+  return qualifier.empty() ? scope.list_columns() : scope.get_relation(qualifier).columns;
+}
+
+Expression make_whole_row(std::vector<OutputColumn> columns, const Scope& scope) {
+  if (!scope.clause.allows_whole_rows) {
+    throw_unsupported(fmt::format("a whole-row reference in {}", scope.clause.name));
+  }
+  return make_record(std::move(columns));
+}
+
+OutputColumn resolve_column_reference(const Node& node, Scope& scope) {
+  if (!scope.clause.allows_columns) {
+    throw_unsupported(fmt::format("a column reference in {}", scope.clause.name));
+  }
+  const std::vector<std::string> names = node["fields"].get_strings();
+  const auto qualifier = std::span(names).first(names.size() - 1);
+  const std::string& name = names.back();
+  if (ends_with_star(node["fields"])) {
+    return {make_whole_row(expand_star(node["fields"], scope), scope)};
+  }
+  if (const OutputColumn* column =
+          qualifier.empty() ? scope.find_column(name)
+                            : find_column_by_name(scope.get_relation(qualifier).columns, name)) {
+    return *column;
+  }
+  if (const ScopeRelation* relation = qualifier.empty() ? scope.find_relation(names) : nullptr) {
+    return {make_whole_row(relation->columns, scope), name};
+  }
+  for (const std::string_view system_name : {"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}) {
+    if (name == system_name) {
+      throw_unsupported(fmt::format("system column \"{}\"", name));
+    }
+  }
+  throw Error(sql_state::kUndefinedColumn, "column {} does not exist",
+              qualifier.empty() ? '"' + name + '"' : qualifier.back() + '.' + name);
+}
+
+Expression bind_column_reference(const Node& node, Scope& scope) {
+  return resolve_column_reference(node, scope).expression;
+}
+
+Expression bind_condition(const Node& node, std::string_view construct, Scope& scope) {
+  Expression condition = bind_expression(node, scope);
+  coerce_argument(condition, types::kBool, construct, scope);
+  return condition;
+}
+
+Expression bind_boolean_operator(const Node& node, Scope& scope) {
+  const std::string& operation = node["boolop"].get_string();
+  const std::string name = operation.substr(0, operation.find('_'));
+  std::vector<Expression> operands;
+  for (const Node& operand : node["args"]) {
+    operands.push_back(bind_condition(operand, name, scope));
+  }
+  return {name == "AND"  ? ExpressionKind::kAnd
+          : name == "OR" ? ExpressionKind::kOr
+                         : ExpressionKind::kNot,
+          types::kBool, std::move(operands)};
+}
+
+Expression bind_null_test(const Node& node, Scope& scope) {
+  return make_null_test(bind_expression(node["arg"], scope),
+                        node["nulltesttype"].get_string() == "IS_NOT_NULL");
+}
+
+Expression bind_boolean_test(const Node& node, Scope& scope) {
+  const std::string& test = node["booltesttype"].get_string();
+  Expression result = bind_condition(node["arg"], "IS", scope);
+  if (test.ends_with("UNKNOWN")) {
+    return make_null_test(std::move(result), test.starts_with("IS_NOT"));
+  }
+  const bool tests_false = test.ends_with("FALSE");
+  result = make_expression(ExpressionKind::kCoalesce, types::kBool, std::move(result),
+                           make_boolean(tests_false));
+  return tests_false != test.starts_with("IS_NOT") ? make_not(std::move(result))
+                                                   : std::move(result);
+}
+
+// A set-returning call is evaluated before the select list, so it cannot be conditional.
+Clause make_conditional_clause(Clause clause, std::string_view construct) {
+  if (std::exchange(clause.allows_row_functions, false)) {
+    clause.name = construct;
+  }
+  return clause;
+}
+
+Expression bind_case(const Node& node, Scope& scope) {
+  const ScopedValue clause(scope.clause, make_conditional_clause(scope.clause, "CASE"));
+  SharedOperands shared(scope);
+  std::optional<Expression> operand;
+  if (node["arg"]) {
+    operand = shared.add_operand(bind_typed_expression(node["arg"], scope));
+  }
+  std::vector<Expression> arguments;
+  for (const Node& branch : node["args"]) {
+    arguments.push_back(
+        operand
+            ? make_operator("=", make_list(*operand, bind_expression(branch["expr"], scope)), scope)
+            : bind_condition(branch["expr"], "CASE/WHEN", scope));
+    arguments.push_back(bind_expression(branch["result"], scope));
+  }
+  arguments.push_back(node["defresult"] ? bind_expression(node["defresult"], scope)
+                                        : make_constant(types::kUnknown));
+  // PostgreSQL gives the ELSE result priority in choosing the type.
+  std::vector<Expression*> results{&arguments.back()};
+  for (size_t index = 1; index < arguments.size(); index += 2) {
+    results.push_back(&arguments[index]);
+  }
+  const types::Type type = coerce_to_common_type(results, "CASE", scope);
+  return shared.wrap_body({ExpressionKind::kCase, type, std::move(arguments)});
+}
+
+Expression bind_common_type_arguments(const Node& list, ExpressionKind kind,
+                                      std::string_view construct, Scope& scope) {
+  Expression result{.kind = kind, .arguments = bind_expressions(list, scope)};
+  result.type = coerce_to_common_type(result.arguments, construct, scope);
+  return result;
+}
+
+Expression bind_coalesce(const Node& node, Scope& scope) {
+  const ScopedValue clause(scope.clause, make_conditional_clause(scope.clause, "COALESCE"));
+  return bind_common_type_arguments(node["args"], ExpressionKind::kCoalesce, "COALESCE", scope);
+}
+
+Expression bind_greatest_or_least(const Node& node, Scope& scope) {
+  return node["op"].get_string() == "IS_GREATEST"
+             ? bind_common_type_arguments(node["args"], ExpressionKind::kGreatest, "GREATEST",
+                                          scope)
+             : bind_common_type_arguments(node["args"], ExpressionKind::kLeast, "LEAST", scope);
+}
+
+std::vector<Expression> bind_array_elements(const Node& node, Scope& scope) {
+  std::vector<Expression> elements = bind_expressions(node["elements"], scope);
+  for (const Expression& element : elements) {
+    if (types::is_array_type(element.type.oid)) {
+      throw_unsupported("a multidimensional array");
+    }
+  }
+  return elements;
+}
+
+Expression bind_array(const Node& node, Scope& scope) {
+  std::vector<Expression> elements = bind_array_elements(node, scope);
+  if (elements.empty()) {
+    throw Error(sql_state::kIndeterminateDatatype, "cannot determine type of empty array");
+  }
+  const types::Type type = coerce_to_common_type(elements, "ARRAY", scope);
+  return {
+      ExpressionKind::kArray, {types::get_array_type(type.oid), type.typmod}, std::move(elements)};
+}
+
+Expression bind_cast(const Node& node, Scope& scope) {
+  const types::Type type = resolve_type_name(node["typeName"]);
+  Expression result;
+  if (node["arg"].has_type("A_ArrayExpr") && types::is_array_type(type.oid)) {
+    result = {ExpressionKind::kArray, type, bind_array_elements(node["arg"], scope)};
+    for (Expression& element : result.arguments) {
+      coerce_expression(element, {types::get_element_type(type.oid), type.typmod}, scope,
+                        CastContext::kExplicit);
+    }
+  } else {
+    result = bind_expression(node["arg"], scope);
+    coerce_expression(result, type, scope, CastContext::kExplicit);
+  }
+  return result;
+}
+
+Expression bind_collation(const Node& node, Scope& scope) {
+  const std::string& name = get_builtin_name(node["collname"], sql_state::kUndefinedObject);
+  if (name != "default" && name != "C" && name != "POSIX") {
+    throw_unsupported(fmt::format("collation \"{}\"", name));
+  }
+  Expression operand = bind_expression(node["arg"], scope);
+  const Oid type = operand.type.oid;
+  if (type != types::kUnknown && !types::is_string_type(type) &&
+      !types::is_string_type(types::get_element_type(type))) {
+    throw Error(sql_state::kDatatypeMismatch, "collations are not supported by type {}",
+                types::format_type(type));
+  }
+  return operand;
+}
+
+Expression bind_subscript(Expression array, const Node& indices, Scope& scope) {
+  const types::Type element_type(types::get_element_type(array.type.oid), array.type.typmod);
+  if (element_type.oid == kInvalidOid) {
+    throw Error(sql_state::kDatatypeMismatch,
+                "cannot subscript type {} because it does not support subscripting",
+                format_type(array.type));
+  }
+  const auto bind_index = [&](const Node& node, int32_t default_index) {
+    Expression index = node ? bind_expression(node, scope) : make_integer(default_index);
+    coerce_argument(index, types::kInt4, "array subscript", scope);
+    return index;
+  };
+  Expression upper = bind_index(indices["uidx"], INT32_MAX);
+  if (!indices["is_slice"].get_boolean()) {
+    return make_expression(ExpressionKind::kSubscript, element_type, std::move(array),
+                           std::move(upper));
+  }
+  return make_expression(
+      ExpressionKind::kSlice, {types::get_array_type(element_type.oid), element_type.typmod},
+      std::move(array), bind_index(indices["lidx"], INT32_MIN), std::move(upper));
+}
+
+// Leaves a final `.*` to bind_columns.
+Expression bind_indirection(const Node& node, Scope& scope) {
+  Expression result = bind_expression(node["arg"], scope);
+  bool follows_subscript = false;
+  for (const Node& step : node["indirection"]) {
+    if (step.has_type("A_Indices")) {
+      if (follows_subscript) {
+        throw_unsupported("a multidimensional array subscript");
+      }
+      result = bind_subscript(std::move(result), step, scope);
+    } else if (step.has_type("String")) {
+      const std::vector<OutputColumn> fields = expand_record(result);
+      const OutputColumn* field = find_column_by_name(fields, step.get_string());
+      if (field == nullptr) {
+        throw Error(sql_state::kUndefinedColumn,
+                    "could not identify column \"{}\" in record data type", step.get_string());
+      }
+      result = field->expression;
+    }
+    follows_subscript = step.has_type("A_Indices");
+  }
+  return result;
+}
+
+Expression bind_row(const Node& node, Scope& scope) {
+  std::vector<OutputColumn> fields;
+  for (Expression& field : bind_row_fields(node, scope)) {
+    coerce_unknown_to_text(field, scope);
+    fields.push_back({std::move(field), fmt::format("f{}", fields.size() + 1)});
+  }
+  return make_record(std::move(fields));
+}
+
+[[noreturn]] Expression reject_expression(const Node& node, Scope&) {
+  if (node.has_type("SetToDefault")) {
+    throw Error(sql_state::kSyntaxError, "DEFAULT is not allowed in this context");
+  }
+  throw_unsupported(node.has_type("CurrentOfExpr") ? "WHERE CURRENT OF"
+                    : node.has_type("GroupingFunc")
+                        ? "GROUPING"
+                        : fmt::format("expression {}", node.get_type()));
+}
+
+}  // namespace
+
+Expression bind_expression(const Node& node, Scope& scope) {
+  static const std::unordered_map<std::string_view, Expression (*)(const Node&, Scope&)> kBinders{
+      {"A_ArrayExpr", bind_array},
+      {"A_Const", bind_constant},
+      {"A_Expr", bind_operator_expression},
+      {"A_Indirection", bind_indirection},
+      {"BoolExpr", bind_boolean_operator},
+      {"BooleanTest", bind_boolean_test},
+      {"CaseExpr", bind_case},
+      {"CoalesceExpr", bind_coalesce},
+      {"CollateClause", bind_collation},
+      {"ColumnRef", bind_column_reference},
+      {"FuncCall", bind_function_call},
+      {"MinMaxExpr", bind_greatest_or_least},
+      {"NullTest", bind_null_test},
+      {"ParamRef", bind_parameter},
+      {"RowExpr", bind_row},
+      {"SQLValueFunction", bind_value_function},
+      {"SubLink", bind_subquery_expression},
+      {"TypeCast", bind_cast},
+  };
+  const auto entry = kBinders.find(node.get_type());
+  const auto bind = entry == kBinders.end() ? reject_expression : entry->second;
+  return bind_with_position(node, [&] { return bind(node, scope); });
+}
+
+std::vector<Expression> bind_expressions(const Node& list, Scope& scope) {
+  std::vector<Expression> expressions;
+  expressions.reserve(list.size());
+  for (const Node& node : list) {
+    expressions.push_back(bind_expression(node, scope));
+  }
+  return expressions;
+}
+
+Expression bind_typed_expression(const Node& node, Scope& scope) {
+  Expression expression = bind_expression(node, scope);
+  coerce_unknown_to_text(expression, scope);
+  return expression;
+}
+
+std::optional<Expression> bind_clause(const Node& node, const Clause& clause, Scope& scope,
+                                      types::Type type) {
+  if (!node) {
+    return std::nullopt;
+  }
+  const ScopedValue current_clause(scope.clause, clause);
+  Expression expression = bind_expression(node, scope);
+  coerce_argument(expression, type, clause.name, scope);
+  return expression;
+}
+
+std::vector<OutputColumn> bind_columns(const Node& node, Scope& scope) {
+  return bind_with_position(node, [&]() -> std::vector<OutputColumn> {
+    if (ends_with_star(node["indirection"])) {
+      return expand_record(bind_indirection(node, scope));
+    }
+    if (ends_with_star(node["fields"])) {
+      return expand_star(node["fields"], scope);
+    }
+    std::vector<OutputColumn> columns;
+    columns.push_back(node.has_type("ColumnRef")
+                          ? resolve_column_reference(node, scope)
+                          : OutputColumn{bind_expression(node, scope), derive_column_name(node)});
+    if (node.has_type("SubLink") && columns[0].expression.kind == ExpressionKind::kScalarSubquery) {
+      columns[0].name = columns[0].expression.query->outputs[0].name;  // Also expands `*`.
+    }
+    return columns;
+  });
+}
+
+std::vector<Expression> bind_row_fields(const Node& node, Scope& scope) {
+  if (!node.has_type("RowExpr")) {
+    return make_list(bind_expression(node, scope));
+  }
+  std::vector<Expression> expressions;
+  for (const Node& argument : node["args"]) {
+    for (OutputColumn& column : bind_columns(argument, scope)) {
+      expressions.push_back(std::move(column.expression));
+    }
+    check_column_count(expressions.size());
+  }
+  return expressions;
+}
+
+bool is_star_expansion(const Node& node) {
+  return ends_with_star(node["fields"]) || ends_with_star(node["indirection"]);
+}
+
+void check_column_count(size_t column_count) {
+  constexpr size_t kMaximumColumnCount = 1664;
+  if (column_count > kMaximumColumnCount) {
+    throw Error(sql_state::kTooManyColumns, "target lists can have at most {} entries",
+                kMaximumColumnCount);
+  }
+}
+
+const std::string& get_builtin_name(const Node& qualified_name, SqlState error_state) {
+  const std::string& first = qualified_name.at(0).get_string();
+  if (qualified_name.size() == 1) {
+    return first;
+  }
+  if (qualified_name.size() > 2 || (first != "pg_catalog" && first != "information_schema")) {
+    throw Error(error_state, "\"{}\" does not exist", fmt::join(qualified_name.get_strings(), "."));
+  }
+  return qualified_name.at(1).get_string();
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,221 @@
+#include "sql/binder/expression_builder.h"
+
+namespace walshift::sql {
+namespace {
+
+using types::CastContext;
+
+// Each occurrence of a parameter is untyped until the first conversion of any of them.
+void infer_parameter_type(Expression& parameter, Oid type, CastContext context, Scope& scope) {
+  types::Type& inferred = scope.state.parameter_types[parameter.index];
+  if (inferred.oid == types::kUnknown) {
+    inferred = type;
+  } else if (!types::can_cast(inferred.oid, type, context)) {
+    throw Error(sql_state::kAmbiguousParameter, "inconsistent types deduced for parameter ${}",
+                parameter.index + 1)
+        .with_detail(fmt::format("{} versus {}", format_type(inferred), types::format_type(type)));
+  }
+  parameter.type = inferred;
+  if (inferred.oid == types::kUnknown) {
+    throw_indeterminate_parameter(parameter.index);
+  }
+}
+
+// Converts `constant` now if every execution would give the same value.
+void fold_cast(Expression& constant, types::Type type, CastContext context,
+               const BindEnvironment& environment) {
+  const Oid source = constant.type.oid;
+  const bool is_literal = source == types::kUnknown;
+  if (!constant.value.is_null() && !types::is_immutable_cast(source, type.oid) &&
+      !(is_literal && environment.object_names != nullptr && types::is_oid_alias_type(type.oid))) {
+    return;
+  }
+  try {
+    constant.value = types::cast_value(constant.value, source, type, context,
+                                       {.object_names = environment.object_names});
+    constant.type = type;
+  } catch (const Error&) {
+    // An invalid literal is always an error, a failing cast only if it is evaluated.
+    if (is_literal) {
+      throw;
+    }
+  }
+}
+
+}  // namespace
+
+void throw_indeterminate_parameter(size_t index) {
+  throw Error(sql_state::kIndeterminateDatatype, "could not determine data type of parameter ${}",
+              index + 1);
+}
+
+Expression make_constant(types::Type type, types::Value value) {
+  return {.kind = ExpressionKind::kConstant, .type = type, .value = std::move(value)};
+}
+
+Expression make_boolean(bool value) {
+  return make_constant(types::kBool, types::Value::from_bool(value));
+}
+
+Expression make_integer(int32_t value) {
+  return make_constant(types::kInt4, types::Value::from_integer(value));
+}
+
+Expression make_not(Expression operand) {
+  return make_expression(ExpressionKind::kNot, types::kBool, std::move(operand));
+}
+
+Expression make_is_null(Expression operand) {
+  return make_expression(ExpressionKind::kIsNull, types::kBool, std::move(operand));
+}
+
+Expression make_junction(ExpressionKind kind, std::vector<Expression> operands) {
+  if (operands.empty()) {
+    return make_boolean(kind == ExpressionKind::kAnd);
+  }
+  if (operands.size() == 1) {
+    return std::move(operands.front());
+  }
+  return {kind, types::kBool, std::move(operands)};
+}
+
+Expression allocate_variable_for(const Expression& expression, Scope& scope) {
+  return {.kind = ExpressionKind::kVariable,
+          .type = expression.type,
+          .index = scope.allocate_variable(expression.type),
+          .record_fields = expression.record_fields};
+}
+
+std::vector<types::Type> list_types(std::span<const Expression> expressions) {
+  std::vector<types::Type> result;
+  for (const Expression& expression : expressions) {
+    result.push_back(expression.type);
+  }
+  return result;
+}
+
+Expression make_call(const ResolvedFunction& resolved, std::vector<Expression> arguments,
+                     Scope& scope) {
+  Expression call{
+      .kind = ExpressionKind::kCall, .type = resolved.result_type, .function = resolved.function};
+  for (size_t index = 0; index < resolved.argument_types.size(); ++index) {
+    const types::Type type = resolved.argument_types[index];
+    const int source = resolved.argument_sources[index];
+    if (source == ResolvedFunction::kDefaultArgument) {
+      call.arguments.push_back(
+          make_constant(type, *call.function->parameters[index].default_value));
+    } else {
+      coerce_expression(call.arguments.emplace_back(std::move(arguments[source])), type, scope);
+    }
+  }
+  if (!call.function->output_columns.empty()) {
+    auto fields = std::make_shared<std::vector<RecordField>>();
+    for (const FunctionColumn& column : resolved.result_columns) {
+      fields->push_back({column.name, column.type});
+    }
+    call.record_fields = std::move(fields);
+  }
+  return call;
+}
+
+Expression make_operator(std::string_view name, std::vector<Expression> operands, Scope& scope) {
+  const ResolvedFunction resolved =
+      scope.state.environment.functions.resolve_operator(name, list_types(operands));
+  return make_call(resolved, std::move(operands), scope);
+}
+
+void coerce_expression(Expression& expression, types::Type type, Scope& scope,
+                       CastContext context) {
+  if (expression.kind == ExpressionKind::kParameter && expression.type.oid == types::kUnknown) {
+    infer_parameter_type(expression, type.oid, context, scope);
+  }
+  const Oid source = expression.type.oid;
+  const bool is_explicit = context == CastContext::kExplicit;
+  if (expression.type == type ||
+      (source == type.oid && type.typmod == types::kNoTypmod && !is_explicit)) {
+    return;
+  }
+  if (!types::can_cast(source, type.oid, context)) {
+    throw Error(sql_state::kCannotCoerce, "cannot cast type {} to {}", types::format_type(source),
+                types::format_type(type.oid));
+  }
+  if (expression.kind == ExpressionKind::kConstant) {
+    fold_cast(expression, type, context, scope.state.environment);
+  }
+  if (expression.type != type) {
+    expression = make_expression(ExpressionKind::kCast, type, std::move(expression));
+    expression.is_explicit = is_explicit;
+  }
+}
+
+void coerce_argument(Expression& expression, types::Type type, std::string_view construct,
+                     Scope& scope) {
+  if (!types::can_cast(expression.type.oid, type.oid, CastContext::kAssignment)) {
+    throw Error(sql_state::kDatatypeMismatch, "argument of {} must be type {}, not type {}",
+                construct, format_type(type), types::format_type(expression.type.oid));
+  }
+  coerce_expression(expression, type, scope, CastContext::kAssignment);
+}
+
+void coerce_to_column(Expression& expression, const catalog::Column& column, Scope& scope) {
+  if (!types::can_cast(expression.type.oid, column.type.oid, CastContext::kAssignment)) {
+    throw Error(sql_state::kDatatypeMismatch,
+                "column \"{}\" is of type {} but expression is of type {}", column.name,
+                types::format_type(column.type.oid), types::format_type(expression.type.oid))
+        .with_hint("You will need to rewrite or cast the expression.");
+  }
+  coerce_expression(expression, column.type, scope, CastContext::kAssignment);
+}
+
+void coerce_unknown_to_text(Expression& expression, Scope& scope) {
+  if (expression.kind == ExpressionKind::kParameter) {
+    expression.type = scope.state.parameter_types[expression.index];
+  }
+  if (expression.type.oid == types::kUnknown) {
+    coerce_expression(expression, types::kText, scope);
+  }
+}
+
+types::Type coerce_to_common_type(std::span<Expression* const> expressions,
+                                  std::string_view construct, Scope& scope) {
+  std::vector<types::Type> input_types;
+  for (const Expression* expression : expressions) {
+    input_types.push_back(expression->type);
+  }
+  const types::Type type = types::select_common_type(input_types, construct);
+  for (Expression* expression : expressions) {
+    coerce_expression(*expression, type, scope);
+  }
+  return type;
+}
+
+types::Type coerce_to_common_type(std::span<Expression> expressions, std::string_view construct,
+                                  Scope& scope) {
+  std::vector<Expression*> pointers;
+  for (Expression& expression : expressions) {
+    pointers.push_back(&expression);
+  }
+  return coerce_to_common_type(pointers, construct, scope);
+}
+
+Expression SharedOperands::add_operand(Expression operand) {
+  if (operand.kind == ExpressionKind::kConstant || operand.kind == ExpressionKind::kParameter ||
+      operand.kind == ExpressionKind::kVariable) {
+    return operand;
+  }
+  Expression variable = allocate_variable_for(operand, scope_);
+  operands_.emplace_back(variable.index, std::move(operand));
+  return variable;
+}
+
+Expression SharedOperands::wrap_body(Expression body) {
+  for (; !operands_.empty(); operands_.pop_back()) {
+    auto& [variable, operand] = operands_.back();
+    const types::Type type = body.type;
+    body = make_expression(ExpressionKind::kLet, type, std::move(operand), std::move(body));
+    body.index = variable;
+  }
+  return body;
+}
+
+}  // namespace walshift::sql

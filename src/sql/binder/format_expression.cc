@@ -1,0 +1,204 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <map>
+
+#include "common/error.h"
+#include "sql/binder/binder.h"
+#include "sql/binder/column_name.h"
+#include "types/identifier.h"
+
+namespace walshift::sql {
+namespace {
+
+std::string format_qualified_name(const Node& names) {
+  std::vector<std::string> parts;
+  for (const Node& name : names) {
+    parts.push_back(types::quote_identifier(name.get_string()));
+  }
+  return fmt::to_string(fmt::join(parts, "."));
+}
+
+// Writes parentheses around every operator, so that precedence never matters.
+class ExpressionFormatter {
+ public:
+  ExpressionFormatter(std::string_view old_column_name, std::string_view new_column_name)
+      : old_column_name_(old_column_name), new_column_name_(new_column_name) {}
+
+  std::string format_node(const Node& node) const {
+    using Self = ExpressionFormatter;
+    static const std::map<std::string_view, std::string (Self::*)(const Node&) const> kFormatters{
+        {"A_ArrayExpr", &Self::format_array},
+        {"A_Const", &Self::format_constant},
+        {"A_Expr", &Self::format_operator},
+        {"A_Indirection", &Self::format_indirection},
+        {"BoolExpr", &Self::format_boolean_operator},
+        {"BooleanTest", &Self::format_test},
+        {"CaseExpr", &Self::format_case},
+        {"CoalesceExpr", &Self::format_keyword_call},
+        {"CollateClause", &Self::format_collation},
+        {"ColumnRef", &Self::format_column},
+        {"FuncCall", &Self::format_function_call},
+        {"MinMaxExpr", &Self::format_keyword_call},
+        {"NamedArgExpr", &Self::format_named_argument},
+        {"NullTest", &Self::format_test},
+        {"RowExpr", &Self::format_keyword_call},
+        {"SQLValueFunction", &Self::format_value_function},
+        {"TypeCast", &Self::format_cast},
+    };
+    if (!node) {
+      return {};
+    }
+    const auto entry = kFormatters.find(node.get_type());
+    if (entry == kFormatters.end()) {
+      throw_unsupported(fmt::format("{} in a stored expression",
+                                    node.has_type("SubLink") ? "a subquery" : node.get_type()));
+    }
+    return (this->*entry->second)(node);
+  }
+
+ private:
+  std::vector<std::string> format_elements(const Node& list) const {
+    std::vector<std::string> elements;
+    for (const Node& node : list) {
+      elements.push_back(format_node(node));
+    }
+    return elements;
+  }
+
+  std::string format_list(const Node& list, std::string_view separator = ", ") const {
+    return fmt::to_string(fmt::join(format_elements(list), separator));
+  }
+
+  std::string format_array(const Node& node) const {
+    return "ARRAY[" + format_list(node["elements"]) + "]";
+  }
+
+  std::string format_constant(const Node& node) const {
+    if (node["bsval"]) {
+      throw_unsupported("a bit string constant");
+    }
+    return node["ival"]      ? std::to_string(node["ival"]["ival"].get_integer())
+           : node["fval"]    ? node["fval"]["fval"].get_string()
+           : node["sval"]    ? types::quote_literal(node["sval"]["sval"].get_string())
+           : node["boolval"] ? fmt::format("{}", node["boolval"]["boolval"].get_boolean())
+                             : "NULL";
+  }
+
+  std::string format_column(const Node& node) const {
+    const Node& field = node["fields"].at(node["fields"].size() - 1);
+    if (!field.has_type("String")) {
+      throw_unsupported("* in a stored expression");
+    }
+    const std::string_view name = field.get_string();
+    return types::quote_identifier(name == old_column_name_ ? new_column_name_ : name);
+  }
+
+  std::string format_operator(const Node& node) const {
+    const std::string& kind = node["kind"].get_string();
+    std::string name = node["name"].get_strings().back();
+    const std::string left = format_node(node["lexpr"]);
+    std::string right = kind == "AEXPR_IN"               ? "(" + format_list(node["rexpr"]) + ")"
+                        : node["rexpr"].has_type("List") ? format_list(node["rexpr"], " AND ")
+                                                         : format_node(node["rexpr"]);
+    if (kind == "AEXPR_NULLIF") {
+      return fmt::format("NULLIF({}, {})", left, right);
+    }
+    if (kind == "AEXPR_OP_ANY" || kind == "AEXPR_OP_ALL") {
+      right = fmt::format("{} ({})", kind.substr(kind.size() - 3), right);
+    } else if (kind.ends_with("DISTINCT")) {
+      name = kind == "AEXPR_DISTINCT" ? "IS DISTINCT FROM" : "IS NOT DISTINCT FROM";
+    }
+    return fmt::format("({}{}{} {})", left, left.empty() ? "" : " ", name, right);
+  }
+
+  std::string format_indirection(const Node& node) const {
+    std::string text = "(" + format_node(node["arg"]) + ")";
+    for (const Node& step : node["indirection"]) {
+      if (step.has_type("A_Indices")) {
+        text += fmt::format("[{}{}{}]", format_node(step["lidx"]), step["is_slice"] ? ":" : "",
+                            format_node(step["uidx"]));
+      } else {
+        text += step.has_type("A_Star") ? ".*" : "." + types::quote_identifier(step.get_string());
+      }
+    }
+    return text;
+  }
+
+  std::string format_boolean_operator(const Node& node) const {
+    const std::string& operation = node["boolop"].get_string();
+    return fmt::format("({}{})", operation == "NOT_EXPR" ? "NOT " : "",
+                       format_list(node["args"], operation == "AND_EXPR" ? " AND " : " OR "));
+  }
+
+  std::string format_test(const Node& node) const {
+    const std::string& test =
+        node[node.has_type("NullTest") ? "nulltesttype" : "booltesttype"].get_string();
+    return fmt::format("({} {})", format_node(node["arg"]),
+                       absl::StrReplaceAll(test, {{"_", " "}}));
+  }
+
+  std::string format_case(const Node& node) const {
+    std::string text = node["arg"] ? "CASE " + format_node(node["arg"]) : "CASE";
+    for (const Node& branch : node["args"]) {
+      text += fmt::format(" WHEN {} THEN {}", format_node(branch["expr"]),
+                          format_node(branch["result"]));
+    }
+    return text + (node["defresult"] ? " ELSE " + format_node(node["defresult"]) : "") + " END";
+  }
+
+  std::string format_keyword_call(const Node& node) const {
+    return fmt::format("{}({})", absl::AsciiStrToUpper(derive_column_name(node)),
+                       format_list(node["args"]));
+  }
+
+  std::string format_collation(const Node& node) const {
+    return fmt::format("({} COLLATE {})", format_node(node["arg"]),
+                       format_qualified_name(node["collname"]));
+  }
+
+  std::string format_function_call(const Node& node) const {
+    if (node["agg_star"] || node["agg_distinct"] || node["agg_order"] || node["agg_filter"] ||
+        node["over"]) {
+      throw Error(sql_state::kGroupingError,
+                  "aggregate and window functions are not allowed in a stored expression");
+    }
+    std::vector<std::string> arguments = format_elements(node["args"]);
+    if (node["func_variadic"]) {
+      arguments.back() = "VARIADIC " + arguments.back();
+    }
+    return fmt::format("{}({})", format_qualified_name(node["funcname"]),
+                       fmt::join(arguments, ", "));
+  }
+
+  std::string format_named_argument(const Node& node) const {
+    return types::quote_identifier(node["name"].get_string()) + " => " + format_node(node["arg"]);
+  }
+
+  std::string format_value_function(const Node& node) const {
+    const std::string name = absl::AsciiStrToUpper(get_value_function_name(node));
+    const int64_t precision = node["typmod"].get_integer();
+    return precision < 0 ? name : fmt::format("{}({})", name, precision);
+  }
+
+  std::string format_cast(const Node& node) const {
+    const types::Type type = resolve_type_name(node["typeName"]);
+    const std::string operand = format_node(node["arg"]);
+    // "character" without a length would be read back as character(1).
+    return fmt::format("{}::{}", node["arg"]["sval"] ? operand : "(" + operand + ")",
+                       type == types::kBpchar ? "bpchar" : format_type(type));
+  }
+
+  std::string_view old_column_name_;
+  std::string_view new_column_name_;
+};
+
+}  // namespace
+
+std::string format_expression(const Node& expression, std::string_view old_column_name,
+                              std::string_view new_column_name) {
+  return ExpressionFormatter(old_column_name, new_column_name).format_node(expression);
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,359 @@
+#include <algorithm>
+
+#include "sql/binder/column_name.h"
+#include "sql/binder/query_binder.h"
+#include "sql/virtual_table.h"
+
+namespace walshift::sql {
+namespace {
+
+using transaction::WaitPolicy;
+
+FromItem bind_from_item(const Node& node, Scope& scope);
+
+void add_aliased_relation(ScopeRelation relation, const Node& alias, Scope& scope) {
+  if (alias) {
+    relation.schema_name.clear();
+    relation.name = alias["aliasname"].get_string();
+    apply_column_aliases(alias["colnames"], relation.name, relation.columns);
+  }
+  scope.add_relation(std::move(relation));
+}
+
+// Returns how to lock the relation that was added last, or nullopt if no locking clause covers it.
+std::optional<WaitPolicy> find_wait_policy(const Scope& scope) {
+  std::optional<WaitPolicy> policy;
+  if (scope.select == nullptr) {
+    return policy;
+  }
+  const auto names_relation = [&](const Node& relation) {
+    return relation["relname"].get_string() == scope.relations.back().name;
+  };
+  for (const Node& clause : (*scope.select)["lockingClause"]) {
+    if (clause["lockedRels"] && std::ranges::none_of(clause["lockedRels"], names_relation)) {
+      continue;
+    }
+    const std::string& name = clause["waitPolicy"].get_string();
+    if (name == "LockWaitError") {
+      return WaitPolicy::kError;
+    }
+    policy = name == "LockWaitSkip" ? WaitPolicy::kSkip : policy.value_or(WaitPolicy::kWait);
+  }
+  return policy;
+}
+
+std::optional<FromItem> bind_common_table_reference(const Node& node, Scope& scope) {
+  using State = ScopeCommonTable::State;
+  const std::string& name = node["relname"].get_string();
+  bool is_in_subquery = false;
+  for (Scope* owner = &scope; owner != nullptr && !node["schemaname"]; owner = owner->parent) {
+    is_in_subquery |= owner->is_in_subquery_expression;
+    for (ScopeCommonTable& entry : owner->common_tables) {
+      if (entry.table->name != name || entry.state == State::kHidden) {
+        continue;
+      }
+      const bool is_bound = entry.state == State::kBound;
+      if (!is_bound && (entry.state == State::kUnbound || is_in_subquery ||
+                        std::exchange(entry.is_recursive, true))) {
+        throw Error(sql_state::kInvalidRecursion, "invalid reference to recursive query \"{}\"",
+                    name)
+            .with_hint(
+                "Before the end of its definition, it may appear only once, in the FROM clause of "
+                "the right operand of its UNION.");
+      }
+      ScopeRelation relation{.name = name, .columns = entry.columns};
+      const VariableRange variables = scope.allocate_columns(relation.columns);
+      add_aliased_relation(std::move(relation), node["alias"], scope);
+      return FromItem{.kind = is_bound ? FromKind::kCommonTable : FromKind::kWorkingTable,
+                      .variables = variables,
+                      .common_table = entry.table.get()};
+    }
+  }
+  return std::nullopt;
+}
+
+FromItem bind_named_relation(const Node& node, Scope& scope) {
+  std::optional<FromItem> item = bind_common_table_reference(node, scope);
+  return item ? std::move(*item) : bind_catalog_relation(node, scope);
+}
+
+// Looks up relation.schema_name and relation.name, and on success fills relation.columns.
+std::optional<FromItem> find_catalog_relation(ScopeRelation& relation, Scope& scope) {
+  const BindEnvironment& environment = scope.state.environment;
+  if (const VirtualTable* table =
+          environment.virtual_tables == nullptr
+              ? nullptr
+              : environment.virtual_tables->find_table(relation.schema_name, relation.name)) {
+    for (const VirtualColumn& column : table->columns) {
+      relation.columns.push_back({make_constant(column.type), column.name, table->oid,
+                                  static_cast<int16_t>(relation.columns.size() + 1)});
+    }
+    return FromItem{.kind = FromKind::kVirtualTable,
+                    .variables = scope.allocate_columns(relation.columns),
+                    .virtual_table = table};
+  }
+  const catalog::Relation match =
+      environment.catalog.resolve_relation(relation.schema_name, relation.name, {});
+  if (!match) {
+    return std::nullopt;
+  }
+  if (match.sequence != nullptr) {
+    throw_unsupported(fmt::format("access to sequence \"{}\" as a table", relation.name));
+  }
+  if (!match.is_table()) {
+    throw Error(sql_state::kWrongObjectType, "\"{}\" is an index", relation.name);
+  }
+  FromItem item{.table = environment.catalog.get_tables().at(match.table->oid)};
+  relation.columns = allocate_table_row(*item.table, item.variables, scope);
+  if (std::ranges::count(scope.state.tables, item.table) == 0) {
+    scope.state.tables.push_back(item.table);
+  }
+  return item;
+}
+
+FromItem bind_subquery_item(const Node& node, Scope& scope) {
+  const ScopedValue visibility(scope.first_visible_relation,
+                               node["lateral"] ? size_t{0} : scope.relations.size());
+  FromItem item{.kind = FromKind::kSubquery, .query = bind_query(node["subquery"], scope)};
+  ScopeRelation relation{.columns = describe_result_columns(*item.query)};
+  item.variables = scope.allocate_columns(relation.columns);
+  add_aliased_relation(std::move(relation), node["alias"], scope);
+  if (find_wait_policy(scope) && !node["subquery"]["valuesLists"]) {
+    throw_unsupported("FOR UPDATE of a subquery");
+  }
+  return item;
+}
+
+// Returns several calls for unnest(a, b), which abbreviates ROWS FROM (unnest(a), unnest(b)).
+std::vector<Expression> bind_function_entry(const Node& node, Scope& scope) {
+  if (!node.has_type("FuncCall") || derive_column_name(node) != "unnest" ||
+      node["args"].size() < 2) {
+    return make_list(bind_table_function(node, scope));
+  }
+  std::vector<Expression> calls = bind_expressions(node["args"], scope);
+  for (Expression& call : calls) {
+    const ResolvedFunction resolved =
+        scope.state.environment.functions.resolve_function("unnest", {&call.type, 1});
+    call = make_call(resolved, make_list(std::move(call)), scope);
+  }
+  return calls;
+}
+
+FromItem bind_function_item(const Node& node, Scope& scope) {
+  const ScopedValue clause(scope.clause, {"functions in FROM"});
+  FromItem item{.kind = FromKind::kFunction, .has_ordinality = node["ordinality"].get_boolean()};
+  const Node& entries = node["functions"];
+  ScopeRelation relation{.name = derive_column_name(entries.at(0).at(0))};
+  for (const Node& entry : entries) {
+    if (node["coldeflist"] || entry.at(1)) {
+      throw_unsupported("a column definition list");
+    }
+    std::vector<Expression> calls = bind_function_entry(entry.at(0), scope);
+    const std::string column_name = node["alias"] && entries.size() == 1 && calls.size() == 1
+                                        ? node["alias"]["aliasname"].get_string()
+                                        : derive_column_name(entry.at(0));
+    for (Expression& call : calls) {
+      const uint32_t offset = relation.columns.size();
+      std::ranges::move(describe_function_columns(call, column_name),
+                        std::back_inserter(relation.columns));
+      item.functions.push_back(
+          {std::move(call), {offset, static_cast<uint32_t>(relation.columns.size() - offset)}});
+    }
+  }
+  if (item.has_ordinality) {
+    relation.columns.push_back({make_constant(types::kInt8), "ordinality"});
+  }
+  item.variables = scope.allocate_columns(relation.columns);
+  for (RowFunction& function : item.functions) {
+    function.variables.first += item.variables.first;
+  }
+  add_aliased_relation(std::move(relation), node["alias"], scope);
+  return item;
+}
+
+OutputColumn extract_join_column(std::vector<OutputColumn>& columns, std::string_view name,
+                                 std::string_view side) {
+  const OutputColumn* match = find_column_by_name(columns, name);
+  if (match == nullptr) {
+    throw Error(sql_state::kUndefinedColumn,
+                "column \"{}\" specified in USING clause does not exist in {} table", name, side);
+  }
+  OutputColumn column = *match;
+  columns.erase(columns.begin() + (match - columns.data()));
+  return column;
+}
+
+// Sets the condition of a USING or NATURAL join, removes the compared columns from `left` and
+// `right`, and returns them merged.
+std::vector<OutputColumn> merge_join_columns(const Node& node, std::vector<OutputColumn>& left,
+                                             std::vector<OutputColumn>& right, FromItem& join,
+                                             Scope& scope) {
+  std::vector<std::string> names = node["usingClause"].get_strings();
+  for (const OutputColumn& column : left) {
+    if (node["isNatural"] && find_column_by_name(right, column.name) != nullptr) {
+      names.push_back(column.name);
+    }
+  }
+  std::vector<OutputColumn> merged;
+  std::vector<Expression> conditions;
+  for (const std::string& name : names) {
+    if (find_column_by_name(merged, name) != nullptr) {
+      throw Error(sql_state::kDuplicateColumn,
+                  "column name \"{}\" appears more than once in USING clause", name);
+    }
+    OutputColumn first = extract_join_column(left, name, "left");
+    OutputColumn second = extract_join_column(right, name, "right");
+    std::vector<Expression> operands = make_list(first.expression, second.expression);
+    const types::Type type = coerce_to_common_type(
+        std::array{&first.expression, &second.expression}, "JOIN/USING", scope);
+    conditions.push_back(make_operator("=", std::move(operands), scope));
+    if (join.join_kind == JoinKind::kFull) {
+      merged.push_back(
+          {make_expression(ExpressionKind::kCoalesce, type, first.expression, second.expression),
+           name});
+    } else {
+      merged.push_back(join.join_kind == JoinKind::kRight ? second : first);
+    }
+  }
+  if (!conditions.empty()) {
+    join.condition = make_junction(ExpressionKind::kAnd, std::move(conditions));
+  }
+  return merged;
+}
+
+// Adds the relation of a join that merges columns or has an alias. The operands are the relations
+// from `left_index` and from `right_index` on.
+void add_join_relation(const Node& node, size_t left_index, size_t right_index, FromItem& join,
+                       Scope& scope) {
+  std::vector<OutputColumn> left = scope.list_columns(left_index);
+  std::vector<OutputColumn> right = scope.list_columns(right_index);
+  left.resize(left.size() - right.size());
+  ScopeRelation relation{.columns = merge_join_columns(node, left, right, join, scope)};
+  if (node["join_using_alias"]) {
+    add_aliased_relation(relation, node["join_using_alias"], scope);
+  }
+  std::ranges::move(left, std::back_inserter(relation.columns));
+  std::ranges::move(right, std::back_inserter(relation.columns));
+  if (node["alias"]) {
+    scope.relations.resize(left_index);
+  }
+  for (ScopeRelation& operand : std::span(scope.relations).subspan(left_index)) {
+    operand.exposes_columns = false;
+  }
+  add_aliased_relation(std::move(relation), node["alias"], scope);
+}
+
+FromItem bind_join(const Node& node, Scope& scope) {
+  scope.count_join();
+  const std::string& type = node["jointype"].get_string();
+  FromItem join{.kind = FromKind::kJoin,
+                .join_kind = type == "JOIN_INNER"   ? JoinKind::kInner
+                             : type == "JOIN_LEFT"  ? JoinKind::kLeft
+                             : type == "JOIN_RIGHT" ? JoinKind::kRight
+                                                    : JoinKind::kFull};
+  const size_t left_index = scope.relations.size();
+  join.children.push_back(bind_from_item(node["larg"], scope));
+  const size_t right_index = scope.relations.size();
+  const auto set_left_referenceable = [&](bool is_referenceable) {
+    for (size_t index = left_index; index < right_index; ++index) {
+      scope.relations[index].is_referenceable = is_referenceable;
+    }
+  };
+  set_left_referenceable(join.join_kind == JoinKind::kInner || join.join_kind == JoinKind::kLeft);
+  join.children.push_back(bind_from_item(node["rarg"], scope));
+  set_left_referenceable(true);
+
+  const ScopedValue visibility(scope.first_visible_relation, left_index);
+  join.condition = bind_clause(node["quals"], {"JOIN/ON"}, scope);
+  if (node["usingClause"] || node["isNatural"] || node["alias"]) {
+    add_join_relation(node, left_index, right_index, join, scope);
+  }
+  return join;
+}
+
+FromItem bind_from_item(const Node& node, Scope& scope) {
+  static const std::map<std::string_view, FromItem (*)(const Node&, Scope&)> kBinders{
+      {"JoinExpr", bind_join},
+      {"RangeFunction", bind_function_item},
+      {"RangeSubselect", bind_subquery_item},
+      {"RangeVar", bind_named_relation},
+  };
+  const auto entry = kBinders.find(node.get_type());
+  if (entry == kBinders.end()) {
+    throw_unsupported(node.has_type("RangeTableSample") ? "TABLESAMPLE" : "XMLTABLE");
+  }
+  return bind_with_position(node, [&] { return entry->second(node, scope); });
+}
+
+}  // namespace
+
+std::optional<FromItem> bind_from_clause(const Node& list, Scope& scope) {
+  std::optional<FromItem> from;
+  for (const Node& node : list) {
+    FromItem item = bind_from_item(node, scope);
+    if (!from) {
+      from = std::move(item);
+      continue;
+    }
+    scope.count_join();
+    FromItem join{.kind = FromKind::kJoin};
+    join.children.push_back(std::move(*from));
+    join.children.push_back(std::move(item));
+    from = std::move(join);
+  }
+  return from;
+}
+
+void apply_column_aliases(const Node& aliases, std::string_view relation_name,
+                          std::span<OutputColumn> columns) {
+  if (aliases.size() > columns.size()) {
+    throw Error(sql_state::kInvalidColumnReference,
+                "table \"{}\" has {} columns available but {} columns specified", relation_name,
+                columns.size(), aliases.size());
+  }
+  for (size_t index = 0; index < aliases.size(); ++index) {
+    columns[index].name = aliases.at(index).get_string();
+  }
+}
+
+FromItem bind_catalog_relation(const Node& node, Scope& scope) {
+  if (node["catalogname"]) {
+    throw_unsupported("a table reference with a database name");
+  }
+  const std::string& name = node["relname"].get_string();
+  const std::span<const std::string> search_path = scope.state.environment.search_path;
+  std::vector<std::string> schema_names(search_path.begin(), search_path.end());
+  if (node["schemaname"]) {
+    schema_names = {node["schemaname"].get_string()};
+  } else if (std::ranges::count(schema_names, "pg_catalog") == 0) {
+    schema_names.insert(schema_names.begin(), "pg_catalog");
+  }
+  for (const std::string& schema_name : schema_names) {
+    ScopeRelation relation{schema_name, name};
+    if (std::optional<FromItem> item = find_catalog_relation(relation, scope)) {
+      add_aliased_relation(std::move(relation), node["alias"], scope);
+      if (const std::optional<WaitPolicy> policy = find_wait_policy(scope); policy && item->table) {
+        item->locks_rows = true;
+        item->wait_policy = *policy;
+      }
+      return std::move(*item);
+    }
+  }
+  throw Error(sql_state::kUndefinedTable, "relation \"{}{}\" does not exist",
+              node["schemaname"] ? schema_names[0] + "." : "", name);
+}
+
+std::vector<OutputColumn> allocate_table_row(const catalog::Table& table, VariableRange& variables,
+                                             Scope& scope) {
+  std::vector<OutputColumn> columns;
+  for (const catalog::Column& column : table.columns) {
+    columns.push_back({make_constant(column.type), column.name, table.oid, column.number});
+  }
+  variables = scope.allocate_columns(columns);
+  std::erase_if(columns, [&](const OutputColumn& column) {
+    return table.get_column(column.attnum).is_dropped;
+  });
+  return columns;
+}
+
+}  // namespace walshift::sql

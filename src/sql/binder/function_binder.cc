@@ -1,0 +1,305 @@
+#include <algorithm>
+
+#include "sql/binder/column_name.h"
+#include "sql/binder/expression_binder.h"
+#include "sql/binder/grouping.h"
+#include "sql/binder/record.h"
+
+namespace walshift::sql {
+namespace {
+
+const std::string& get_function_name(const Node& node) {
+  return get_builtin_name(node["funcname"], sql_state::kUndefinedFunction);
+}
+
+std::vector<Expression> bind_arguments(const Node& node, Scope& scope) {
+  std::vector<Expression> arguments;
+  for (const Node& argument : node["args"]) {
+    arguments.push_back(
+        bind_expression(argument.has_type("NamedArgExpr") ? argument["arg"] : argument, scope));
+  }
+  return arguments;
+}
+
+// Returns an empty list if all arguments are positional.
+std::vector<std::string> list_argument_names(const Node& node) {
+  constexpr size_t kMaximumArgumentCount = 100;
+  if (node["args"].size() > kMaximumArgumentCount) {
+    throw Error(sql_state::kProgramLimitExceeded,
+                "cannot pass more than {} arguments to a function", kMaximumArgumentCount);
+  }
+  std::vector<std::string> names;
+  bool has_names = false;
+  for (const Node& argument : node["args"]) {
+    if (argument.has_type("NamedArgExpr")) {
+      const std::string& name = argument["name"].get_string();
+      if (std::ranges::count(names, name) > 0) {
+        throw Error(sql_state::kSyntaxError, "argument name \"{}\" used more than once", name);
+      }
+      names.push_back(name);
+      has_names = true;
+    } else if (has_names) {
+      throw Error(sql_state::kSyntaxError, "positional argument cannot follow named argument");
+    } else {
+      names.emplace_back();
+    }
+  }
+  return has_names ? names : std::vector<std::string>();
+}
+
+Expression resolve_call(const Node& node, std::vector<Expression> arguments, Scope& scope) {
+  const std::string& name = get_function_name(node);
+  const std::vector<std::string> names = list_argument_names(node);
+  // A type name with one argument, such as text(1), is a cast.
+  if (const types::TypeInfo* type = types::find_type_by_name(name);
+      type != nullptr && type->category != types::Category::kPseudo && arguments.size() == 1 &&
+      names.empty() &&
+      types::can_cast(arguments[0].type.oid, type->oid, types::CastContext::kExplicit)) {
+    coerce_expression(arguments[0], type->oid, scope, types::CastContext::kExplicit);
+    return std::move(arguments[0]);
+  }
+  const ResolvedFunction resolved = scope.state.environment.functions.resolve_function(
+      name, list_types(arguments), names, node["func_variadic"].get_boolean());
+  return make_call(resolved, std::move(arguments), scope);
+}
+
+// Throws 42809 if a call that is not an aggregate has aggregate syntax.
+void reject_aggregate_syntax(const Node& node) {
+  static constexpr std::pair<std::string_view, std::string_view> kSyntax[] = {
+      {"agg_star", "*"},
+      {"agg_distinct", "DISTINCT"},
+      {"agg_order", "ORDER BY"},
+      {"agg_filter", "FILTER"},
+      {"over", "OVER"}};
+  for (const auto& [field_name, syntax] : kSyntax) {
+    if (node[field_name]) {
+      throw Error(sql_state::kWrongObjectType, "{} specified, but {} is not an aggregate function",
+                  syntax, get_function_name(node));
+    }
+  }
+}
+
+Expression bind_plain_call(const Node& node, Scope& scope) {
+  Expression call = resolve_call(node, bind_arguments(node, scope), scope);
+  reject_aggregate_syntax(node);
+  return call;
+}
+
+Expression bind_aggregate_function(const Node& node, Scope& scope) {
+  Expression call = resolve_call(node, bind_arguments(node, scope), scope);
+  if (call.arguments.empty() && !node["agg_star"]) {
+    throw Error(sql_state::kWrongObjectType,
+                "{}(*) must be used to call a parameterless aggregate function",
+                call.function->name);
+  }
+  return call;
+}
+
+Expression make_result_reference(const Expression& call, VariableIndex variable) {
+  return {.kind = ExpressionKind::kVariable, .type = call.type, .index = variable};
+}
+
+bool are_aggregates_equal(const AggregateCall& left, const AggregateCall& right) {
+  return are_expressions_equal(left.call, right.call) && left.is_distinct == right.is_distinct &&
+         left.filter.has_value() == right.filter.has_value() &&
+         (!left.filter || are_expressions_equal(*left.filter, *right.filter)) &&
+         std::ranges::equal(left.order_by, right.order_by, [](auto& first, auto& second) {
+           return first.is_descending == second.is_descending &&
+                  first.nulls_first == second.nulls_first &&
+                  are_expressions_equal(first.expression, second.expression);
+         });
+}
+
+bool is_volatile(const Expression& expression) {
+  return contains_node(expression, [](const Expression& node) {
+    return node.function != nullptr && node.function->volatility == Volatility::kVolatile;
+  });
+}
+
+// Not inlined, because bind_function_call recurses and its stack frame must stay small.
+[[gnu::noinline]] Expression bind_aggregate(const Node& node, Scope& scope) {
+  const Clause enclosing_clause = scope.clause;
+  const ScopedValue clause(scope.clause, {"aggregate function arguments"});
+  AggregateCall aggregate{.call = bind_aggregate_function(node, scope),
+                          .is_distinct = node["agg_distinct"].get_boolean(),
+                          .filter = bind_clause(node["agg_filter"], {"FILTER"}, scope)};
+  std::vector<Expression> inputs = aggregate.call.arguments;
+  for (const Node& sort_by : node["agg_order"]) {
+    SortKey& key = aggregate.order_by.emplace_back(bind_sort_direction(sort_by));
+    key.expression = bind_typed_expression(sort_by["node"], scope);
+    const auto is_key = [&](const Expression& argument) {
+      return are_expressions_equal(argument, key.expression) ||
+             (argument.kind == ExpressionKind::kCast && !argument.is_explicit &&
+              are_expressions_equal(argument.arguments[0], key.expression));
+    };
+    if (aggregate.is_distinct && std::ranges::none_of(aggregate.call.arguments, is_key)) {
+      throw Error(
+          sql_state::kInvalidColumnReference,
+          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    }
+    inputs.push_back(key.expression);
+  }
+  if (aggregate.filter) {
+    inputs.push_back(*aggregate.filter);
+  }
+  if (reads_only_outer_columns(inputs, scope)) {
+    throw_unsupported("an aggregate over the columns of an outer query");
+  }
+  if (!enclosing_clause.allows_aggregates) {
+    throw Error(sql_state::kGroupingError, "aggregate functions are not allowed in {}",
+                enclosing_clause.name);
+  }
+  std::vector<AggregateCall>& aggregates = scope.query->aggregates;
+  for (const AggregateCall& other : aggregates) {
+    if (are_aggregates_equal(other, aggregate) && std::ranges::none_of(inputs, is_volatile)) {
+      return make_result_reference(other.call, other.variable);
+    }
+  }
+  aggregate.variable = scope.allocate_variable(aggregate.call.type);
+  aggregates.push_back(std::move(aggregate));
+  return make_result_reference(aggregates.back().call, aggregates.back().variable);
+}
+
+[[gnu::noinline]] Expression bind_window_call(const Node& node, Scope& scope) {
+  const std::string& name = get_function_name(node);
+  if (!node["over"]) {
+    throw Error(sql_state::kWrongObjectType, "window function {} requires an OVER clause", name);
+  }
+  if (!scope.clause.allows_windows) {
+    throw Error(sql_state::kWindowingError, "window functions are not allowed in {}",
+                scope.clause.name);
+  }
+  if (node["agg_distinct"] || node["agg_order"]) {
+    throw_unsupported("DISTINCT or ORDER BY in the arguments of a window function");
+  }
+  const ScopedValue clause(scope.clause,
+                           {.name = "window function calls", .allows_aggregates = true});
+  WindowCall window;
+  if (is_window_function(name)) {
+    if (node["agg_filter"]) {
+      throw_unsupported("FILTER for a non-aggregate window function");
+    }
+    window = resolve_window_function(name, bind_expressions(node["args"], scope), scope);
+  } else {
+    window.call = bind_aggregate_function(node, scope);
+    window.filter = bind_clause(node["agg_filter"], {"FILTER"}, scope);
+  }
+  bind_window_definition(node["over"], window, scope);
+  window.variable = scope.allocate_variable(window.call.type);
+  const WindowCall& added = scope.query->windows.emplace_back(std::move(window));
+  return make_result_reference(added.call, added.variable);
+}
+
+// Moves a set-returning call of the select list to the query, and returns its current row.
+[[gnu::noinline]] Expression add_row_function(Expression& call, Scope& scope) {
+  if (!scope.clause.allows_row_functions) {
+    throw_unsupported(fmt::format("a set-returning function in {}", scope.clause.name));
+  }
+  std::vector<RowFunction>& functions = scope.query->row_functions;
+  for (const RowFunction& other : functions) {
+    if (reads_variables(call, other.variables)) {
+      throw_unsupported("a set-returning function in the arguments of another");
+    }
+  }
+  std::vector<OutputColumn> columns = describe_function_columns(call, {});
+  const VariableRange variables = scope.allocate_columns(columns, /*is_from_item=*/false);
+  const auto equal = std::ranges::find_if(functions, [&](const RowFunction& other) {
+    return are_expressions_equal(other.call, call) && !is_volatile(call);
+  });
+  if (equal == functions.end()) {
+    functions.push_back({std::move(call), variables});
+  } else {
+    for (size_t index = 0; index < columns.size(); ++index) {
+      columns[index].expression.index = equal->variables.first + index;
+    }
+  }
+  return columns.size() == 1 ? std::move(columns[0].expression) : make_record(std::move(columns));
+}
+
+bool is_plain_call(const Node& node, const Scope& scope) {
+  if (node["agg_within_group"]) {
+    throw_unsupported("WITHIN GROUP");
+  }
+  const std::string& name = get_function_name(node);
+  return !is_window_function(name) && !scope.state.environment.functions.is_aggregate(name);
+}
+
+}  // namespace
+
+Expression bind_function_call(const Node& node, Scope& scope) {
+  if (!is_plain_call(node, scope)) {
+    return node["over"] || is_window_function(get_function_name(node))
+               ? bind_window_call(node, scope)
+               : bind_aggregate(node, scope);
+  }
+  Expression call = bind_plain_call(node, scope);
+  if (call.function != nullptr && call.function->is_set_returning()) {
+    return add_row_function(call, scope);
+  }
+  return call;
+}
+
+Expression bind_table_function(const Node& node, Scope& scope) {
+  return bind_with_position(node, [&] {
+    return node.has_type("FuncCall") && is_plain_call(node, scope)
+               ? bind_plain_call(node, scope)
+               : bind_typed_expression(node, scope);
+  });
+}
+
+Expression bind_value_function(const Node& node, Scope& scope) {
+  std::string name = get_value_function_name(node);
+  const Oid time_type = name == "current_timestamp" ? types::kTimestamptz
+                        : name == "localtimestamp"  ? types::kTimestamp
+                        : name == "current_date"    ? types::kDate
+                        : name == "localtime"       ? types::kTime
+                                                    : kInvalidOid;
+  if (time_type != kInvalidOid) {
+    name = "now";
+  } else if (name == "current_time") {
+    throw_unsupported("CURRENT_TIME");
+  } else if (name == "current_role" || name == "user") {
+    name = "current_user";
+  } else if (name == "current_catalog") {
+    name = "current_database";
+  }
+  Expression call =
+      make_call(scope.state.environment.functions.resolve_function(name, {}), {}, scope);
+  if (time_type != kInvalidOid) {
+    constexpr int32_t kMaximumPrecision = 6;
+    coerce_expression(
+        call, {time_type, std::min<int32_t>(node["typmod"].get_integer(), kMaximumPrecision)},
+        scope, types::CastContext::kExplicit);
+  }
+  return call;
+}
+
+std::vector<OutputColumn> describe_function_columns(const Expression& call, std::string_view name) {
+  if (call.record_fields == nullptr || call.function == nullptr ||
+      !call.function->is_set_returning()) {
+    return {{make_constant(call.type), std::string(name)}};
+  }
+  std::vector<OutputColumn> columns;
+  for (const RecordField& field : *call.record_fields) {
+    columns.push_back({make_constant(field.type), field.name});
+  }
+  return columns;
+}
+
+SortKey bind_sort_direction(const Node& sort_by) {
+  SortKey key{.is_descending = sort_by["sortby_dir"].get_string() == "SORTBY_DESC"};
+  if (sort_by["useOp"]) {
+    const std::string& name = get_builtin_name(sort_by["useOp"], sql_state::kUndefinedFunction);
+    if (name != "<" && name != ">") {
+      throw Error(sql_state::kWrongObjectType, "operator {} is not a valid ordering operator",
+                  name);
+    }
+    key.is_descending = name == ">";
+  }
+  const std::string& nulls = sort_by["sortby_nulls"].get_string();
+  key.nulls_first =
+      nulls == "SORTBY_NULLS_DEFAULT" ? key.is_descending : nulls == "SORTBY_NULLS_FIRST";
+  return key;
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,329 @@
+#include "sql/binder/modify_binder.h"
+
+#include <algorithm>
+#include <set>
+
+#include "sql/binder/query_binder.h"
+#include "sql/parser/parser.h"
+
+namespace walshift::sql {
+namespace {
+
+using catalog::Column;
+using catalog::Table;
+
+const Column& get_table_column(const Table& table, const std::string& name) {
+  if (const Column* column = table.find_column(name)) {
+    return *column;
+  }
+  throw Error(sql_state::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist", name,
+              table.name);
+}
+
+const Column& get_assigned_column(const Table& table, const Node& target) {
+  if (target["indirection"]) {
+    throw_unsupported("assignment to an array element or a field");
+  }
+  return get_table_column(table, target["name"].get_string());
+}
+
+Expression bind_stored_default(const Column& column, Scope& scope) {
+  return column.default_expression.empty()
+             ? make_constant(column.type)
+             : bind_column_default(*parse_expression(column.default_expression), column,
+                                   scope.state);
+}
+
+Expression bind_column_value(const Node& node, const Column& column, Scope& scope) {
+  return bind_with_position(node, [&] {
+    Expression value = bind_expression(node, scope);
+    coerce_to_column(value, column, scope);
+    return value;
+  });
+}
+
+void check_not_generated_always(const Column& column) {
+  if (column.identity == catalog::Identity::kAlways) {
+    throw Error(sql_state::kGeneratedAlways, "cannot store a non-DEFAULT value in column \"{}\"",
+                column.name)
+        .with_detail(fmt::format("Column \"{}\" is an identity column defined as GENERATED ALWAYS.",
+                                 column.name));
+  }
+}
+
+// Leaves the old row as the only relation of `scope`.
+ModifyTarget bind_target(const Node& node, Scope& scope) {
+  ModifyTarget target{.common_tables = bind_with_clause(node["withClause"], scope)};
+  const Node& relation = node["relation"];
+  const FromItem item =
+      bind_with_position(relation, [&] { return bind_catalog_relation(relation, scope); });
+  if (item.table == nullptr) {
+    throw_unsupported(
+        fmt::format("modification of system relation \"{}\"", relation["relname"].get_string()));
+  }
+  target.table = item.table;
+  target.old_row = target.new_row = item.variables;
+  return target;
+}
+
+// Allocates the new row, binds the checks on it, and makes the target's name refer to it.
+void bind_new_row(ModifyTarget& target, Scope& scope) {
+  const Table& table = *target.table;
+  scope.relations[0].columns = allocate_table_row(table, target.new_row, scope);
+  Scope check_scope(scope.state);
+  check_scope.add_relation({.name = table.name, .columns = scope.relations[0].columns});
+  for (const catalog::CheckConstraint& check : table.checks) {
+    target.checks.push_back(
+        {check.name, *bind_clause(*parse_expression(check.expression), {"CHECK"}, check_scope)});
+  }
+  std::ranges::sort(target.checks, {}, &BoundCheck::name);  // PostgreSQL's evaluation order.
+}
+
+void bind_returning(const Node& node, ModifyTarget& target, Scope& scope) {
+  const ScopedValue clause(scope.clause, {"RETURNING"});
+  target.returning = bind_target_list(node["returningList"], scope);
+  for (OutputColumn& output : target.returning) {
+    coerce_unknown_to_text(output.expression, scope);
+  }
+}
+
+// Returns the value of a SET entry, which is one field of a row in SET (a, b) = (x, y).
+const Node& get_assigned_value(const Node& target) {
+  const Node& value = target["val"];
+  if (!value.has_type("MultiAssignRef")) {
+    return value;
+  }
+  const Node& fields = value["source"]["args"];
+  if (!value["source"].has_type("RowExpr") || std::ranges::any_of(fields, is_star_expansion)) {
+    throw_unsupported("a multiple-column SET whose source is not a list of values");
+  }
+  if (std::cmp_not_equal(fields.size(), value["ncolumns"].get_integer())) {
+    throw Error(sql_state::kSyntaxError, "number of columns does not match number of values");
+  }
+  return fields.at(value["colno"].get_integer() - 1);
+}
+
+std::vector<Assignment> bind_assignments(const Node& list, const Table& table, Scope& scope) {
+  const ScopedValue clause(scope.clause, {"UPDATE"});
+  std::vector<Assignment> assignments;
+  for (const Node& target : list) {
+    const Column& column = get_assigned_column(table, target);
+    const size_t column_index = column.number - 1;
+    if (std::ranges::count(assignments, column_index, &Assignment::column_index) > 0) {
+      throw Error(sql_state::kSyntaxError, "multiple assignments to same column \"{}\"",
+                  column.name);
+    }
+    const Node& value = get_assigned_value(target);
+    if (value.has_type("SetToDefault")) {
+      assignments.push_back({column_index, bind_stored_default(column, scope)});
+    } else {
+      check_not_generated_always(column);
+      assignments.push_back({column_index, bind_column_value(value, column, scope)});
+    }
+  }
+  std::ranges::sort(assignments, {}, &Assignment::column_index);
+  return assignments;
+}
+
+// Returns the column that receives each of the `value_count` values of an inserted row.
+std::vector<const Column*> list_insert_columns(const Node& node, const Table& table,
+                                               size_t value_count) {
+  std::vector<const Column*> columns;
+  for (const Node& target : node["cols"]) {
+    const Column* column = &get_assigned_column(table, target);
+    if (std::ranges::count(columns, column) > 0) {
+      throw Error(sql_state::kDuplicateColumn, "column \"{}\" specified more than once",
+                  column->name);
+    }
+    columns.push_back(column);
+  }
+  for (const Column& column : table.columns) {
+    if (!node["cols"] && !column.is_dropped && columns.size() < value_count) {
+      columns.push_back(&column);
+    }
+  }
+  if (columns.size() != value_count) {
+    throw Error(sql_state::kSyntaxError, "INSERT has more {}",
+                columns.size() < value_count ? "expressions than target columns"
+                                             : "target columns than expressions");
+  }
+  return columns;
+}
+
+// Completes the rows of an INSERT with the defaults, which it binds once each.
+class InsertRowBuilder {
+ public:
+  InsertRowBuilder(const Node& node, const Table& table, Scope& scope)
+      : overriding_(node["override"].get_string()),
+        table_(table),
+        scope_(scope),
+        values_(table.columns.size()),
+        defaults_(table.columns.size()) {}
+
+  void set_value(const Column& column, Expression value) {
+    if (overriding_ == "OVERRIDING_NOT_SET") {
+      check_not_generated_always(column);
+    }
+    if (overriding_ != "OVERRIDING_USER_VALUE" || column.identity == catalog::Identity::kNone) {
+      values_[column.number - 1] = std::move(value);
+    }
+  }
+
+  std::vector<Expression> finish_row() {
+    std::vector<Expression> row;
+    row.reserve(values_.size());
+    for (size_t index = 0; index < values_.size(); ++index) {
+      if (values_[index]) {
+        row.push_back(*std::exchange(values_[index], std::nullopt));
+        continue;
+      }
+      if (!defaults_[index]) {
+        defaults_[index] = bind_stored_default(table_.columns[index], scope_);
+      }
+      row.push_back(*defaults_[index]);
+    }
+    return row;
+  }
+
+ private:
+  std::string_view overriding_;
+  const Table& table_;
+  Scope& scope_;
+  std::vector<std::optional<Expression>> values_;
+  std::vector<std::optional<Expression>> defaults_;
+};
+
+bool is_plain_values_list(const Node& select) {
+  return select["valuesLists"] && !has_query_modifiers(select);
+}
+
+void bind_insert_rows(const Node& node, Insert& insert, Scope& scope) {
+  const ScopedValue visibility(scope.first_visible_relation, scope.relations.size());
+  const ScopedValue clause(scope.clause, {"VALUES"});
+  const Table& table = *insert.target.table;
+  const Node& select = node["selectStmt"];
+  InsertRowBuilder builder(node, table, scope);
+  if (is_plain_values_list(select)) {
+    const Node& rows = select["valuesLists"];
+    check_values_rows(rows);
+    const std::vector<const Column*> columns = list_insert_columns(node, table, rows.at(0).size());
+    for (const Node& row : rows) {
+      for (size_t index = 0; index < columns.size(); ++index) {
+        if (!row.at(index).has_type("SetToDefault")) {
+          builder.set_value(*columns[index],
+                            bind_column_value(row.at(index), *columns[index], scope));
+        }
+      }
+      insert.rows.push_back(builder.finish_row());
+    }
+    return;
+  }
+  if (select) {
+    const std::shared_ptr<Query> source = bind_untyped_query(select, scope);
+    const std::vector<const Column*> columns =
+        list_insert_columns(node, table, source->visible_count);
+    for (size_t index = 0; index < columns.size(); ++index) {
+      if (Expression& output = source->outputs[index].expression;
+          output.type.oid == types::kUnknown) {
+        coerce_to_column(output, *columns[index], scope);
+      }
+    }
+    std::vector<OutputColumn> values = describe_result_columns(*source);
+    insert.source = source;
+    insert.source_row = scope.allocate_columns(values);
+    for (size_t index = 0; index < columns.size(); ++index) {
+      coerce_to_column(values[index].expression, *columns[index], scope);
+      builder.set_value(*columns[index], std::move(values[index].expression));
+    }
+  }
+  insert.rows.push_back(builder.finish_row());
+}
+
+std::vector<Oid> infer_arbiter_indexes(const Node& inference, const Table& table) {
+  std::set<catalog::AttributeNumber> columns;
+  for (const Node& element : inference["indexElems"]) {
+    if (element["expr"] || element["collation"] || element["opclass"]) {
+      throw_unsupported("an expression, collation or operator class in an ON CONFLICT target");
+    }
+    columns.insert(get_table_column(table, element["name"].get_string()).number);
+  }
+  const std::string& constraint_name = inference["conname"].get_string();
+  std::vector<Oid> oids;
+  for (const catalog::Index* index : table.list_indexes()) {
+    const bool matches = !inference ||
+                         std::set(index->columns.begin(), index->columns.end()) == columns ||
+                         (index->constraint_oid != kInvalidOid && index->name == constraint_name);
+    if (index->is_unique && matches) {
+      oids.push_back(index->oid);
+    }
+  }
+  if (oids.empty() && !constraint_name.empty()) {
+    throw Error(sql_state::kUndefinedObject,
+                "unique constraint \"{}\" for table \"{}\" does not exist", constraint_name,
+                table.name);
+  }
+  if (oids.empty() && inference) {
+    throw Error(
+        sql_state::kInvalidColumnReference,
+        "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+  }
+  return oids;
+}
+
+OnConflict bind_on_conflict(const Node& node, const Table& table, Scope& scope) {
+  OnConflict result{infer_arbiter_indexes(node["infer"], table)};
+  // The predicate only admits partial indexes; a complete index satisfies any predicate.
+  bind_clause(node["infer"]["whereClause"],
+              {.name = "index predicates", .allows_subqueries = false}, scope);
+  if (node["action"].get_string() == "ONCONFLICT_NOTHING") {
+    return result;
+  }
+  if (!node["infer"]) {
+    throw Error(sql_state::kSyntaxError,
+                "ON CONFLICT DO UPDATE requires inference specification or constraint name");
+  }
+  scope.add_relation(
+      {.name = "excluded", .columns = allocate_table_row(table, result.excluded_row, scope)});
+  result.assignments = bind_assignments(node["targetList"], table, scope);
+  result.where = bind_clause(node["whereClause"], {"WHERE"}, scope);
+  scope.relations.pop_back();
+  return result;
+}
+
+}  // namespace
+
+Insert bind_insert(const Node& node, Scope& scope) {
+  Insert insert{bind_target(node, scope)};
+  bind_insert_rows(node, insert, scope);
+  if (node["onConflictClause"]) {
+    insert.on_conflict = bind_on_conflict(node["onConflictClause"], *insert.target.table, scope);
+  }
+  bind_new_row(insert.target, scope);
+  bind_returning(node, insert.target, scope);
+  return insert;
+}
+
+Update bind_update(const Node& node, Scope& scope) {
+  Update update{bind_target(node, scope), bind_from_clause(node["fromClause"], scope),
+                bind_clause(node["whereClause"], {"WHERE"}, scope)};
+  update.assignments = bind_assignments(node["targetList"], *update.target.table, scope);
+  bind_new_row(update.target, scope);
+  bind_returning(node, update.target, scope);
+  return update;
+}
+
+Delete bind_delete(const Node& node, Scope& scope) {
+  Delete deletion{bind_target(node, scope), bind_from_clause(node["usingClause"], scope),
+                  bind_clause(node["whereClause"], {"WHERE"}, scope)};
+  bind_returning(node, deletion.target, scope);
+  return deletion;
+}
+
+Expression bind_column_default(const Node& node, const Column& column, BindState& state) {
+  Scope scope(state);
+  scope.clause = {
+      .name = "DEFAULT expressions", .allows_subqueries = false, .allows_columns = false};
+  return bind_column_value(node, column, scope);
+}
+
+}  // namespace walshift::sql

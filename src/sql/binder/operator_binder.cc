@@ -1,0 +1,251 @@
+#include <algorithm>
+#include <unordered_map>
+
+#include "sql/binder/expression_binder.h"
+#include "sql/binder/query_binder.h"
+#include "sql/binder/record.h"
+
+namespace walshift::sql {
+namespace {
+
+const std::string& get_operator_name(const Node& node) {
+  return get_builtin_name(node["name"], sql_state::kUndefinedFunction);
+}
+
+std::vector<Expression> bind_operands(const Node& node, Scope& scope) {
+  std::vector<Expression> operands;
+  for (const std::string_view side : {"lexpr", "rexpr"}) {
+    if (node[side]) {
+      operands.push_back(bind_expression(node[side], scope));
+    }
+  }
+  return operands;
+}
+
+bool has_row_operands(const Node& node) {
+  return node["lexpr"].has_type("RowExpr") && node["rexpr"].has_type("RowExpr");
+}
+
+std::vector<Expression> bind_shared_fields(const Node& node, SharedOperands& shared, Scope& scope) {
+  std::vector<Expression> fields = bind_row_fields(node, scope);
+  for (Expression& field : fields) {
+    field = shared.add_operand(std::move(field));
+  }
+  return fields;
+}
+
+Expression bind_plain_operator(const Node& node, Scope& scope) {
+  if (!has_row_operands(node)) {
+    return make_operator(get_operator_name(node), bind_operands(node, scope), scope);
+  }
+  std::vector<Expression> left = bind_row_fields(node["lexpr"], scope);
+  return make_row_comparison(get_operator_name(node), std::move(left),
+                             bind_row_fields(node["rexpr"], scope), scope);
+}
+
+// `any` is a kAnyElement or kAnyRow expression, whose last argument is the comparison.
+Expression apply_quantifier(Expression any, bool is_all) {
+  if (!is_all) {
+    return any;
+  }
+  any.arguments.back() = make_not(std::move(any.arguments.back()));
+  return make_not(std::move(any));
+}
+
+Expression make_array_comparison(std::string_view name, bool is_all, Expression operand,
+                                 Expression array, Scope& scope) {
+  if (array.type.oid == types::kUnknown) {
+    const types::Type operand_types[] = {operand.type, types::kUnknown};
+    const Oid element_type = scope.state.environment.functions.resolve_operator(name, operand_types)
+                                 .argument_types[1]
+                                 .oid;
+    coerce_expression(array, types::get_array_type(element_type), scope);
+  }
+  if (!types::is_array_type(array.type.oid)) {
+    throw Error(sql_state::kWrongObjectType, "op ANY/ALL (array) requires array on right side");
+  }
+  SharedOperands shared(scope);
+  const Expression element =
+      allocate_variable_for(make_constant(types::get_element_type(array.type.oid)), scope);
+  Expression any =
+      make_expression(ExpressionKind::kAnyElement, types::kBool, std::move(array),
+                      make_row_comparison(name, make_list(shared.add_operand(std::move(operand))),
+                                          make_list(element), scope));
+  any.index = element.index;
+  return shared.wrap_body(apply_quantifier(std::move(any), is_all));
+}
+
+Expression bind_array_comparison(const Node& node, Scope& scope) {
+  std::vector<Expression> operands = bind_operands(node, scope);
+  return make_array_comparison(get_operator_name(node), node["kind"].get_string() == "AEXPR_OP_ALL",
+                               std::move(operands[0]), std::move(operands[1]), scope);
+}
+
+Expression bind_distinct_test(const Node& node, Scope& scope) {
+  const auto bind_side = [&](const Node& side) {
+    return has_row_operands(node) ? bind_row_fields(side, scope)
+                                  : make_list(bind_expression(side, scope));
+  };
+  std::vector<Expression> left = bind_side(node["lexpr"]);
+  Expression test = make_distinct_test(std::move(left), bind_side(node["rexpr"]), scope);
+  return node["kind"].get_string() == "AEXPR_DISTINCT" ? std::move(test)
+                                                       : make_not(std::move(test));
+}
+
+Expression bind_nullif(const Node& node, Scope& scope) {
+  std::vector<Expression> operands = bind_operands(node, scope);
+  const ResolvedFunction equality =
+      scope.state.environment.functions.resolve_operator("=", list_types(operands));
+  // PostgreSQL has cross-type integer operators, so an integer keeps its type.
+  if (!types::is_integer_type(operands[0].type.oid) ||
+      !types::is_integer_type(equality.argument_types[0].oid)) {
+    coerce_expression(operands[0], equality.argument_types[0], scope);
+  }
+  SharedOperands shared(scope);
+  const Expression value = operands[0] = shared.add_operand(std::move(operands[0]));
+  return shared.wrap_body(make_expression(ExpressionKind::kCase, value.type,
+                                          make_call(equality, std::move(operands), scope),
+                                          make_constant(value.type), value));
+}
+
+// Returns the element type with which an IN list can be one array, evaluated once per statement.
+std::optional<types::Type> find_list_type(const Expression& operand,
+                                          std::span<const Expression> items) {
+  const auto is_row_dependent = [](const Expression& expression) {
+    return expression.kind == ExpressionKind::kVariable || expression.query != nullptr;
+  };
+  if (items.size() < 2 || std::ranges::any_of(items, [&](const Expression& item) {
+        return contains_node(item, is_row_dependent);
+      })) {
+    return std::nullopt;
+  }
+  std::vector<types::Type> input_types = list_types(items);
+  input_types.insert(input_types.begin(), operand.type);
+  const std::optional<types::Type> type = types::find_common_type(input_types);
+  return type && types::get_type_info(type->oid).array_type != kInvalidOid ? type : std::nullopt;
+}
+
+Expression bind_in_list(const Node& node, Scope& scope) {
+  const std::string& name = get_operator_name(node);
+  const bool is_negated = name == "<>";
+  SharedOperands shared(scope);
+  const std::vector<Expression> left = bind_shared_fields(node["lexpr"], shared, scope);
+  std::vector<Expression> terms;
+  if (node["lexpr"].has_type("RowExpr")) {
+    for (const Node& item : node["rexpr"]) {
+      terms.push_back(make_row_comparison(name, left, bind_row_fields(item, scope), scope));
+    }
+  } else {
+    terms = bind_expressions(node["rexpr"], scope);
+    if (const std::optional<types::Type> type = find_list_type(left[0], terms)) {
+      for (Expression& item : terms) {
+        coerce_expression(item, type->oid, scope);
+      }
+      return shared.wrap_body(make_array_comparison(
+          name, is_negated, left[0],
+          {ExpressionKind::kArray, types::get_array_type(type->oid), std::move(terms)}, scope));
+    }
+    for (Expression& item : terms) {
+      item = make_row_comparison(name, left, make_list(std::move(item)), scope);
+    }
+  }
+  return shared.wrap_body(
+      make_junction(is_negated ? ExpressionKind::kAnd : ExpressionKind::kOr, std::move(terms)));
+}
+
+Expression bind_between(const Node& node, Scope& scope) {
+  const std::string& kind = node["kind"].get_string();
+  SharedOperands shared(scope);
+  const std::vector<Expression> operand = bind_shared_fields(node["lexpr"], shared, scope);
+  const auto make_range_test = [&](std::vector<Expression> lower, std::vector<Expression> upper) {
+    std::vector<Expression> terms =
+        make_list(make_row_comparison(">=", operand, std::move(lower), scope));
+    terms.push_back(make_row_comparison("<=", operand, std::move(upper), scope));
+    return make_junction(ExpressionKind::kAnd, std::move(terms));
+  };
+  Expression test;
+  if (kind.ends_with("_SYM")) {
+    const std::vector<Expression> first = bind_shared_fields(node["rexpr"].at(0), shared, scope);
+    const std::vector<Expression> second = bind_shared_fields(node["rexpr"].at(1), shared, scope);
+    test = make_junction(ExpressionKind::kOr,
+                         make_list(make_range_test(first, second), make_range_test(second, first)));
+  } else {
+    std::vector<Expression> lower = bind_row_fields(node["rexpr"].at(0), scope);
+    test = make_range_test(std::move(lower), bind_row_fields(node["rexpr"].at(1), scope));
+  }
+  return shared.wrap_body(kind.starts_with("AEXPR_NOT") ? make_not(std::move(test))
+                                                        : std::move(test));
+}
+
+Expression bind_subquery_comparison(const Node& node, std::shared_ptr<const Query> query,
+                                    Scope& scope) {
+  SharedOperands shared(scope);
+  std::vector<Expression> left = bind_shared_fields(node["testexpr"], shared, scope);
+  const VariableIndex first_variable = scope.state.variable_types.size();
+  std::vector<Expression> right;
+  for (size_t index = 0; index < query->visible_count; ++index) {
+    right.push_back(allocate_variable_for(query->outputs[index].expression, scope));
+  }
+  const std::string name =
+      node["operName"] ? get_builtin_name(node["operName"], sql_state::kUndefinedFunction) : "=";
+  Expression any =
+      make_expression(ExpressionKind::kAnyRow, types::kBool,
+                      make_row_comparison(name, std::move(left), std::move(right), scope));
+  any.index = first_variable;
+  any.query = std::move(query);
+  return shared.wrap_body(
+      apply_quantifier(std::move(any), node["subLinkType"].get_string() == "ALL_SUBLINK"));
+}
+
+}  // namespace
+
+Expression bind_operator_expression(const Node& node, Scope& scope) {
+  // A table keeps the binders from being inlined into one large, recursive stack frame.
+  static const std::unordered_map<std::string_view, Expression (*)(const Node&, Scope&)> kBinders{
+      {"AEXPR_BETWEEN", bind_between},
+      {"AEXPR_BETWEEN_SYM", bind_between},
+      {"AEXPR_DISTINCT", bind_distinct_test},
+      {"AEXPR_ILIKE", bind_plain_operator},
+      {"AEXPR_IN", bind_in_list},
+      {"AEXPR_LIKE", bind_plain_operator},
+      {"AEXPR_NOT_BETWEEN", bind_between},
+      {"AEXPR_NOT_BETWEEN_SYM", bind_between},
+      {"AEXPR_NOT_DISTINCT", bind_distinct_test},
+      {"AEXPR_NULLIF", bind_nullif},
+      {"AEXPR_OP", bind_plain_operator},
+      {"AEXPR_OP_ALL", bind_array_comparison},
+      {"AEXPR_OP_ANY", bind_array_comparison},
+  };
+  const std::string& kind = node["kind"].get_string();
+  if (kind == "AEXPR_SIMILAR") {
+    throw_unsupported("SIMILAR TO");
+  }
+  return kBinders.at(kind)(node, scope);
+}
+
+Expression bind_subquery_expression(const Node& node, Scope& scope) {
+  if (!scope.clause.allows_subqueries) {
+    throw_unsupported(fmt::format("a subquery in {}", scope.clause.name));
+  }
+  const ScopedValue is_in_subquery(scope.is_in_subquery_expression, true);
+  std::shared_ptr<const Query> query = bind_query(node["subselect"], scope);
+  const std::string& kind = node["subLinkType"].get_string();
+  if (kind == "EXISTS_SUBLINK") {
+    return {.kind = ExpressionKind::kExists, .type = types::kBool, .query = std::move(query)};
+  }
+  if (node["testexpr"]) {
+    return bind_subquery_comparison(node, std::move(query), scope);
+  }
+  if (query->visible_count != 1) {
+    throw Error(sql_state::kSyntaxError, "subquery must return only one column");
+  }
+  const types::Type type = query->outputs[0].expression.type;
+  if (kind == "ARRAY_SUBLINK") {
+    return {.kind = ExpressionKind::kArraySubquery,
+            .type = {types::get_array_type(type.oid), type.typmod},
+            .query = std::move(query)};
+  }
+  return {.kind = ExpressionKind::kScalarSubquery, .type = type, .query = std::move(query)};
+}
+
+}  // namespace walshift::sql

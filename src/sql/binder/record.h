@@ -1,0 +1,22 @@
+#pragma once
+
+#include "sql/binder/expression_builder.h"
+
+// Row constructors, field selection and row comparison. Internal to the binder.
+namespace walshift::sql {
+
+Expression make_record(std::vector<OutputColumn> fields);
+
+// Returns one expression per field. Throws 42809 unless the fields of `record` are known.
+std::vector<OutputColumn> expand_record(const Expression& record);
+
+// IS [NOT] NULL, which tests every field of a record.
+Expression make_null_test(Expression operand, bool is_negated);
+
+// The following take the fields of two rows. A scalar is a row of one field.
+Expression make_row_comparison(std::string_view operator_name, std::vector<Expression> left,
+                               std::vector<Expression> right, Scope& scope);
+Expression make_distinct_test(std::vector<Expression> left, std::vector<Expression> right,
+                              Scope& scope);
+
+}  // namespace walshift::sql

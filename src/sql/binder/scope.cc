@@ -1,0 +1,137 @@
+#include "sql/binder/scope.h"
+
+#include "sql/binder/expression_builder.h"
+
+namespace walshift::sql {
+namespace {
+
+constexpr size_t kMaximumJoinCount = 250;
+
+[[noreturn]] void throw_ambiguous_column(std::string_view name) {
+  throw Error(sql_state::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name);
+}
+
+void check_referenceable(const ScopeRelation& relation) {
+  if (!relation.is_referenceable) {
+    throw Error(sql_state::kInvalidColumnReference,
+                "invalid reference to FROM-clause entry for table \"{}\"", relation.name);
+  }
+}
+
+std::span<const ScopeRelation> get_visible_relations(const Scope& scope) {
+  return std::span(scope.relations).subspan(scope.first_visible_relation);
+}
+
+}  // namespace
+
+const OutputColumn* find_column_by_name(std::span<const OutputColumn> columns,
+                                        std::string_view name) {
+  const OutputColumn* match = nullptr;
+  for (const OutputColumn& column : columns) {
+    if (column.name == name && std::exchange(match, &column) != nullptr) {
+      throw_ambiguous_column(name);
+    }
+  }
+  return match;
+}
+
+Scope Scope::make_child() {
+  Scope child(state);
+  child.parent = this;
+  child.level = level + 1;
+  return child;
+}
+
+VariableIndex Scope::allocate_variable(types::Type type) {
+  state.variable_types.push_back(type);
+  state.variable_levels.push_back(0);
+  return state.variable_types.size() - 1;
+}
+
+VariableRange Scope::allocate_columns(std::span<OutputColumn> columns, bool is_from_item) {
+  const VariableRange range{static_cast<VariableIndex>(state.variable_types.size()),
+                            static_cast<uint32_t>(columns.size())};
+  for (OutputColumn& column : columns) {
+    column.expression = allocate_variable_for(column.expression, *this);
+    state.variable_levels.back() = is_from_item ? level : 0;
+  }
+  return range;
+}
+
+void Scope::add_relation(ScopeRelation relation) {
+  for (const ScopeRelation& other : relations) {
+    if (!relation.name.empty() && other.name == relation.name &&
+        (other.schema_name == relation.schema_name || other.schema_name.empty() ||
+         relation.schema_name.empty())) {
+      throw Error(sql_state::kDuplicateAlias, "table name \"{}\" specified more than once",
+                  relation.name);
+    }
+  }
+  relations.push_back(std::move(relation));
+}
+
+std::vector<OutputColumn> Scope::list_columns(size_t first_relation) const {
+  std::vector<OutputColumn> columns;
+  for (const ScopeRelation& relation : std::span(relations).subspan(first_relation)) {
+    if (relation.exposes_columns) {
+      columns.insert(columns.end(), relation.columns.begin(), relation.columns.end());
+    }
+  }
+  return columns;
+}
+
+const ScopeRelation* Scope::find_relation(std::span<const std::string> qualifier) const {
+  if (qualifier.size() > 2) {
+    throw_unsupported("a column reference with a database name");
+  }
+  const ScopeRelation* match = nullptr;
+  for (const Scope* scope = this; scope != nullptr && match == nullptr; scope = scope->parent) {
+    for (const ScopeRelation& relation : get_visible_relations(*scope)) {
+      if (relation.name != qualifier.back() ||
+          (qualifier.size() == 2 && relation.schema_name != qualifier.front())) {
+        continue;
+      }
+      check_referenceable(relation);
+      if (std::exchange(match, &relation) != nullptr) {
+        throw Error(sql_state::kAmbiguousAlias, "table reference \"{}\" is ambiguous",
+                    relation.name);
+      }
+    }
+  }
+  return match;
+}
+
+const ScopeRelation& Scope::get_relation(std::span<const std::string> qualifier) const {
+  if (const ScopeRelation* relation = find_relation(qualifier)) {
+    return *relation;
+  }
+  throw Error(sql_state::kUndefinedTable, "missing FROM-clause entry for table \"{}\"",
+              qualifier.back());
+}
+
+const OutputColumn* Scope::find_column(std::string_view name) const {
+  const OutputColumn* match = nullptr;
+  for (const Scope* scope = this; scope != nullptr && match == nullptr; scope = scope->parent) {
+    for (const ScopeRelation& relation : get_visible_relations(*scope)) {
+      const OutputColumn* column =
+          relation.exposes_columns ? find_column_by_name(relation.columns, name) : nullptr;
+      if (column == nullptr) {
+        continue;
+      }
+      check_referenceable(relation);
+      if (std::exchange(match, column) != nullptr) {
+        throw_ambiguous_column(name);
+      }
+    }
+  }
+  return match;
+}
+
+void Scope::count_join() const {
+  if (++state.join_count > kMaximumJoinCount) {
+    throw Error(sql_state::kStatementTooComplex,
+                "statement has more than {} joins and WITH queries", kMaximumJoinCount);
+  }
+}
+
+}  // namespace walshift::sql

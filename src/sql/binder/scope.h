@@ -1,0 +1,121 @@
+#pragma once
+
+#include <utility>
+
+#include "common/error.h"
+#include "sql/binder/binder.h"
+
+// Name resolution. Internal to the binder, and not thread-safe.
+namespace walshift::sql {
+
+// What all query levels of one statement share.
+struct BindState {
+  const BindEnvironment& environment;
+  bool allows_parameters = false;
+  std::vector<types::Type> parameter_types;
+  std::vector<types::Type> variable_types;
+  // For each variable, the Scope::level whose FROM clause defines it, otherwise 0.
+  std::vector<size_t> variable_levels;
+  std::vector<catalog::TablePtr> tables;
+  size_t join_count = 0;  // Includes WITH queries.
+};
+
+// The part of a statement that is being bound, and what it may contain.
+struct Clause {
+  std::string_view name;
+  bool allows_aggregates = false;
+  bool allows_windows = false;
+  bool allows_row_functions = false;
+  bool allows_subqueries = true;
+  bool allows_columns = true;
+  bool allows_whole_rows = true;  // Stored text has no table name with which to refer to one.
+};
+
+struct ScopeRelation {
+  std::string schema_name;  // Empty if the relation has an alias.
+  std::string name;
+  std::vector<OutputColumn> columns;
+  // False if only qualified names reach the columns, as for the operands of JOIN ... USING.
+  bool exposes_columns = true;
+  // False where SQL forbids a LATERAL reference, as to the left side of a RIGHT JOIN.
+  bool is_referenceable = true;
+};
+
+struct ScopeCommonTable {
+  enum class State { kHidden, kUnbound, kInRecursiveTerm, kBound };
+
+  std::shared_ptr<CommonTable> table;
+  State state = State::kUnbound;
+  std::vector<OutputColumn> columns;
+  bool is_recursive = false;
+};
+
+// One query level.
+struct Scope {
+  explicit Scope(BindState& state) : state(state) {}
+  Scope make_child();
+
+  VariableIndex allocate_variable(types::Type type);
+  // Allocates consecutive variables and replaces each column's expression with its variable.
+  VariableRange allocate_columns(std::span<OutputColumn> columns, bool is_from_item = true);
+
+  // Throws 42712 if the name is in use.
+  void add_relation(ScopeRelation relation);
+  // Returns the expansion of `*` over the relations from `first_relation` on.
+  std::vector<OutputColumn> list_columns(size_t first_relation = 0) const;
+
+  // The following also search the enclosing levels. `qualifier` is [schema.]relation. The find
+  // functions return nullptr if nothing matches. Results are valid until a relation is added.
+  const ScopeRelation* find_relation(std::span<const std::string> qualifier) const;
+  const ScopeRelation& get_relation(std::span<const std::string> qualifier) const;
+  const OutputColumn* find_column(std::string_view name) const;
+
+  // Counts a join or WITH query, which can deepen the plan without deepening the parse tree.
+  void count_join() const;
+
+  BindState& state;
+  Scope* parent = nullptr;
+  size_t level = 1;
+  std::vector<ScopeRelation> relations;
+  size_t first_visible_relation = 0;
+  std::vector<ScopeCommonTable> common_tables;
+  Clause clause;
+  bool is_in_subquery_expression = false;
+  // Both are null outside a SELECT. `query` collects aggregate, window and set-returning calls.
+  Query* query = nullptr;
+  const Node* select = nullptr;
+};
+
+// Returns the element of `columns` named `name`, or nullptr. Throws 42702 if there are several.
+const OutputColumn* find_column_by_name(std::span<const OutputColumn> columns,
+                                        std::string_view name);
+
+// Replaces a variable's value for the lifetime of this object.
+template <typename T>
+class ScopedValue {
+ public:
+  ScopedValue(T& variable, T value) : variable_(variable), saved_(std::exchange(variable, value)) {}
+  ScopedValue(const ScopedValue&) = delete;
+  ~ScopedValue() { variable_ = saved_; }
+
+ private:
+  T& variable_;
+  T saved_;
+};
+
+// Returns `bind()`. An error that has no position yet gets that of `node`.
+template <typename Bind>
+auto bind_with_position(const Node& node, const Bind& bind) {
+  try {
+    return bind();
+  } catch (Error& error) {
+    const Error::Fields& fields = error.get_fields();
+    if (node.get_position() != 0 &&
+        (fields.empty() || fields.back().first != ErrorField::kPosition)) {
+      std::move(error).with_field(ErrorField::kPosition, std::to_string(node.get_position()));
+    }
+    throw;
+  }
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,304 @@
+#include <algorithm>
+#include <set>
+
+#include "sql/binder/grouping.h"
+#include "sql/binder/query_binder.h"
+
+namespace walshift::sql {
+namespace {
+
+constexpr Clause kSelectList{.name = "SELECT",
+                             .allows_aggregates = true,
+                             .allows_windows = true,
+                             .allows_row_functions = true};
+
+// Returns the index of the result column that `node` names by ordinal or by output name.
+std::optional<size_t> find_output_reference(const Node& node, std::string_view clause_name,
+                                            const Query& query) {
+  if (node.has_type("A_Const")) {
+    if (!node["ival"]) {
+      throw Error(sql_state::kSyntaxError, "non-integer constant in {}", clause_name);
+    }
+    const int64_t position = node["ival"]["ival"].get_integer();
+    if (position < 1 || std::cmp_greater(position, query.visible_count)) {
+      throw Error(sql_state::kInvalidColumnReference, "{} position {} is not in select list",
+                  clause_name, position);
+    }
+    return position - 1;
+  }
+  if (!node.has_type("ColumnRef") || node["fields"].size() != 1) {
+    return std::nullopt;
+  }
+  const std::string& name = node["fields"].at(0).get_string();
+  std::optional<size_t> match;
+  for (size_t index = 0; index < query.visible_count; ++index) {
+    if (query.outputs[index].name != name) {
+      continue;
+    }
+    if (!match) {
+      match = index;
+    } else if (!are_expressions_equal(query.outputs[*match].expression,
+                                      query.outputs[index].expression)) {
+      throw Error(sql_state::kAmbiguousColumn, "{} \"{}\" is ambiguous", clause_name, name);
+    }
+  }
+  return match;
+}
+
+// Returns the output index of an ORDER BY or DISTINCT ON key, adding a hidden output if necessary.
+size_t bind_output_key(const Node& node, std::string_view clause_name, Scope& scope) {
+  std::vector<OutputColumn>& outputs = scope.query->outputs;
+  if (const std::optional<size_t> index = find_output_reference(node, clause_name, *scope.query)) {
+    coerce_unknown_to_text(outputs[*index].expression, scope);
+    return *index;
+  }
+  Expression key = bind_typed_expression(node, scope);
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    if (are_expressions_equal(outputs[index].expression, key)) {
+      return index;
+    }
+  }
+  if ((*scope.select)["larg"]) {
+    throw_unsupported("an expression in the ORDER BY of UNION, INTERSECT or EXCEPT");
+  }
+  outputs.push_back({std::move(key)});
+  check_column_count(outputs.size());
+  return outputs.size() - 1;
+}
+
+Expression bind_group_key(const Node& node, Scope& scope) {
+  Query& query = *scope.query;
+  // Unlike ORDER BY, GROUP BY prefers an input column to an output name.
+  const bool is_input_column =
+      node["fields"].size() == 1 &&
+      std::ranges::count(scope.list_columns(), node["fields"].at(0).get_string(),
+                         &OutputColumn::name) > 0;
+  const std::optional<size_t> index =
+      is_input_column ? std::nullopt : find_output_reference(node, "GROUP BY", query);
+  if (!index) {
+    return bind_typed_expression(node, scope);
+  }
+  Expression& key = query.outputs[*index].expression;
+  const auto is_read = [&](const auto& call) { return reads_variables(key, {call.variable, 1}); };
+  if (std::ranges::any_of(query.aggregates, is_read)) {
+    throw Error(sql_state::kGroupingError, "aggregate functions are not allowed in GROUP BY");
+  }
+  if (std::ranges::any_of(query.windows, is_read)) {
+    throw Error(sql_state::kWindowingError, "window functions are not allowed in GROUP BY");
+  }
+  for (const RowFunction& function : query.row_functions) {
+    if (reads_variables(key, function.variables)) {
+      throw_unsupported("a set-returning function in GROUP BY");
+    }
+  }
+  coerce_unknown_to_text(key, scope);
+  return key;
+}
+
+void bind_group_keys(const Node& list, Scope& scope) {
+  const ScopedValue clause(scope.clause, {"GROUP BY"});
+  for (const Node& node : list) {
+    if (node.has_type("GroupingSet")) {
+      if (node["kind"].get_string() != "GROUPING_SET_EMPTY") {
+        throw_unsupported("GROUPING SETS, ROLLUP or CUBE");
+      }
+    } else if (node["row_format"].get_string() == "COERCE_IMPLICIT_CAST") {  // GROUP BY (a, b)
+      bind_group_keys(node["args"], scope);
+    } else {
+      Expression key = bind_group_key(node, scope);
+      const VariableIndex variable = scope.allocate_variable(key.type);
+      scope.query->group_keys.push_back({std::move(key), variable});
+      check_column_count(scope.query->group_keys.size());
+    }
+  }
+}
+
+void bind_distinct(const Node& list, Scope& scope) {
+  Query& query = *scope.query;
+  std::set<size_t> keys;
+  if (list.at(0)) {
+    for (const Node& node : list) {
+      keys.insert(bind_output_key(node, "DISTINCT ON", scope));
+    }
+    std::set<size_t> unsorted_keys = keys;
+    for (const OutputSortKey& key : query.order_by) {
+      unsorted_keys.erase(key.output_index);
+      if (!keys.contains(key.output_index) && !unsorted_keys.empty()) {
+        throw Error(sql_state::kInvalidColumnReference,
+                    "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+      }
+    }
+  } else if (list) {
+    if (query.outputs.size() > query.visible_count) {
+      throw Error(sql_state::kInvalidColumnReference,
+                  "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+    }
+    for (size_t index = 0; index < query.visible_count; ++index) {
+      coerce_unknown_to_text(query.outputs[index].expression, scope);
+      keys.insert(index);
+    }
+  }
+  query.distinct_outputs.assign(keys.begin(), keys.end());
+}
+
+// The FROM clause has already marked the locked tables.
+void check_locking_clauses(const Node& node, const Scope& scope) {
+  const Query& query = *scope.query;
+  for (const Node& clause : node["lockingClause"]) {
+    if (query.is_grouped || node["distinctClause"] || node["larg"] || node["valuesLists"] ||
+        !query.windows.empty() || !query.row_functions.empty()) {
+      throw_unsupported(
+          "FOR UPDATE with grouping, DISTINCT, VALUES, set operations, or window or set-returning "
+          "functions");
+    }
+    for (const Node& relation : clause["lockedRels"]) {
+      const std::string& name = relation["relname"].get_string();
+      if (relation["schemaname"]) {
+        throw Error(sql_state::kSyntaxError, "FOR UPDATE must specify unqualified relation names");
+      }
+      if (std::ranges::count(scope.relations, name, &ScopeRelation::name) == 0) {
+        throw Error(sql_state::kUndefinedTable,
+                    "relation \"{}\" in FOR UPDATE clause not found in FROM clause", name);
+      }
+    }
+  }
+}
+
+// This and the next two functions are not inlined, so that a chain of set operations recurses
+// through small stack frames.
+[[gnu::noinline]] void bind_values(const Node& rows, Scope& scope) {
+  const ScopedValue clause(scope.clause, {"VALUES"});
+  Query& query = *scope.query;
+  FromItem& item = query.from.emplace();
+  item.kind = FromKind::kValues;
+  check_values_rows(rows);
+  for (const Node& row : rows) {
+    item.rows.push_back(bind_expressions(row, scope));
+  }
+  for (size_t index = 0; index < item.rows[0].size(); ++index) {
+    std::vector<Expression*> column;
+    for (std::vector<Expression>& row : item.rows) {
+      column.push_back(&row[index]);
+    }
+    query.outputs.push_back({make_constant(coerce_to_common_type(column, "VALUES", scope)),
+                             fmt::format("column{}", index + 1)});
+  }
+  item.variables = scope.allocate_columns(query.outputs);
+}
+
+[[gnu::noinline]] void bind_simple_select(const Node& node, Scope& scope) {
+  if (node["intoClause"]) {
+    throw_unsupported("SELECT INTO");
+  }
+  Query& query = *scope.query;
+  query.from = bind_from_clause(node["fromClause"], scope);
+  query.outputs = bind_target_list(node["targetList"], scope);
+  query.where = bind_clause(node["whereClause"], {"WHERE"}, scope);
+  query.having =
+      bind_clause(node["havingClause"], {.name = "HAVING", .allows_aggregates = true}, scope);
+}
+
+// Binds the clauses that can refer to the result columns.
+[[gnu::noinline]] void bind_result_clauses(const Node& node, Scope& scope) {
+  Query& query = *scope.query;
+  query.visible_count = query.outputs.size();
+  for (const Node& sort_by : node["sortClause"]) {
+    const SortKey direction = bind_sort_direction(sort_by);
+    query.order_by.push_back({bind_output_key(sort_by["node"], "ORDER BY", scope),
+                              direction.is_descending, direction.nulls_first});
+  }
+  bind_group_keys(node["groupClause"], scope);
+  bind_distinct(node["distinctClause"], scope);
+  if (node["limitOption"].get_string() == "LIMIT_OPTION_WITH_TIES") {
+    throw_unsupported("FETCH ... WITH TIES");
+  }
+  query.offset = bind_row_count(node["limitOffset"], "OFFSET", scope);
+  query.limit = bind_row_count(node["limitCount"], "LIMIT", scope);
+  query.is_grouped = node["groupClause"] || query.having || !query.aggregates.empty();
+  check_locking_clauses(node, scope);
+  if (query.is_grouped) {
+    apply_grouping(scope);
+  }
+}
+
+}  // namespace
+
+std::shared_ptr<Query> bind_untyped_query(const Node& node, Scope& parent) {
+  auto query = std::make_shared<Query>();
+  Scope scope = parent.make_child();
+  scope.query = query.get();
+  scope.select = &node;
+  scope.clause = kSelectList;
+  query->common_tables = bind_with_clause(node["withClause"], scope);
+  if (node["larg"]) {
+    bind_set_operation(node, scope);
+  } else if (node["valuesLists"]) {
+    bind_values(node["valuesLists"], scope);
+  } else {
+    bind_simple_select(node, scope);
+  }
+  bind_result_clauses(node, scope);
+  return query;
+}
+
+std::shared_ptr<Query> bind_query(const Node& node, Scope& parent) {
+  std::shared_ptr<Query> query = bind_untyped_query(node, parent);
+  for (OutputColumn& output : query->outputs) {
+    coerce_unknown_to_text(output.expression, parent);
+  }
+  return query;
+}
+
+std::vector<OutputColumn> bind_target_list(const Node& list, Scope& scope) {
+  std::vector<OutputColumn> outputs;
+  for (const Node& target : list) {
+    std::vector<OutputColumn> columns = bind_columns(target["val"], scope);
+    if (target["name"] && columns.size() == 1) {
+      columns[0].name = target["name"].get_string();
+    }
+    std::ranges::move(columns, std::back_inserter(outputs));
+    check_column_count(outputs.size());
+  }
+  return outputs;
+}
+
+std::vector<OutputColumn> describe_result_columns(const Query& query) {
+  std::vector<OutputColumn> columns;
+  for (const OutputColumn& output : std::span(query.outputs).first(query.visible_count)) {
+    columns.push_back(
+        {{.type = output.expression.type, .record_fields = output.expression.record_fields},
+         output.name,
+         output.table_oid,
+         output.attnum});
+  }
+  return columns;
+}
+
+std::optional<Expression> bind_row_count(const Node& node, std::string_view clause_name,
+                                         Scope& scope) {
+  std::optional<Expression> count = bind_clause(node, {clause_name}, scope, types::kInt8);
+  if (count && find_column_level(*count, scope) == scope.level) {
+    throw Error(sql_state::kInvalidColumnReference, "argument of {} must not contain variables",
+                clause_name);
+  }
+  return count;
+}
+
+bool has_query_modifiers(const Node& node) {
+  return node["withClause"] || node["sortClause"] || node["limitCount"] || node["limitOffset"] ||
+         node["lockingClause"];
+}
+
+void check_values_rows(const Node& rows) {
+  for (const Node& row : rows) {
+    check_column_count(row.size());
+    if (row.size() != rows.at(0).size()) {
+      throw Error(sql_state::kSyntaxError, "VALUES lists must all be the same length");
+    }
+    if (std::ranges::any_of(row, is_star_expansion)) {
+      throw_unsupported("* in VALUES");
+    }
+  }
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,141 @@
+#include <algorithm>
+
+#include "sql/binder/query_binder.h"
+
+namespace walshift::sql {
+namespace {
+
+void check_operand_widths(const Query& left, const Query& right, std::string_view operation) {
+  if (left.visible_count != right.visible_count) {
+    throw Error(sql_state::kSyntaxError, "each {} query must have the same number of columns",
+                operation);
+  }
+}
+
+// Returns a query whose outputs can be cast without changing how `query` sorts or deduplicates.
+std::shared_ptr<Query> isolate_outputs(std::shared_ptr<Query> query, Scope& scope) {
+  if (query->order_by.empty() && query->distinct_outputs.empty()) {
+    return query;
+  }
+  auto wrapper = std::make_shared<Query>();
+  wrapper->outputs = describe_result_columns(*query);
+  wrapper->visible_count = query->visible_count;
+  wrapper->from = FromItem{.kind = FromKind::kSubquery,
+                           .variables = scope.allocate_columns(wrapper->outputs),
+                           .query = std::move(query)};
+  return wrapper;
+}
+
+void combine_operands(const Node& node, std::shared_ptr<Query> left, std::shared_ptr<Query> right,
+                      Query& query, Scope& scope) {
+  const std::string operation = node["op"].get_string().substr(std::string_view("SETOP_").size());
+  check_operand_widths(*left, *right, operation);
+  left = isolate_outputs(std::move(left), scope);
+  right = isolate_outputs(std::move(right), scope);
+  for (size_t index = 0; index < left->visible_count; ++index) {
+    const std::array operands{&left->outputs[index].expression, &right->outputs[index].expression};
+    query.outputs.push_back({make_constant(coerce_to_common_type(operands, operation, scope)),
+                             left->outputs[index].name});
+  }
+  query.visible_count = query.outputs.size();
+  query.from = FromItem{.kind = FromKind::kSetOperation,
+                        .variables = scope.allocate_columns(query.outputs),
+                        .query = std::move(left),
+                        .right_query = std::move(right),
+                        .set_operator = operation == "UNION"    ? SetOperator::kUnion
+                                        : operation == "EXCEPT" ? SetOperator::kExcept
+                                                                : SetOperator::kIntersect,
+                        .keeps_duplicates = node["all"].get_boolean()};
+}
+
+void describe_common_table(const Node& definition, const Query& query, ScopeCommonTable& entry) {
+  entry.columns = describe_result_columns(query);
+  apply_column_aliases(definition["aliascolnames"], entry.table->name, entry.columns);
+}
+
+// Binds a UNION in WITH RECURSIVE. It is recursive only if its right operand names the query.
+void bind_recursive_union(const Node& definition, ScopeCommonTable& entry, Scope& parent) {
+  const Node& node = definition["ctequery"];
+  Scope scope = parent.make_child();
+  const std::shared_ptr<Query> left = bind_untyped_query(node["larg"], scope);
+  describe_common_table(definition, *left, entry);
+  for (OutputColumn& column : entry.columns) {
+    column = {make_constant(column.expression.type), column.name};
+    coerce_unknown_to_text(column.expression, scope);
+  }
+  entry.state = ScopeCommonTable::State::kInRecursiveTerm;
+  const std::shared_ptr<Query> right = bind_untyped_query(node["rarg"], scope);
+  const auto combined = std::make_shared<Query>();
+  combine_operands(node, left, right, *combined, scope);
+  if (!entry.is_recursive) {
+    entry.table->query = combined;
+    describe_common_table(definition, *combined, entry);
+    return;
+  }
+  for (size_t index = 0; index < entry.columns.size(); ++index) {
+    const types::Type initial_type = entry.columns[index].expression.type;
+    const types::Type overall_type = combined->outputs[index].expression.type;
+    if (initial_type != overall_type) {
+      throw Error(
+          sql_state::kDatatypeMismatch,
+          "recursive query \"{}\" column {} has type {} in non-recursive term but type {} overall",
+          entry.table->name, index + 1, format_type(initial_type), format_type(overall_type));
+    }
+  }
+  if (!right->aggregates.empty()) {
+    throw Error(sql_state::kInvalidRecursion,
+                "aggregate functions are not allowed in a recursive query's recursive term");
+  }
+  entry.table->query = combined->from->query;
+  entry.table->recursive_query = combined->from->right_query;
+  entry.table->is_distinct = !combined->from->keeps_duplicates;
+}
+
+void bind_common_table(const Node& definition, bool allows_recursion, ScopeCommonTable& entry,
+                       Scope& scope) {
+  const Node& node = definition["ctequery"];
+  if (!node.has_type("SelectStmt")) {
+    throw_unsupported("a data-modifying statement in WITH");
+  }
+  if (definition["search_clause"] || definition["cycle_clause"]) {
+    throw_unsupported("SEARCH or CYCLE");
+  }
+  if (allows_recursion && node["op"].get_string() == "SETOP_UNION" && !has_query_modifiers(node)) {
+    bind_recursive_union(definition, entry, scope);
+  } else {
+    entry.table->query = bind_query(node, scope);
+    describe_common_table(definition, *entry.table->query, entry);
+  }
+  entry.state = ScopeCommonTable::State::kBound;
+}
+
+}  // namespace
+
+void bind_set_operation(const Node& node, Scope& scope) {
+  std::shared_ptr<Query> left = bind_untyped_query(node["larg"], scope);
+  combine_operands(node, std::move(left), bind_untyped_query(node["rarg"], scope), *scope.query,
+                   scope);
+}
+
+std::vector<std::shared_ptr<const CommonTable>> bind_with_clause(const Node& node, Scope& scope) {
+  const bool allows_recursion = node["recursive"].get_boolean();
+  std::vector<std::shared_ptr<const CommonTable>> tables;
+  for (const Node& definition : node["ctes"]) {
+    scope.count_join();
+    const auto table = std::make_shared<CommonTable>();
+    table->name = definition["ctename"].get_string();
+    if (std::ranges::count(tables, table->name, &CommonTable::name) > 0) {
+      throw Error(sql_state::kDuplicateAlias, "WITH query name \"{}\" specified more than once",
+                  table->name);
+    }
+    tables.push_back(table);
+    scope.common_tables.push_back({table, allows_recursion ? ScopeCommonTable::State::kUnbound
+                                                           : ScopeCommonTable::State::kHidden});
+  }
+  for (size_t index = 0; index < tables.size(); ++index) {
+    bind_common_table(node["ctes"].at(index), allows_recursion, scope.common_tables[index], scope);
+  }
+  return tables;
+}
+
+}  // namespace walshift::sql
