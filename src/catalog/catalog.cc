@@ -2,6 +2,8 @@
 
 #include <atomic>
 
+#include "types/identifier.h"
+
 namespace walshift::catalog {
 namespace {
 
@@ -152,6 +154,11 @@ Relation Catalog::resolve_relation(std::string_view schema_name, std::string_vie
     }
   }
   return {};
+}
+
+std::string Catalog::format_qualified_name(Oid schema_oid, std::string_view name) const {
+  return types::quote_identifier(find_schema(schema_oid)->name) + '.' +
+         types::quote_identifier(name);
 }
 
 Relation Catalog::find_storage_owner(StorageId storage_id) const {

@@ -57,6 +57,9 @@ class Catalog {
   Relation resolve_relation(std::string_view schema_name, std::string_view name,
                             std::span<const std::string> search_path) const;
 
+  // Returns "schema.name" with the quotes that SQL needs. The schema must exist.
+  std::string format_qualified_name(Oid schema_oid, std::string_view name) const;
+
   // Returns the table or secondary index that is stored under `storage_id`.
   Relation find_storage_owner(StorageId storage_id) const;
 

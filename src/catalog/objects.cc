@@ -73,6 +73,30 @@ bool Table::is_replica_identity_column(AttributeNumber number) const {
          (index != nullptr && absl::c_linear_search(index->columns, number));
 }
 
+bool Table::has_constraint(std::string_view constraint_name) const {
+  const Index* index = find_index(constraint_name);
+  return (index != nullptr && index->constraint_oid != kInvalidOid) ||
+         std::ranges::find(checks, constraint_name, &CheckConstraint::name) != checks.end();
+}
+
+bool PublishedActions::add_action(std::string_view name) {
+  for (const auto& [action_name, flag] : {std::pair{"insert", &has_insert},
+                                          {"update", &has_update},
+                                          {"delete", &has_delete},
+                                          {"truncate", &has_truncate}}) {
+    if (name == action_name) {
+      *flag = true;
+      return true;
+    }
+  }
+  return false;
+}
+
+bool Publication::remove_table(Oid table_oid) {
+  const auto has_oid = [&](const PublicationTable& entry) { return entry.table_oid == table_oid; };
+  return std::erase_if(tables, has_oid) > 0;
+}
+
 const PublicationTable* Publication::find_table(Oid table_oid) const {
   const auto match = std::ranges::find(tables, table_oid, &PublicationTable::table_oid);
   return match == tables.end() ? nullptr : &*match;

@@ -29,6 +29,8 @@ inline constexpr Oid kFirstUserOid = 16384;
 struct Schema {
   Oid oid = kInvalidOid;
   std::string name;
+
+  bool is_system() const { return oid == kSystemSchemaOid || oid == kInformationSchemaOid; }
 };
 
 // The values of pg_attribute.attidentity.
@@ -41,7 +43,7 @@ struct Column {
   bool is_not_null = false;
   bool is_dropped = false;
   Identity identity = Identity::kNone;
-  // Empty without a default. A serial or identity column has `nextval('schema.sequence')`.
+  // Empty without a default. A sequence is referenced as `nextval('schema.name'::regclass)`.
   std::string default_expression;
 };
 
@@ -94,6 +96,7 @@ struct Table {
   // Returns the primary key, if any, followed by the secondary indexes.
   std::vector<const Index*> list_indexes() const;
 
+  bool has_constraint(std::string_view constraint_name) const;
   bool is_replica_identity_column(AttributeNumber number) const;
 };
 
@@ -120,6 +123,9 @@ struct PublishedActions {
   bool has_update = false;
   bool has_delete = false;
   bool has_truncate = false;
+
+  // Returns false unless `name` is "insert", "update", "delete" or "truncate".
+  bool add_action(std::string_view name);
 };
 
 struct PublicationTable {
@@ -141,6 +147,9 @@ struct Publication {
 
   // Returns the entry of `tables` for `table_oid`, or nullptr.
   const PublicationTable* find_table(Oid table_oid) const;
+
+  // Returns false if `tables` has no entry for `table_oid`.
+  bool remove_table(Oid table_oid);
 
   // True if every table of the schema is published, which overrides a row filter.
   bool includes_schema(Oid schema_oid) const;

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "decoding/decoder.h"
+#include "transaction/commit_record.h"
+
+namespace walshift::decoding {
+
+enum class ChangeKind { kInsert, kUpdate, kDelete };
+
+// Rows have one value per element of `table.columns`.
+struct RowChange {
+  ChangeKind kind;
+  const catalog::Table& table;
+  const types::Row* old_row = nullptr;  // Null for an insert.
+  const types::Row* new_row = nullptr;  // Null for a delete.
+
+  // True if PostgreSQL would log the old row's replica identity: for a delete, for an update that
+  // changes it, and for every update under REPLICA IDENTITY FULL.
+  bool has_old_identity() const;
+
+  bool is_selected_by(const catalog::PublishedActions& actions) const;
+};
+
+// The decoder's position, which it updates before each call to the plugin.
+struct StreamState {
+  MessageSink& sink;
+  DecoderEnvironment environment;
+  catalog::CatalogPtr catalog;
+  transaction::CommitHeader commit;
+  Lsn change_lsn = kInvalidLsn;  // Distinct for each change.
+  Lsn end_lsn = kInvalidLsn;
+
+  // Stands for the start of PostgreSQL's commit record: after every change, and before end_lsn.
+  Lsn get_commit_lsn() const { return end_lsn - 1; }
+  uint32_t get_protocol_xid() const { return static_cast<uint32_t>(commit.xid); }
+  std::string format_commit_time() const;
+};
+
+// Formats the events of one stream. A message that is not transactional arrives without a
+// transaction around it. Not thread-safe. `state` must outlive the plugin.
+class OutputPlugin {
+ public:
+  explicit OutputPlugin(const StreamState& state) : state_(state) {}
+  virtual ~OutputPlugin() = default;
+
+  virtual bool has_binary_output() const = 0;
+
+  // Discards what was derived from the previous `state.catalog`.
+  virtual void invalidate_caches() = 0;
+
+  virtual void begin_transaction() = 0;
+  virtual void write_row_change(const RowChange& change) = 0;
+  virtual void write_truncation(const transaction::Truncation& truncation) = 0;
+  virtual void write_logical_message(const transaction::LogicalMessage& message) = 0;
+  virtual void commit_transaction() = 0;
+
+ protected:
+  // Sends `output_` as one message at `state.change_lsn`, and clears it.
+  void send_output(bool is_metadata = false);
+
+  // Returns the text format of `value`, valid until the next call.
+  std::string_view format_value(const types::Value& value, Oid type);
+
+  const StreamState& state_;
+  std::string output_;
+
+ private:
+  std::string value_text_;
+};
+
+std::unique_ptr<OutputPlugin> make_pgoutput(const StreamState& state, const PluginOptions& options);
+std::unique_ptr<OutputPlugin> make_test_decoding(const StreamState& state,
+                                                 const PluginOptions& options);
+std::unique_ptr<OutputPlugin> make_wal2json(const StreamState& state, const PluginOptions& options);
+
+// An option without a value is true. These throw 22023.
+bool parse_boolean_option(const PluginOption& option);
+[[noreturn]] void throw_invalid_option(const PluginOption& option);
+[[noreturn]] void throw_unknown_option(const PluginOption& option);
+
+// True for the types whose values the text plugins write without quotes, apart from boolean.
+bool is_number_type(Oid type);
+
+}  // namespace walshift::decoding

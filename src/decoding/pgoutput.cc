@@ -1,0 +1,287 @@
+// The messages of "Logical Replication Message Formats" in PostgreSQL's manual.
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+
+#include <set>
+
+#include "decoding/publication_filter.h"
+#include "types/identifier.h"
+
+namespace walshift::decoding {
+namespace {
+
+constexpr int kMaxProtocolVersion = 4;
+constexpr uint8_t kTruncateCascadeFlag = 1;
+constexpr uint8_t kTruncateRestartIdentityFlag = 2;
+
+struct Settings {
+  std::vector<std::string> publication_names;
+  bool is_binary = false;
+  bool includes_messages = false;
+};
+
+void check_protocol_version(int version, int required_version) {
+  if (version < 1 || version > kMaxProtocolVersion) {
+    throw Error(sql_state::kFeatureNotSupported,
+                "client sent proto_version={} but server only supports protocols 1 to {}", version,
+                kMaxProtocolVersion);
+  }
+  if (version < required_version) {
+    throw Error(
+        sql_state::kObjectNotInPrerequisiteState,
+        "requested proto_version={} does not support this streaming mode, need {} or higher",
+        version, required_version);
+  }
+}
+
+Settings parse_settings(const PluginOptions& options) {
+  Settings settings;
+  int version = 0;
+  int required_version = 1;
+  std::set<std::string_view> names;
+  for (const PluginOption& option : options) {
+    if (!names.insert(option.name).second) {
+      throw Error(sql_state::kSyntaxError, "conflicting or redundant option \"{}\"", option.name);
+    }
+    const std::string value = option.value.value_or("");
+    if (option.name == "proto_version") {
+      if (!absl::SimpleAtoi(value, &version)) {
+        throw_invalid_option(option);
+      }
+    } else if (option.name == "publication_names") {
+      settings.publication_names = types::split_identifiers(value, ',');
+    } else if (option.name == "binary") {
+      settings.is_binary = parse_boolean_option(option);
+    } else if (option.name == "messages") {
+      settings.includes_messages = parse_boolean_option(option);
+    } else if (option.name == "streaming") {
+      // This permits uncommitted transactions in the stream; the WAL has none.
+      if (absl::EqualsIgnoreCase(value, "parallel")) {
+        required_version = 4;
+      } else if (parse_boolean_option(option)) {
+        required_version = 2;
+      }
+    } else if (option.name == "two_phase") {
+      if (parse_boolean_option(option)) {
+        throw_unsupported("two-phase decoding");
+      }
+    } else if (option.name == "origin") {
+      // No transaction has a replication origin, so both values select everything.
+      if (!absl::EqualsIgnoreCase(value, "any") && !absl::EqualsIgnoreCase(value, "none")) {
+        throw_invalid_option(option);
+      }
+    } else {
+      throw_unknown_option(option);
+    }
+  }
+  for (const std::string_view name : {"proto_version", "publication_names"}) {
+    if (!names.contains(name)) {
+      throw Error(sql_state::kInvalidParameterValue, "option \"{}\" missing", name);
+    }
+  }
+  check_protocol_version(version, required_version);
+  return settings;
+}
+
+class PgoutputPlugin final : public OutputPlugin {
+ public:
+  PgoutputPlugin(const StreamState& state, const PluginOptions& options)
+      : OutputPlugin(state), settings_(parse_settings(options)) {}
+
+  bool has_binary_output() const override { return true; }
+
+  void invalidate_caches() override {
+    tables_.clear();
+    publications_.clear();
+    for (const std::string& name : settings_.publication_names) {
+      if (const catalog::Publication* publication = state_.catalog->find_publication(name)) {
+        publications_.push_back(publication);
+        missing_publications_.erase(name);
+      } else if (missing_publications_.insert(name).second) {
+        // An error would make a slot that is older than its publication unusable.
+        state_.sink.report_warning(
+            Error(sql_state::kObjectNotInPrerequisiteState, "skipped loading publication \"{}\"",
+                  name)
+                .with_detail("The publication does not exist at this point in the WAL.")
+                .with_hint("Create the publication if it does not exist."));
+      }
+    }
+  }
+
+  // Begin is deferred, so that a transaction without published changes is not sent.
+  void begin_transaction() override { is_begin_sent_ = false; }
+
+  void write_row_change(const RowChange& unfiltered_change) override {
+    TableState& table_state = get_table_state(unfiltered_change.table);
+    const std::optional<RowChange> change = table_state.filter.filter_change(unfiltered_change);
+    if (!change) {
+      return;
+    }
+    const catalog::Table& table = change->table;
+    send_begin_once();
+    send_relation_once(table, table_state);
+    output_ += "IUD"[static_cast<int>(change->kind)];
+    writer_.write_big_endian(table.oid);
+    if (change->has_old_identity()) {
+      output_ += table.replica_identity == catalog::ReplicaIdentity::kFull ? 'O' : 'K';
+      append_tuple(table_state.filter, *change->old_row, &table);
+    }
+    if (change->new_row != nullptr) {
+      output_ += 'N';
+      append_tuple(table_state.filter, *change->new_row);
+    }
+    send_output();
+  }
+
+  void write_truncation(const transaction::Truncation& truncation) override {
+    std::vector<Oid> published_oids;
+    for (const Oid oid : truncation.table_oids) {
+      const catalog::Table& table = *state_.catalog->find_table(oid);
+      if (TableState& table_state = get_table_state(table);
+          table_state.filter.publishes_truncation()) {
+        send_begin_once();
+        send_relation_once(table, table_state);
+        published_oids.push_back(oid);
+      }
+    }
+    if (published_oids.empty()) {
+      return;
+    }
+    output_ += 'T';
+    writer_.write_big_endian<uint32_t>(published_oids.size());
+    writer_.write_fixed<uint8_t>((truncation.is_cascade ? kTruncateCascadeFlag : 0) |
+                                 (truncation.restarts_identity ? kTruncateRestartIdentityFlag : 0));
+    for (const Oid oid : published_oids) {
+      writer_.write_big_endian(oid);
+    }
+    send_output();
+  }
+
+  void write_logical_message(const transaction::LogicalMessage& message) override {
+    if (!settings_.includes_messages) {
+      return;
+    }
+    if (message.is_transactional) {
+      send_begin_once();
+    }
+    output_ += 'M';
+    writer_.write_fixed(message.is_transactional);
+    writer_.write_big_endian(state_.change_lsn);
+    append_string(message.prefix);
+    writer_.write_big_endian<uint32_t>(message.content.size());
+    output_ += message.content;
+    send_output();
+  }
+
+  void commit_transaction() override {
+    if (!is_begin_sent_) {
+      return;
+    }
+    output_ += 'C';
+    output_ += '\0';  // Flags.
+    writer_.write_big_endian(state_.get_commit_lsn());
+    writer_.write_big_endian(state_.end_lsn);
+    writer_.write_big_endian(state_.commit.commit_time);
+    send_output();
+  }
+
+ private:
+  struct TableState {
+    PublicationFilter filter;
+    bool is_relation_sent = false;
+  };
+
+  TableState& get_table_state(const catalog::Table& table) {
+    auto entry = tables_.find(table.oid);
+    if (entry == tables_.end()) {
+      entry = tables_.emplace(table.oid, TableState{{table, publications_, state_}}).first;
+    }
+    return entry->second;
+  }
+
+  void send_begin_once() {
+    if (std::exchange(is_begin_sent_, true)) {
+      return;
+    }
+    output_ += 'B';
+    writer_.write_big_endian(state_.get_commit_lsn());
+    writer_.write_big_endian(state_.commit.commit_time);
+    writer_.write_big_endian(state_.get_protocol_xid());
+    send_output();
+  }
+
+  void send_relation_once(const catalog::Table& table, TableState& table_state) {
+    if (std::exchange(table_state.is_relation_sent, true)) {
+      return;
+    }
+    output_ += 'R';
+    writer_.write_big_endian(table.oid);
+    append_string(state_.catalog->find_schema(table.schema_oid)->name);
+    append_string(table.name);
+    writer_.write_fixed(table.replica_identity);
+    writer_.write_big_endian<uint16_t>(table_state.filter.get_columns().size());
+    for (const catalog::Column* column : table_state.filter.get_columns()) {
+      writer_.write_fixed(table.is_replica_identity_column(column->number));
+      append_string(column->name);
+      writer_.write_big_endian(column->type.oid);
+      writer_.write_big_endian(column->type.typmod);
+    }
+    // Debezium queries the catalog for each Relation message, so an unchanged one is not repeated.
+    if (std::exchange(sent_relations_[table.oid], output_) == output_) {
+      output_.clear();
+    } else {
+      send_output(true);
+    }
+  }
+
+  void append_string(std::string_view text) {
+    output_ += text;
+    output_ += '\0';
+  }
+
+  // With `identity_table`, the columns outside its replica identity are written as NULL.
+  void append_tuple(const PublicationFilter& filter, const types::Row& row,
+                    const catalog::Table* identity_table = nullptr) {
+    writer_.write_big_endian<uint16_t>(filter.get_columns().size());
+    for (const catalog::Column* column : filter.get_columns()) {
+      const types::Value& value = row[column->number - 1];
+      if (value.is_null() || (identity_table != nullptr &&
+                              !identity_table->is_replica_identity_column(column->number))) {
+        output_ += 'n';
+      } else {
+        append_value(value, column->type.oid);
+      }
+    }
+  }
+
+  void append_value(const types::Value& value, Oid type) {
+    output_ += settings_.is_binary ? 'b' : 't';
+    writer_.write_fixed<uint32_t>(0);
+    const size_t value_offset = output_.size();
+    if (settings_.is_binary) {
+      types::append_binary(output_, value, type);
+    } else {
+      types::append_text(output_, value, type, state_.environment.format_options);
+    }
+    const uint32_t size = swap_bytes<uint32_t>(output_.size() - value_offset);
+    std::memcpy(&output_[value_offset - sizeof(size)], &size, sizeof(size));
+  }
+
+  const Settings settings_;
+  ByteWriter writer_{output_};
+  bool is_begin_sent_ = false;
+  std::vector<const catalog::Publication*> publications_;
+  std::set<std::string> missing_publications_;
+  absl::flat_hash_map<Oid, TableState> tables_;
+  absl::flat_hash_map<Oid, std::string> sent_relations_;
+};
+
+}  // namespace
+
+std::unique_ptr<OutputPlugin> make_pgoutput(const StreamState& state,
+                                            const PluginOptions& options) {
+  return std::make_unique<PgoutputPlugin>(state, options);
+}
+
+}  // namespace walshift::decoding

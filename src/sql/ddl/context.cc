@@ -1,0 +1,193 @@
+#include "sql/ddl/context.h"
+
+#include "common/checksum.h"
+#include "sql/engine.h"
+#include "types/identifier.h"
+#include "types/text.h"
+
+namespace walshift::sql::ddl {
+namespace {
+
+// Lock ids above the range of OIDs.
+constexpr uint64_t kPublicationsLockId = uint64_t{1} << 32;
+constexpr uint64_t kNameLockFlag = uint64_t{1} << 63;
+
+constexpr std::string_view kKindNames[] = {"table", "index", "sequence"};
+
+RelationKind get_relation_kind(const catalog::Relation& relation) {
+  if (relation.sequence != nullptr) {
+    return RelationKind::kSequence;
+  }
+  return relation.is_table() ? RelationKind::kTable : RelationKind::kIndex;
+}
+
+}  // namespace
+
+const catalog::Catalog& Context::get_catalog() {
+  const catalog::CatalogPtr& catalog = get_transaction().get_catalog();
+  if (catalogs_.empty() || catalogs_.back() != catalog) {
+    catalogs_.push_back(catalog);
+  }
+  return *catalog;
+}
+
+BindEnvironment Context::make_bind_environment() {
+  return {get_catalog(), engine_.get_functions(), &engine_.get_virtual_tables(),
+          session_.get_search_path()};
+}
+
+void Context::apply_change(const catalog::Change& change) {
+  get_transaction().change_catalog({&change, 1});
+}
+
+void Context::throw_unless_tolerated(bool is_tolerated, const Error& error) {
+  if (!is_tolerated) {
+    throw error;
+  }
+  session_.send_notice(NoticeSeverity::kNotice,
+                       Error(error.get_state(), "{}, skipping", error.get_message()));
+}
+
+void Context::require_cascade(bool is_cascade, std::string_view object,
+                              std::string_view dependent) {
+  if (!is_cascade) {
+    throw Error(sql_state::kDependentObjectsStillExist,
+                "cannot drop {} because other objects depend on it", object)
+        .with_detail(fmt::format("{} depends on {}", dependent, object))
+        .with_hint("Use DROP ... CASCADE to drop the dependent objects too.");
+  }
+  session_.send_notice(NoticeSeverity::kNotice,
+                       Error(sql_state::kSuccessfulCompletion, "drop cascades to {}", dependent));
+}
+
+void Context::check_database_name(const QualifiedName& name) const {
+  if (!name.database_name.empty() && name.database_name != session_.get_database_name()) {
+    throw_unsupported("a cross-database reference");
+  }
+}
+
+catalog::Relation Context::open_relation(const QualifiedName& name, RelationKind kind,
+                                         LockMode mode, bool is_missing_ok,
+                                         transaction::WaitPolicy policy) {
+  check_database_name(name);
+  // The name can refer to another relation after the wait for the lock.
+  for (Oid locked_oid = kInvalidOid;;) {
+    const catalog::Relation relation =
+        get_catalog().resolve_relation(name.schema_name, name.name, session_.get_search_path());
+    if (!relation) {
+      break;
+    }
+    if (get_relation_kind(relation) != kind) {
+      throw Error(sql_state::kWrongObjectType, "\"{}\" is not {} {}", name.name,
+                  kind == RelationKind::kIndex ? "an" : "a", kKindNames[static_cast<int>(kind)]);
+    }
+    const Oid oid = relation.table != nullptr ? relation.table->oid : relation.sequence->oid;
+    if (oid == locked_oid) {
+      return relation;
+    }
+    get_transaction().lock_table(oid, mode, policy);
+    locked_oid = oid;
+  }
+  const bool is_qualified = !name.schema_name.empty();
+  throw_unless_tolerated(
+      is_missing_ok,
+      is_qualified && get_catalog().find_schema(name.schema_name) == nullptr
+          ? Error(sql_state::kInvalidSchemaName, "schema \"{}\" does not exist", name.schema_name)
+          : Error(sql_state::kUndefinedTable, "relation \"{}{}{}\" does not exist",
+                  name.schema_name, is_qualified ? "." : "", name.name));
+  return {};
+}
+
+const catalog::Table& Context::open_table(const Node& range_variable, LockMode mode) {
+  return *open_relation(read_range_variable(range_variable), RelationKind::kTable, mode).table;
+}
+
+const catalog::Schema& Context::open_schema(std::string_view name) {
+  for (const std::string& candidate : session_.get_search_path()) {
+    if (name.empty() && get_catalog().find_schema(candidate) != nullptr) {
+      name = candidate;
+    }
+  }
+  if (name.empty()) {
+    throw Error(sql_state::kInvalidSchemaName, "no schema has been selected to create in");
+  }
+  lock_name(kInvalidOid, name, LockMode::kAccessShare);
+  const catalog::Schema* schema = get_catalog().find_schema(name);
+  if (schema == nullptr) {
+    throw Error(sql_state::kInvalidSchemaName, "schema \"{}\" does not exist", name);
+  }
+  return *schema;
+}
+
+Oid Context::open_creation_schema(const QualifiedName& name) {
+  check_database_name(name);
+  const catalog::Schema& schema = open_schema(name.schema_name);
+  if (schema.is_system()) {
+    throw Error(sql_state::kInsufficientPrivilege, "permission denied to create \"{}.{}\"",
+                schema.name, name.name);
+  }
+  return schema.oid;
+}
+
+void Context::lock_name(Oid schema_oid, std::string_view name, LockMode mode) {
+  get_transaction().lock_object(compute_checksum(name, schema_oid) | kNameLockFlag, mode);
+}
+
+void Context::lock_publications() {
+  get_transaction().lock_object(kPublicationsLockId, LockMode::kAccessExclusive);
+}
+
+bool Context::reserve_relation_name(Oid schema_oid, std::string_view name, bool is_duplicate_ok) {
+  lock_name(schema_oid, name, LockMode::kAccessExclusive);
+  if (!get_catalog().find_relation(schema_oid, name)) {
+    return true;
+  }
+  throw_unless_tolerated(is_duplicate_ok,
+                         Error(sql_state::kDuplicateTable, "relation \"{}\" already exists", name));
+  return false;
+}
+
+std::string Context::generate_relation_name(const catalog::Table& table,
+                                            std::string_view column_names, std::string_view label) {
+  return generate_name(table.name, column_names, label, [&](const std::string& name) {
+    lock_name(table.schema_oid, name, LockMode::kAccessExclusive);
+    return name != table.name && table.find_index(name) == nullptr && !table.has_constraint(name) &&
+           !get_catalog().find_relation(table.schema_oid, name);
+  });
+}
+
+std::string generate_name(std::string_view table_name, std::string_view column_names,
+                          std::string_view label,
+                          const std::function<bool(const std::string&)>& is_available) {
+  const std::string_view separator = column_names.empty() ? "" : "_";
+  for (int attempt = 0;; ++attempt) {
+    const std::string suffix =
+        fmt::format("_{}{}", label, attempt == 0 ? "" : std::to_string(attempt));
+    size_t table_size = table_name.size();
+    size_t columns_size = column_names.size();
+    while (table_size + separator.size() + columns_size + suffix.size() > types::kMaxNameSize) {
+      --(table_size > columns_size ? table_size : columns_size);
+    }
+    std::string name =
+        fmt::format("{}{}{}{}", types::get_byte_prefix(table_name, table_size), separator,
+                    types::get_byte_prefix(column_names, columns_size), suffix);
+    if (is_available(name)) {
+      return name;
+    }
+  }
+}
+
+Error make_missing_column_error(const catalog::Table& table, std::string_view name) {
+  return {sql_state::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist", name,
+          table.name};
+}
+
+const catalog::Column& require_column(const catalog::Table& table, std::string_view name) {
+  const catalog::Column* column = table.find_column(name);
+  if (column == nullptr) {
+    throw make_missing_column_error(table, name);
+  }
+  return *column;
+}
+
+}  // namespace walshift::sql::ddl

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "catalog/catalog.h"
+#include "sql/binder/binder.h"
+#include "sql/ddl/syntax.h"
+#include "sql/session_context.h"
+#include "transaction/transaction.h"
+
+namespace walshift::sql::ddl {
+
+using transaction::LockMode;
+
+enum class RelationKind { kTable, kIndex, kSequence };
+
+// Name resolution, locking and catalog updates for one DDL statement.
+//
+// A change replaces a whole object, so a statement must hold a self-conflicting lock on an object
+// before it copies it. Every lock and every change can replace the catalog; the context keeps the
+// versions that it has returned alive, but pointers into them can be outdated.
+class Context {
+ public:
+  Context(SessionContext& session, Engine& engine) : session_(session), engine_(engine) {}
+
+  SessionContext& get_session() const { return session_; }
+  transaction::Transaction& get_transaction() const { return session_.get_transaction(); }
+  const catalog::Catalog& get_catalog();
+  BindEnvironment make_bind_environment();
+  Oid allocate_oid() { return get_transaction().allocate_oid(); }
+
+  template <typename Object>
+  void put_object(Object object) {
+    apply_change(catalog::make_put_change(std::move(object)));
+  }
+  void drop_object(Oid oid) { apply_change(catalog::make_drop_change(oid)); }
+
+  // Throws `error`, or for IF [NOT] EXISTS (`is_tolerated`) sends it as a notice.
+  void throw_unless_tolerated(bool is_tolerated, const Error& error);
+
+  // Throws 2BP01 unless `is_cascade`. The other arguments describe the two objects.
+  void require_cascade(bool is_cascade, std::string_view object, std::string_view dependent);
+
+  // Locks the relation (for an index, its table) and returns its current definition. The result is
+  // empty only if `is_missing_ok`.
+  catalog::Relation open_relation(const QualifiedName& name, RelationKind kind, LockMode mode,
+                                  bool is_missing_ok = false,
+                                  transaction::WaitPolicy policy = transaction::WaitPolicy::kWait);
+  const catalog::Table& open_table(const Node& range_variable, LockMode mode);
+
+  // Locks the schema against DROP. An empty `name` selects the first schema of the search path.
+  const catalog::Schema& open_schema(std::string_view name);
+
+  // Like open_schema for the schema of a new relation, which cannot be a system schema.
+  Oid open_creation_schema(const QualifiedName& name);
+
+  // Locks `name` in a schema, or with kInvalidOid, the name of a schema.
+  void lock_name(Oid schema_oid, std::string_view name, LockMode mode);
+
+  // One lock serializes all changes to publications.
+  void lock_publications();
+
+  // Locks a name for a new relation. If it is taken, throws 42P07 or returns false.
+  bool reserve_relation_name(Oid schema_oid, std::string_view name, bool is_duplicate_ok = false);
+
+  // Reserves a generated name (see generate_name) that `table` does not use either.
+  std::string generate_relation_name(const catalog::Table& table, std::string_view column_names,
+                                     std::string_view label);
+
+ private:
+  void apply_change(const catalog::Change& change);
+  void check_database_name(const QualifiedName& name) const;
+
+  SessionContext& session_;
+  Engine& engine_;
+  std::vector<catalog::CatalogPtr> catalogs_;
+};
+
+// Returns "table_columns_label", shortened to an identifier and numbered until it `is_available`.
+std::string generate_name(std::string_view table_name, std::string_view column_names,
+                          std::string_view label,
+                          const std::function<bool(const std::string&)>& is_available);
+
+// Throws 42703 if `table` has no such column.
+const catalog::Column& require_column(const catalog::Table& table, std::string_view name);
+Error make_missing_column_error(const catalog::Table& table, std::string_view name);
+
+}  // namespace walshift::sql::ddl

@@ -1,0 +1,144 @@
+#include <absl/algorithm/container.h>
+
+#include "sql/ddl/statements.h"
+
+namespace walshift::sql::ddl {
+namespace {
+
+// The caller holds the lock of `sequence`.
+void drop_sequence(const catalog::Sequence& sequence, bool is_cascade, Context& context) {
+  const std::string reference = format_sequence_reference(sequence, context.get_catalog());
+  const auto is_dependent = [&](const catalog::Column& column) {
+    return column.default_expression.find(reference) != std::string::npos;
+  };
+  for (const auto& [oid, unlocked_table] : context.get_catalog().get_tables()) {
+    if (absl::c_none_of(unlocked_table->columns, is_dependent)) {
+      continue;
+    }
+    context.get_transaction().lock_table(oid, LockMode::kAccessExclusive);
+    const catalog::Table* locked_table = context.get_catalog().find_table(oid);
+    if (locked_table == nullptr) {
+      continue;
+    }
+    catalog::Table table = *locked_table;
+    for (catalog::Column& column : table.columns) {
+      if (is_dependent(column)) {
+        context.require_cascade(
+            is_cascade && column.identity == catalog::Identity::kNone, "sequence " + sequence.name,
+            fmt::format("default value for column {} of table {}", column.name, table.name));
+        column.default_expression.clear();
+      }
+    }
+    context.put_object(std::move(table));
+  }
+  context.drop_object(sequence.oid);
+}
+
+// The caller holds the tables' locks.
+void drop_tables(const std::vector<Oid>& oids, bool is_cascade, Context& context) {
+  // The tables go first, so that their defaults do not count as dependents of the sequences.
+  for (const Oid oid : oids) {
+    context.drop_object(oid);
+  }
+  for (const Oid oid : oids) {
+    drop_owned_sequences(oid, 0, is_cascade, context);
+    edit_publications(
+        context, [&](catalog::Publication& publication) { return publication.remove_table(oid); });
+  }
+}
+
+void drop_index(const catalog::Relation& relation, Context& context) {
+  catalog::Table table = *relation.table;
+  const catalog::Index& index = *relation.index;
+  if (index.constraint_oid != kInvalidOid) {
+    throw Error(sql_state::kDependentObjectsStillExist,
+                "cannot drop index {0} because constraint {0} on table {1} requires it", index.name,
+                table.name)
+        .with_hint(
+            fmt::format("You can drop constraint {} on table {} instead.", index.name, table.name));
+  }
+  std::erase_if(table.indexes, [&](const catalog::Index& other) { return other.oid == index.oid; });
+  context.put_object(std::move(table));
+}
+
+void drop_schema(const std::string& name, bool is_missing_ok, bool is_cascade, Context& context) {
+  context.lock_name(kInvalidOid, name, LockMode::kAccessExclusive);
+  const catalog::Schema* schema = context.get_catalog().find_schema(name);
+  if (schema == nullptr) {
+    context.throw_unless_tolerated(
+        is_missing_ok, Error(sql_state::kInvalidSchemaName, "schema \"{}\" does not exist", name));
+    return;
+  }
+  if (schema->is_system()) {
+    throw Error(sql_state::kDependentObjectsStillExist,
+                "cannot drop schema {} because it is required by the database system", name);
+  }
+  const auto lock_members = [&](const auto& relations, std::string_view kind) {
+    std::vector<Oid> oids;
+    for (const auto& [oid, relation] : relations) {
+      if (relation->schema_oid == schema->oid) {
+        context.require_cascade(is_cascade, "schema " + name,
+                                fmt::format("{} {}.{}", kind, name, relation->name));
+        context.get_transaction().lock_table(oid, LockMode::kAccessExclusive);
+        oids.push_back(oid);
+      }
+    }
+    return oids;
+  };
+  drop_tables(lock_members(context.get_catalog().get_tables(), "table"), is_cascade, context);
+  for (const Oid oid : lock_members(context.get_catalog().get_sequences(), "sequence")) {
+    if (const catalog::Sequence* sequence = context.get_catalog().find_sequence(oid)) {
+      drop_sequence(*sequence, is_cascade, context);
+    }
+  }
+  edit_publications(context, [&](catalog::Publication& publication) {
+    return std::erase(publication.schema_oids, schema->oid) > 0;
+  });
+  context.drop_object(schema->oid);
+}
+
+}  // namespace
+
+void drop_owned_sequences(Oid table_oid, catalog::AttributeNumber column, bool is_cascade,
+                          Context& context) {
+  for (const catalog::Sequence& sequence : open_owned_sequences(table_oid, column, context)) {
+    drop_sequence(sequence, is_cascade, context);
+  }
+}
+
+std::string execute_drop(const Node& statement, Context& context) {
+  reject_fields(statement, {{"concurrent", "DROP INDEX CONCURRENTLY"}});
+  const std::string kind = describe_enumerator(statement["removeType"].get_string());
+  const bool is_missing_ok = statement["missing_ok"].get_boolean();
+  const bool is_cascade = has_cascade(statement);
+  const auto open_relation = [&](const Node& name, RelationKind relation_kind) {
+    return context.open_relation(make_qualified_name(name.get_strings()), relation_kind,
+                                 LockMode::kAccessExclusive, is_missing_ok);
+  };
+  std::vector<Oid> table_oids;
+  for (const Node& object : statement["objects"]) {
+    if (kind == "TABLE") {
+      if (const catalog::Relation relation = open_relation(object, RelationKind::kTable)) {
+        table_oids.push_back(relation.table->oid);
+      }
+    } else if (kind == "INDEX") {
+      if (const catalog::Relation relation = open_relation(object, RelationKind::kIndex)) {
+        drop_index(relation, context);
+      }
+    } else if (kind == "SEQUENCE") {
+      if (const catalog::Relation relation = open_relation(object, RelationKind::kSequence)) {
+        drop_sequence(*relation.sequence, is_cascade, context);
+      }
+    } else if (kind == "SCHEMA") {
+      drop_schema(object.get_string(), is_missing_ok, is_cascade, context);
+    } else if (kind == "PUBLICATION") {
+      drop_publication(object.get_string(), is_missing_ok, context);
+    } else {
+      throw_unsupported("DROP " + kind);
+    }
+  }
+  drop_tables(table_oids, is_cascade, context);
+  return "DROP " + kind;
+}
+
+}  // namespace walshift::sql::ddl

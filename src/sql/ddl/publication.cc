@@ -1,0 +1,246 @@
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+
+#include "sql/ddl/statements.h"
+#include "sql/functions/function.h"
+#include "types/cast.h"
+#include "types/identifier.h"
+
+namespace walshift::sql::ddl {
+namespace {
+
+using catalog::Publication;
+using catalog::PublicationTable;
+
+catalog::PublishedActions parse_actions(std::string_view text) {
+  catalog::PublishedActions actions;
+  if (text.empty()) {
+    return actions;
+  }
+  for (const std::string& name : types::split_identifiers(text, ',')) {
+    if (!actions.add_action(name)) {
+      throw Error(sql_state::kSyntaxError,
+                  "unrecognized value for publication option \"publish\": \"{}\"", name);
+    }
+  }
+  return actions;
+}
+
+void apply_options(Publication& publication, const Node& options) {
+  for (const auto& [name, argument] : read_options(options)) {
+    if (name == "publish" && *argument) {
+      publication.actions = parse_actions(read_string_option(*argument));
+    } else if (name == "publish") {
+      throw Error(sql_state::kSyntaxError, "publish requires a parameter");
+    } else if (name == "publish_via_partition_root") {
+      publication.is_via_partition_root = read_boolean_option(name, *argument);
+    } else {
+      throw Error(sql_state::kSyntaxError, "unrecognized publication parameter: \"{}\"", name);
+    }
+  }
+}
+
+// A filter must give the same result on every node and in every replay.
+bool is_mutable_node(const Expression& node) {
+  return (node.function != nullptr && node.function->volatility != Volatility::kImmutable) ||
+         (node.kind == ExpressionKind::kCast &&
+          !types::is_immutable_cast(node.arguments[0].type.oid, node.type.oid));
+}
+
+PublicationTable read_table_entry(const Node& specification, Context& context) {
+  const catalog::Table& table =
+      context.open_table(specification["relation"], LockMode::kShareUpdateExclusive);
+  PublicationTable entry{context.allocate_oid(), table.oid};
+  for (const std::string& name : specification["columns"].get_strings()) {
+    const catalog::AttributeNumber number = require_column(table, name).number;
+    if (absl::c_linear_search(entry.columns, number)) {
+      throw Error(sql_state::kDuplicateObject, "duplicate column \"{}\" in publication column list",
+                  name);
+    }
+    entry.columns.push_back(number);
+  }
+  std::ranges::sort(entry.columns);
+  if (const Node& filter = specification["whereClause"]) {
+    const StandaloneExpression bound =
+        bind_table_expression(filter, table, types::kBool, "publication WHERE expressions",
+                              context.make_bind_environment());
+    if (contains_node(bound.expression, is_mutable_node)) {
+      throw Error(sql_state::kFeatureNotSupported, "invalid publication WHERE expression")
+          .with_detail("Mutable functions and casts are not allowed.");
+    }
+    entry.row_filter = format_expression(filter);
+    entry.row_filter_columns = bound.columns;
+  }
+  return entry;
+}
+
+bool is_restricted(const PublicationTable& entry) {
+  return !entry.columns.empty() || !entry.row_filter.empty();
+}
+
+// Locks the tables and schemas that `objects` lists, and returns a publication of only these.
+Publication read_members(const Node& objects, Context& context) {
+  Publication members;
+  for (const Node& object : objects) {
+    if (!object["pubtable"]) {
+      const catalog::Schema& schema = context.open_schema(object["name"].get_string());
+      if (schema.is_system()) {
+        throw Error(sql_state::kInvalidParameterValue, "cannot add schema \"{}\" to publication",
+                    schema.name);
+      }
+      if (!members.includes_schema(schema.oid)) {
+        members.schema_oids.push_back(schema.oid);
+      }
+      continue;
+    }
+    PublicationTable entry = read_table_entry(object["pubtable"], context);
+    const PublicationTable* previous = members.find_table(entry.table_oid);
+    if (previous == nullptr) {
+      members.tables.push_back(std::move(entry));
+    } else if (is_restricted(*previous) || is_restricted(entry)) {
+      throw Error(sql_state::kDuplicateObject,
+                  "conflicting or redundant WHERE clauses or column lists for table \"{}\"",
+                  context.get_catalog().find_table(entry.table_oid)->name);
+    }
+  }
+  return members;
+}
+
+void add_members(Publication& publication, const Publication& members,
+                 const catalog::Catalog& catalog) {
+  for (const PublicationTable& entry : members.tables) {
+    if (publication.find_table(entry.table_oid) != nullptr) {
+      throw Error(sql_state::kDuplicateObject,
+                  "relation \"{}\" is already member of publication \"{}\"",
+                  catalog.find_table(entry.table_oid)->name, publication.name);
+    }
+    publication.tables.push_back(entry);
+  }
+  for (const Oid oid : members.schema_oids) {
+    if (publication.includes_schema(oid)) {
+      throw Error(sql_state::kDuplicateObject,
+                  "schema \"{}\" is already member of publication \"{}\"",
+                  catalog.find_schema(oid)->name, publication.name);
+    }
+    publication.schema_oids.push_back(oid);
+  }
+  for (const PublicationTable& entry : publication.tables) {
+    if (!entry.columns.empty() && !publication.schema_oids.empty()) {
+      throw Error(sql_state::kInvalidParameterValue,
+                  "publication \"{}\" cannot have both a column list and FOR TABLES IN SCHEMA",
+                  publication.name);
+    }
+  }
+}
+
+void remove_members(Publication& publication, const Publication& members,
+                    const catalog::Catalog& catalog) {
+  for (const PublicationTable& entry : members.tables) {
+    if (is_restricted(entry)) {
+      throw Error(
+          sql_state::kSyntaxError,
+          "cannot use a WHERE clause or column list when removing a table from a publication");
+    }
+    if (!publication.remove_table(entry.table_oid)) {
+      throw Error(sql_state::kUndefinedObject, "relation \"{}\" is not part of the publication",
+                  catalog.find_table(entry.table_oid)->name);
+    }
+  }
+  for (const Oid oid : members.schema_oids) {
+    if (std::erase(publication.schema_oids, oid) == 0) {
+      throw Error(sql_state::kUndefinedObject,
+                  "tables from schema \"{}\" are not part of the publication",
+                  catalog.find_schema(oid)->name);
+    }
+  }
+}
+
+// Returns nullptr only if `is_missing_ok`.
+const Publication* open_publication(std::string_view name, Context& context,
+                                    bool is_missing_ok = false) {
+  context.lock_publications();
+  const Publication* publication = context.get_catalog().find_publication(name);
+  if (publication == nullptr) {
+    context.throw_unless_tolerated(is_missing_ok, Error(sql_state::kUndefinedObject,
+                                                        "publication \"{}\" does not exist", name));
+  }
+  return publication;
+}
+
+void reserve_publication_name(std::string_view name, Context& context) {
+  context.lock_publications();
+  if (context.get_catalog().find_publication(name) != nullptr) {
+    throw Error(sql_state::kDuplicateObject, "publication \"{}\" already exists", name);
+  }
+}
+
+}  // namespace
+
+std::string execute_create_publication(const Node& statement, Context& context) {
+  const Publication members = read_members(statement["pubobjects"], context);
+  Publication publication{context.allocate_oid(), statement["pubname"].get_string(),
+                          statement["for_all_tables"].get_boolean()};
+  reserve_publication_name(publication.name, context);
+  apply_options(publication, statement["options"]);
+  add_members(publication, members, context.get_catalog());
+  context.put_object(std::move(publication));
+  return "CREATE PUBLICATION";
+}
+
+std::string execute_alter_publication(const Node& statement, Context& context) {
+  // Tables are locked before publications, as in DROP TABLE.
+  const Publication members = read_members(statement["pubobjects"], context);
+  Publication publication = *open_publication(statement["pubname"].get_string(), context);
+  const std::string& action = statement["action"].get_string();
+  if (statement["options"]) {
+    apply_options(publication, statement["options"]);
+  } else if (publication.has_all_tables) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "publication \"{}\" is defined as FOR ALL TABLES", publication.name);
+  } else if (action == "AP_DropObjects") {
+    remove_members(publication, members, context.get_catalog());
+  } else {
+    if (action == "AP_SetObjects") {
+      publication.tables.clear();
+      publication.schema_oids.clear();
+    }
+    add_members(publication, members, context.get_catalog());
+  }
+  context.put_object(std::move(publication));
+  return "ALTER PUBLICATION";
+}
+
+void rename_publication(std::string_view old_name, const std::string& new_name, Context& context) {
+  Publication publication = *open_publication(old_name, context);
+  reserve_publication_name(new_name, context);
+  publication.name = new_name;
+  context.put_object(std::move(publication));
+}
+
+void drop_publication(std::string_view name, bool is_missing_ok, Context& context) {
+  if (const Publication* publication = open_publication(name, context, is_missing_ok)) {
+    context.drop_object(publication->oid);
+  }
+}
+
+void edit_publications(Context& context, const std::function<bool(Publication&)>& edit) {
+  const auto collect_edits = [&] {
+    std::vector<Publication> edited;
+    for (const auto& [oid, original] : context.get_catalog().get_publications()) {
+      if (Publication publication = *original; edit(publication)) {
+        edited.push_back(std::move(publication));
+      }
+    }
+    return edited;
+  };
+  // Most DDL affects no publication, and must not serialize on their lock.
+  if (!collect_edits().empty()) {
+    context.lock_publications();
+    for (Publication& publication : collect_edits()) {
+      context.put_object(std::move(publication));
+    }
+  }
+}
+
+}  // namespace walshift::sql::ddl

@@ -1,0 +1,227 @@
+#include <absl/strings/str_replace.h>
+
+#include "sql/ddl/statements.h"
+#include "types/format.h"
+#include "types/identifier.h"
+
+namespace walshift::sql::ddl {
+namespace {
+
+using Options = std::map<std::string, const Node*>;
+
+int64_t get_type_maximum(Oid type) {
+  if (!types::is_integer_type(type)) {
+    throw Error(sql_state::kInvalidParameterValue,
+                "sequence type must be smallint, integer, or bigint");
+  }
+  return INT64_MAX >> (64 - 8 * types::get_type_info(type).length);
+}
+
+int64_t get_type_minimum(Oid type) { return -get_type_maximum(type) - 1; }
+
+void set_type(catalog::Sequence& sequence, Oid type) {
+  const int64_t maximum = get_type_maximum(type);
+  if (sequence.maximum_value == get_type_maximum(sequence.type_oid)) {
+    sequence.maximum_value = maximum;
+  }
+  if (sequence.minimum_value == get_type_minimum(sequence.type_oid)) {
+    sequence.minimum_value = get_type_minimum(type);
+  }
+  sequence.type_oid = type;
+}
+
+void set_owner(catalog::Sequence& sequence, std::vector<std::string> names, Context& context) {
+  const std::string column_name = names.back();
+  names.pop_back();
+  if (names.empty()) {
+    if (column_name != "none") {
+      throw Error(sql_state::kSyntaxError, "invalid OWNED BY option")
+          .with_hint("Specify OWNED BY table.column or OWNED BY NONE.");
+    }
+    sequence.owner_table_oid = kInvalidOid;
+    sequence.owner_column = 0;
+    return;
+  }
+  const catalog::Table& table =
+      *context
+           .open_relation(make_qualified_name(names), RelationKind::kTable, LockMode::kAccessShare)
+           .table;
+  if (table.schema_oid != sequence.schema_oid) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "sequence must be in same schema as table it is linked to");
+  }
+  sequence.owner_table_oid = table.oid;
+  sequence.owner_column = require_column(table, column_name).number;
+}
+
+// A new sequence gets the default of each omitted option; an existing one keeps its value.
+void apply_options(catalog::Sequence& sequence, const Options& options, bool is_new,
+                   Context& context) {
+  for (const auto& [name, argument] : options) {
+    if (name == "as") {
+      set_type(sequence, resolve_type_name(*argument).oid);
+    } else if (name == "owned_by") {
+      set_owner(sequence, argument->get_strings(), context);
+    } else if ((name == "cycle" && argument->get_boolean()) || name == "sequence_name") {
+      throw_unsupported(name == "cycle" ? "CYCLE" : "SEQUENCE NAME");
+    }
+  }
+  const auto assign_option = [&](const std::string& name, int64_t& field, int64_t default_value) {
+    const auto option = options.find(name);
+    if (option != options.end() && *option->second) {
+      field = types::parse_text(read_string_option(*option->second), types::kInt8).get_integer();
+    } else if (option != options.end() || is_new) {
+      field = default_value;
+    }
+  };
+  assign_option("increment", sequence.increment, 1);
+  const bool is_ascending = sequence.increment > 0;
+  assign_option("minvalue", sequence.minimum_value,
+                is_ascending ? 1 : get_type_minimum(sequence.type_oid));
+  assign_option("maxvalue", sequence.maximum_value,
+                is_ascending ? get_type_maximum(sequence.type_oid) : -1);
+  assign_option("start", sequence.start_value,
+                is_ascending ? sequence.minimum_value : sequence.maximum_value);
+  assign_option("restart", sequence.first_value, sequence.start_value);
+}
+
+// Validates `sequence` and stores it with a new counter.
+void store_sequence(catalog::Sequence sequence, Context& context) {
+  const auto check_range = [](std::string_view name, int64_t value, int64_t minimum,
+                              int64_t maximum) {
+    if (value < minimum || value > maximum) {
+      throw Error(sql_state::kInvalidParameterValue, "{} ({}) must be between {} and {}", name,
+                  value, minimum, maximum);
+    }
+  };
+  if (sequence.increment == 0) {
+    throw Error(sql_state::kInvalidParameterValue, "INCREMENT must not be zero");
+  }
+  const int64_t type_minimum = get_type_minimum(sequence.type_oid);
+  check_range("MAXVALUE", sequence.maximum_value, type_minimum + 1,
+              get_type_maximum(sequence.type_oid));
+  check_range("MINVALUE", sequence.minimum_value, type_minimum, sequence.maximum_value - 1);
+  check_range("START value", sequence.start_value, sequence.minimum_value, sequence.maximum_value);
+  check_range("RESTART value", sequence.first_value, sequence.minimum_value,
+              sequence.maximum_value);
+  sequence.counter_id = context.allocate_oid();
+  context.put_object(std::move(sequence));
+}
+
+// Makes the new counter of `altered` continue after the last value of `original`.
+void continue_counter(const catalog::Sequence& original, catalog::Sequence& altered,
+                      Context& context) {
+  const std::optional<int64_t> last_value = context.get_transaction().read_sequence(original);
+  if (last_value && __builtin_add_overflow(*last_value, altered.increment, &altered.first_value)) {
+    throw Error(sql_state::kSequenceGeneratorLimitExceeded, "sequence \"{}\" has no value after {}",
+                original.name, *last_value);
+  }
+}
+
+// Collects, for each nextval call on a constant in `node`, the text that names its sequence fully.
+void collect_sequence_calls(const Node& node, Context& context,
+                            std::map<std::string, std::string>& replacements) {
+  for (const Node& child : node) {
+    collect_sequence_calls(child, context, replacements);
+  }
+  if (!node.has_type("FuncCall") || node["funcname"].get_strings().back() != "nextval" ||
+      node["args"].size() != 1) {
+    return;
+  }
+  const Node& argument = node["args"].at(0);
+  const Node& constant = argument.has_type("TypeCast") ? argument["arg"] : argument;
+  if (constant["sval"]) {
+    const auto names = types::split_identifiers(constant["sval"]["sval"].get_string());
+    const catalog::Relation relation = context.open_relation(
+        make_qualified_name(names), RelationKind::kSequence, LockMode::kAccessShare);
+    replacements[format_expression(node)] =
+        format_sequence_reference(*relation.sequence, context.get_catalog());
+  }
+}
+
+}  // namespace
+
+std::string format_sequence_reference(const catalog::Sequence& sequence,
+                                      const catalog::Catalog& catalog) {
+  const std::string name = catalog.format_qualified_name(sequence.schema_oid, sequence.name);
+  return fmt::format("nextval({}::regclass)", types::quote_literal(name));
+}
+
+std::string format_default(const Node& expression, Context& context) {
+  std::map<std::string, std::string> replacements;
+  collect_sequence_calls(expression, context, replacements);
+  return absl::StrReplaceAll(format_expression(expression), replacements);
+}
+
+std::string create_column_sequence(const catalog::Table& table, const catalog::Column& column,
+                                   const Node& options, Context& context) {
+  catalog::Sequence sequence{.oid = context.allocate_oid(),
+                             .schema_oid = table.schema_oid,
+                             .name = context.generate_relation_name(table, column.name, "seq"),
+                             .type_oid = column.type.oid,
+                             .owner_table_oid = table.oid,
+                             .owner_column = column.number};
+  apply_options(sequence, read_options(options), true, context);
+  store_sequence(sequence, context);
+  return format_sequence_reference(sequence, context.get_catalog());
+}
+
+std::vector<catalog::Sequence> open_owned_sequences(Oid table_oid, catalog::AttributeNumber column,
+                                                    Context& context) {
+  const auto is_owned = [&](const catalog::Sequence* sequence) {
+    return sequence != nullptr && sequence->owner_table_oid == table_oid &&
+           (column == 0 || sequence->owner_column == column);
+  };
+  std::vector<catalog::Sequence> sequences;
+  for (const auto& [oid, unlocked_sequence] : context.get_catalog().get_sequences()) {
+    if (is_owned(unlocked_sequence.get())) {
+      context.get_transaction().lock_table(oid, LockMode::kAccessExclusive);
+      if (const catalog::Sequence* sequence = context.get_catalog().find_sequence(oid);
+          is_owned(sequence)) {
+        sequences.push_back(*sequence);
+      }
+    }
+  }
+  return sequences;
+}
+
+void change_sequence_type(const catalog::Sequence& sequence, Oid type_oid, Context& context) {
+  catalog::Sequence altered = sequence;
+  set_type(altered, type_oid);
+  continue_counter(sequence, altered, context);
+  store_sequence(std::move(altered), context);
+}
+
+std::string execute_create_sequence(const Node& statement, Context& context) {
+  require_permanent_relation(statement["sequence"]);
+  const QualifiedName name = read_range_variable(statement["sequence"]);
+  const Oid schema_oid = context.open_creation_schema(name);
+  if (context.reserve_relation_name(schema_oid, name.name,
+                                    statement["if_not_exists"].get_boolean())) {
+    catalog::Sequence sequence{.oid = context.allocate_oid(),
+                               .schema_oid = schema_oid,
+                               .name = name.name,
+                               .type_oid = types::kInt8};
+    apply_options(sequence, read_options(statement["options"]), true, context);
+    store_sequence(std::move(sequence), context);
+  }
+  return "CREATE SEQUENCE";
+}
+
+std::string execute_alter_sequence(const Node& statement, Context& context) {
+  // The lock conflicts with nextval, so no value is taken from the old counter after it is read.
+  if (const catalog::Relation relation = context.open_relation(
+          read_range_variable(statement["sequence"]), RelationKind::kSequence,
+          LockMode::kShareRowExclusive, statement["missing_ok"].get_boolean())) {
+    const Options options = read_options(statement["options"]);
+    catalog::Sequence sequence = *relation.sequence;
+    apply_options(sequence, options, false, context);
+    if (!options.contains("restart")) {
+      continue_counter(*relation.sequence, sequence, context);
+    }
+    store_sequence(std::move(sequence), context);
+  }
+  return "ALTER SEQUENCE";
+}
+
+}  // namespace walshift::sql::ddl

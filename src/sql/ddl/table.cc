@@ -1,0 +1,196 @@
+#include <absl/algorithm/container.h>
+
+#include "sql/ddl/statements.h"
+#include "sql/ddl/table_editor.h"
+
+namespace walshift::sql::ddl {
+namespace {
+
+void apply_table_command(const Node& command, TableEditor& editor) {
+  const std::string& type = command["subtype"].get_string();
+  const std::string& name = command["name"].get_string();
+  const Node& definition = command["def"];
+  const bool is_conditional = command["missing_ok"].get_boolean();
+  if (type == "AT_AddColumn") {
+    for (const Node* constraint : editor.add_column(definition, is_conditional)) {
+      editor.add_constraint(*constraint, definition["colname"].get_string());
+    }
+  } else if (type == "AT_DropColumn") {
+    editor.drop_column(name, is_conditional, has_cascade(command));
+  } else if (type == "AT_ColumnDefault") {
+    editor.set_column_default(name, definition);
+  } else if (type == "AT_SetNotNull" || type == "AT_DropNotNull") {
+    editor.set_column_not_null(name, type == "AT_SetNotNull");
+  } else if (type == "AT_AlterColumnType") {
+    editor.set_column_type(name, definition);
+  } else if (type == "AT_AddConstraint") {
+    editor.add_constraint(definition);
+  } else if (type == "AT_DropConstraint") {
+    editor.drop_constraint(name, is_conditional);
+  } else if (type == "AT_ReplicaIdentity") {
+    editor.set_replica_identity(definition);
+  } else if (type == "AT_SetRelOptions" || type == "AT_ResetRelOptions") {
+    check_storage_parameters(definition);
+  } else {
+    throw_unsupported("ALTER TABLE ... " + describe_enumerator(type));
+  }
+}
+
+// PostgreSQL runs the commands of one ALTER TABLE in these passes, whatever their written order.
+int get_command_pass(const Node& command) {
+  const std::string& type = command["subtype"].get_string();
+  if (type.starts_with("AT_Drop") || (type == "AT_ColumnDefault" && !command["def"])) {
+    return 0;
+  }
+  if (type == "AT_AlterColumnType") {
+    return 1;
+  }
+  return type == "AT_AddColumn" ? 2 : 3;
+}
+constexpr int kPassCount = 4;
+
+}  // namespace
+
+std::string execute_create_table(const Node& statement, Context& context) {
+  reject_fields(statement, {{"partbound", "PARTITION OF"},
+                            {"partspec", "PARTITION BY"},
+                            {"inhRelations", "INHERITS"},
+                            {"ofTypename", "CREATE TABLE OF"},
+                            {"tablespacename", "TABLESPACE"},
+                            {"accessMethod", "a table access method"}});
+  require_permanent_relation(statement["relation"]);
+  if (statement["oncommit"].get_string() != "ONCOMMIT_NOOP") {
+    throw Error(sql_state::kInvalidTableDefinition,
+                "ON COMMIT can only be used on temporary tables");
+  }
+  check_storage_parameters(statement["options"]);
+  const QualifiedName name = read_range_variable(statement["relation"]);
+  const Oid schema_oid = context.open_creation_schema(name);
+  if (!context.reserve_relation_name(schema_oid, name.name,
+                                     statement["if_not_exists"].get_boolean())) {
+    return "CREATE TABLE";
+  }
+
+  TableEditor editor(context,
+                     {context.allocate_oid(), schema_oid, name.name, context.allocate_oid()});
+  // A constraint can reference columns that are defined after it.
+  std::vector<std::pair<const Node*, std::string>> constraints;
+  for (const Node& element : statement["tableElts"]) {
+    if (element.has_type("ColumnDef")) {
+      for (const Node* constraint : editor.add_column(element)) {
+        constraints.emplace_back(constraint, element["colname"].get_string());
+      }
+    } else if (element.has_type("Constraint")) {
+      constraints.emplace_back(&element, "");
+    } else {
+      throw_unsupported("CREATE TABLE ... LIKE");
+    }
+  }
+  for (const auto& [constraint, column_name] : constraints) {
+    editor.add_constraint(*constraint, column_name);
+  }
+  editor.apply_edits();
+  return "CREATE TABLE";
+}
+
+std::string execute_alter_table(const Node& statement, Context& context) {
+  if (const std::string& type = statement["objtype"].get_string(); type != "OBJECT_TABLE") {
+    throw_unsupported("this form of ALTER " + describe_enumerator(type));
+  }
+  if (const catalog::Relation relation = context.open_relation(
+          read_range_variable(statement["relation"]), RelationKind::kTable,
+          LockMode::kAccessExclusive, statement["missing_ok"].get_boolean())) {
+    TableEditor editor(context, *relation.table);
+    for (int pass = 0; pass < kPassCount; ++pass) {
+      for (const Node& command : statement["cmds"]) {
+        if (get_command_pass(command) == pass) {
+          apply_table_command(command, editor);
+        }
+      }
+    }
+    editor.apply_edits();
+  }
+  return "ALTER TABLE";
+}
+
+std::string execute_create_index(const Node& statement, Context& context) {
+  reject_fields(statement, {{"concurrent", "CREATE INDEX CONCURRENTLY"},
+                            {"whereClause", "a partial index"},
+                            {"indexIncludingParams", "INCLUDE"},
+                            {"nulls_not_distinct", "NULLS NOT DISTINCT"},
+                            {"tableSpace", "TABLESPACE"}});
+  if (const std::string& method = statement["accessMethod"].get_string(); method != "btree") {
+    throw_unsupported(fmt::format("index access method \"{}\"", method));
+  }
+  check_storage_parameters(statement["options"]);
+  const catalog::Table& table =
+      context.open_table(statement["relation"], LockMode::kShareRowExclusive);
+  if (!statement["if_not_exists"] ||
+      context.reserve_relation_name(table.schema_oid, statement["idxname"].get_string(), true)) {
+    TableEditor editor(context, table);
+    editor.add_index(statement);
+    editor.apply_edits();
+  }
+  return "CREATE INDEX";
+}
+
+std::string execute_rename(const Node& statement, Context& context) {
+  const std::string& type = statement["renameType"].get_string();
+  const std::string& old_name = statement["subname"].get_string();
+  const std::string& new_name = statement["newname"].get_string();
+  if (type == "OBJECT_PUBLICATION") {
+    rename_publication(statement["object"].get_string(), new_name, context);
+    return "ALTER PUBLICATION";
+  }
+  const bool is_column =
+      type == "OBJECT_COLUMN" && statement["relationType"].get_string() == "OBJECT_TABLE";
+  const bool is_index = type == "OBJECT_INDEX";
+  if (!is_column && !is_index && type != "OBJECT_TABLE" && type != "OBJECT_TABCONSTRAINT") {
+    throw_unsupported(fmt::format("ALTER {} ... RENAME", describe_enumerator(type)));
+  }
+  if (const catalog::Relation relation = context.open_relation(
+          read_range_variable(statement["relation"]),
+          is_index ? RelationKind::kIndex : RelationKind::kTable, LockMode::kAccessExclusive,
+          statement["missing_ok"].get_boolean())) {
+    catalog::Table table = *relation.table;
+    if (type == "OBJECT_TABLE") {
+      context.reserve_relation_name(table.schema_oid, new_name);
+      table.name = new_name;
+    }
+    TableEditor editor(context, std::move(table));
+    if (is_column) {
+      editor.rename_column(old_name, new_name);
+    } else if (is_index) {
+      editor.rename_index(relation.index->name, new_name);
+    } else if (type == "OBJECT_TABCONSTRAINT") {
+      editor.rename_constraint(old_name, new_name);
+    }
+    editor.apply_edits();
+  }
+  return is_index ? "ALTER INDEX" : "ALTER TABLE";
+}
+
+std::string execute_truncate(const Node& statement, Context& context) {
+  transaction::Truncation truncation{
+      {}, has_cascade(statement), statement["restart_seqs"].get_boolean()};
+  for (const Node& relation : statement["relations"]) {
+    catalog::Table table = context.open_table(relation, LockMode::kAccessExclusive);
+    if (absl::c_linear_search(truncation.table_oids, table.oid)) {
+      continue;
+    }
+    truncation.table_oids.push_back(table.oid);
+    if (truncation.restarts_identity) {
+      for (catalog::Sequence& sequence : open_owned_sequences(table.oid, 0, context)) {
+        sequence.counter_id = context.allocate_oid();
+        sequence.first_value = sequence.start_value;
+        context.put_object(std::move(sequence));
+      }
+    }
+    assign_new_storage(table, context);
+    context.put_object(std::move(table));
+  }
+  context.get_transaction().log_truncation(truncation);
+  return "TRUNCATE TABLE";
+}
+
+}  // namespace walshift::sql::ddl

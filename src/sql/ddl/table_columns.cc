@@ -1,0 +1,302 @@
+#include <absl/algorithm/container.h>
+
+#include "sql/ddl/statements.h"
+#include "sql/ddl/table_editor.h"
+#include "sql/functions/function.h"
+#include "sql/parser/parser.h"
+#include "types/cast.h"
+#include "types/identifier.h"
+
+namespace walshift::sql::ddl {
+namespace {
+
+constexpr size_t kMaxColumnCount = 1600;
+
+// Returns the integer type that `type_name` stands for if it is a serial type.
+std::optional<Oid> find_serial_type(const Node& type_name) {
+  static const std::map<std::string, Oid> serial_types = {
+      {"smallserial", types::kInt2}, {"serial2", types::kInt2},   {"serial", types::kInt4},
+      {"serial4", types::kInt4},     {"bigserial", types::kInt8}, {"serial8", types::kInt8}};
+  const auto match = serial_types.find(type_name["names"].at(0).get_string());
+  if (match == serial_types.end() || type_name["names"].size() != 1) {
+    return std::nullopt;
+  }
+  reject_fields(type_name,
+                {{"arrayBounds", "array of serial"}, {"typmods", "a modifier of serial"}});
+  return match->second;
+}
+
+types::Type resolve_column_type(std::string_view column_name, const Node& definition) {
+  reject_fields(definition, {{"compression", "COMPRESSION"}, {"fdwoptions", "column OPTIONS"}});
+  reject_fields(definition["typeName"], {{"setof", "a SETOF column"}});
+  if (const Node& collation = definition["collClause"]) {
+    const std::string name = collation["collname"].get_strings().back();
+    if (name != "C" && name != "POSIX" && name != "default") {
+      throw_unsupported(fmt::format("collation \"{}\"", name));
+    }
+  }
+  if (const std::optional<Oid> serial_type = find_serial_type(definition["typeName"]);
+      serial_type && definition["colname"]) {
+    return *serial_type;
+  }
+  const types::Type type = resolve_type_name(definition["typeName"]);
+  const Oid base_type =
+      types::is_array_type(type.oid) ? types::get_element_type(type.oid) : type.oid;
+  const types::Category category = types::get_type_info(base_type).category;
+  if (category == types::Category::kPseudo || category == types::Category::kUnknown) {
+    throw Error(sql_state::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}", column_name,
+                types::format_type(type));
+  }
+  // Their text depends on the current catalog, which a decoder of older WAL cannot use.
+  if (types::is_oid_alias_type(base_type)) {
+    throw_unsupported(fmt::format("a column of type {}", types::format_type(type)));
+  }
+  return type;
+}
+
+bool is_volatile(const Expression& expression) {
+  return contains_node(expression, [](const Expression& node) {
+    return node.function != nullptr && node.function->volatility == Volatility::kVolatile;
+  });
+}
+
+// True if the stored rows and keys of a column of type `source` are also valid for `target`.
+bool has_same_encoding(types::Type source, types::Type target) {
+  const auto is_text = [](Oid oid) { return oid == types::kText || oid == types::kVarchar; };
+  if (source.oid == types::kVarchar && target.oid == types::kVarchar &&
+      source.typmod != types::kNoTypmod && target.typmod >= source.typmod) {
+    return true;
+  }
+  return types::is_identity_cast(source, target) &&
+         (source.oid == target.oid || (is_text(source.oid) && is_text(target.oid)) ||
+          (types::is_integer_type(source.oid) && types::is_integer_type(target.oid)));
+}
+
+// True if the column list or the row filter that `publication` has for the table names the column.
+bool references_column(const catalog::Publication& publication, Oid table_oid,
+                       catalog::AttributeNumber number) {
+  const catalog::PublicationTable* entry = publication.find_table(table_oid);
+  return entry != nullptr && (absl::c_linear_search(entry->columns, number) ||
+                              absl::c_linear_search(entry->row_filter_columns, number));
+}
+
+Error make_duplicate_column_error(const catalog::Table& table, std::string_view name) {
+  return {sql_state::kDuplicateColumn, "column \"{}\" of relation \"{}\" already exists", name,
+          table.name};
+}
+
+}  // namespace
+
+catalog::Column& TableEditor::get_mutable_column(std::string_view name) {
+  return table_.columns[require_column(table_, name).number - 1];
+}
+
+void TableEditor::check_not_identity(const catalog::Column& column) const {
+  if (column.identity != catalog::Identity::kNone) {
+    throw Error(sql_state::kSyntaxError, "column \"{}\" of relation \"{}\" is an identity column",
+                column.name, table_.name);
+  }
+}
+
+StandaloneExpression TableEditor::bind_default(const catalog::Column& column) {
+  return bind_default_expression(*parse_expression(column.default_expression), column,
+                                 context_.make_bind_environment());
+}
+
+std::vector<const Node*> TableEditor::add_column(const Node& definition, bool is_duplicate_ok) {
+  const std::string& name = definition["colname"].get_string();
+  if (table_.find_column(name) != nullptr) {
+    context_.throw_unless_tolerated(is_duplicate_ok, make_duplicate_column_error(table_, name));
+    return {};
+  }
+  if (table_.columns.size() == kMaxColumnCount) {
+    throw Error(sql_state::kTooManyColumns, "tables can have at most {} columns", kMaxColumnCount);
+  }
+  catalog::Column column{name, static_cast<catalog::AttributeNumber>(table_.columns.size() + 1),
+                         resolve_column_type(name, definition)};
+  const auto set_default = [&](std::string expression) {
+    if (!column.default_expression.empty()) {
+      throw Error(sql_state::kSyntaxError,
+                  "multiple default values specified for column \"{}\" of table \"{}\"", name,
+                  table_.name);
+    }
+    column.default_expression = std::move(expression);
+  };
+  const auto add_sequence = [&](const Node& options) {
+    set_default(create_column_sequence(table_, column, options, context_));
+    column.is_not_null = true;
+  };
+  if (find_serial_type(definition["typeName"])) {
+    add_sequence(Node());
+  }
+
+  bool is_declared_nullable = false;
+  std::vector<const Node*> table_constraints;
+  for (const Node& constraint : definition["constraints"]) {
+    const std::string& type = constraint["contype"].get_string();
+    if (type == "CONSTR_NULL") {
+      is_declared_nullable = true;
+    } else if (type == "CONSTR_NOTNULL") {
+      column.is_not_null = true;
+    } else if (type == "CONSTR_DEFAULT") {
+      set_default(format_default(constraint["raw_expr"], context_));
+    } else if (type == "CONSTR_IDENTITY") {
+      column.identity =
+          static_cast<catalog::Identity>(constraint["generated_when"].get_string()[0]);
+      add_sequence(constraint["options"]);
+    } else if (type != "CONSTR_ATTR_NOT_DEFERRABLE" && type != "CONSTR_ATTR_IMMEDIATE") {
+      table_constraints.push_back(&constraint);
+    }
+  }
+  if (is_declared_nullable && column.is_not_null) {
+    throw Error(sql_state::kSyntaxError,
+                "conflicting NULL/NOT NULL declarations for column \"{}\" of table \"{}\"", name,
+                table_.name);
+  }
+  if (!column.default_expression.empty()) {
+    conversions_.push_back({column.number, bind_default(column)});
+    needs_rewrite_ |= is_volatile(conversions_.back().expression.expression);
+  }
+  table_.columns.push_back(std::move(column));
+  return table_constraints;
+}
+
+void TableEditor::drop_column(const std::string& name, bool is_missing_ok, bool is_cascade) {
+  if (table_.find_column(name) == nullptr) {
+    context_.throw_unless_tolerated(is_missing_ok, make_missing_column_error(table_, name));
+    return;
+  }
+  catalog::Column& column = get_mutable_column(name);
+  const catalog::AttributeNumber number = column.number;
+  column = {.name = fmt::format("........pg.dropped.{}........", number),
+            .number = number,
+            .type = column.type,
+            .is_dropped = true};
+
+  for (const auto& [oid, publication] : context_.get_catalog().get_publications()) {
+    if (references_column(*publication, table_.oid, number)) {
+      context_.require_cascade(
+          is_cascade, fmt::format("column {} of table {}", name, table_.name),
+          fmt::format("publication of table {} in publication {}", table_.name, publication->name));
+    }
+  }
+  edit_publications(context_, [&](catalog::Publication& publication) {
+    return references_column(publication, table_.oid, number) &&
+           publication.remove_table(table_.oid);
+  });
+
+  // Dropping a sequence can remove the defaults of this table's other columns.
+  context_.put_object(table_);
+  drop_owned_sequences(table_.oid, number, is_cascade, context_);
+  table_ = *context_.get_catalog().find_table(table_.oid);
+
+  const auto has_column = [&](const auto& object) {
+    return absl::c_linear_search(object.columns, number);
+  };
+  std::erase_if(table_.checks, has_column);
+  std::erase_if(table_.indexes, has_column);
+  if (table_.primary_key && has_column(*table_.primary_key)) {
+    table_.primary_key.reset();
+    needs_rewrite_ = true;
+  }
+}
+
+void TableEditor::rename_column(const std::string& old_name, const std::string& new_name) {
+  catalog::Column& column = get_mutable_column(old_name);
+  if (table_.find_column(new_name) != nullptr) {
+    throw make_duplicate_column_error(table_, new_name);
+  }
+  column.name = new_name;
+  const auto rename_references = [&](std::string& expression) {
+    expression = format_expression(*parse_expression(expression), old_name, new_name);
+  };
+  for (catalog::CheckConstraint& check : table_.checks) {
+    rename_references(check.expression);
+  }
+  edit_publications(context_, [&](catalog::Publication& publication) {
+    for (catalog::PublicationTable& entry : publication.tables) {
+      if (entry.table_oid == table_.oid && !entry.row_filter.empty()) {
+        rename_references(entry.row_filter);
+        return true;
+      }
+    }
+    return false;
+  });
+}
+
+void TableEditor::set_column_default(const std::string& name, const Node& expression) {
+  catalog::Column& column = get_mutable_column(name);
+  check_not_identity(column);
+  column.default_expression.clear();
+  if (expression) {
+    column.default_expression = format_default(expression, context_);
+    bind_default(column);
+  }
+}
+
+void TableEditor::set_column_not_null(const std::string& name, bool is_not_null) {
+  catalog::Column& column = get_mutable_column(name);
+  if (!is_not_null) {
+    check_not_identity(column);
+    if (table_.primary_key && absl::c_linear_search(table_.primary_key->columns, column.number)) {
+      throw Error(sql_state::kInvalidTableDefinition, "column \"{}\" is in a primary key", name);
+    }
+    if (table_.replica_identity == catalog::ReplicaIdentity::kIndex &&
+        table_.is_replica_identity_column(column.number)) {
+      throw Error(sql_state::kInvalidTableDefinition,
+                  "column \"{}\" is in index used as replica identity", name);
+    }
+  }
+  needs_validation_ |= is_not_null && !column.is_not_null;
+  column.is_not_null = is_not_null;
+}
+
+void TableEditor::set_column_type(const std::string& name, const Node& definition) {
+  catalog::Column& column = get_mutable_column(name);
+  const types::Type type = resolve_column_type(name, definition);
+  for (const auto& [oid, publication] : context_.get_catalog().get_publications()) {
+    if (references_column(*publication, table_.oid, column.number)) {
+      throw_unsupported(fmt::format(
+          "altering the type of a column that publication \"{}\" references", publication->name));
+    }
+  }
+  if (column.type != original_->get_column(column.number).type) {
+    throw Error(sql_state::kFeatureNotSupported, "cannot alter type of column \"{}\" twice", name);
+  }
+  const Node& using_expression = definition["raw_default"];
+  if (!types::can_cast(column.type.oid, type.oid, types::CastContext::kAssignment) &&
+      (!using_expression || !column.default_expression.empty())) {
+    throw Error(sql_state::kDatatypeMismatch,
+                "{}column \"{}\" cannot be cast automatically to type {}",
+                using_expression ? "default for " : "", name, types::format_type(type.oid));
+  }
+  if (using_expression || !has_same_encoding(column.type, type)) {
+    const auto old_value = parse_expression(types::quote_identifier(name));
+    conversions_.push_back(
+        {column.number,
+         bind_table_expression(using_expression ? using_expression : *old_value, *original_, type,
+                               "transform expressions", context_.make_bind_environment())});
+    needs_rewrite_ = true;
+  }
+  // A string constant keeps the type that it had as the default of the old column.
+  if (!column.default_expression.empty() &&
+      (*parse_expression(column.default_expression))["sval"]) {
+    column.default_expression +=
+        "::" + types::quote_identifier(types::get_type_info(column.type.oid).name);
+  }
+  column.type = type;
+  if (!column.default_expression.empty()) {
+    bind_default(column);
+  }
+  if (column.identity != catalog::Identity::kNone) {
+    for (const catalog::Sequence& sequence :
+         open_owned_sequences(table_.oid, column.number, context_)) {
+      change_sequence_type(sequence, type.oid, context_);
+    }
+  }
+  for (const catalog::CheckConstraint& check : table_.checks) {
+    needs_validation_ |= absl::c_linear_search(check.columns, column.number);
+  }
+}
+
+}  // namespace walshift::sql::ddl

@@ -1,0 +1,216 @@
+#include <absl/algorithm/container.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "sql/ddl/table_editor.h"
+
+namespace walshift::sql::ddl {
+namespace {
+
+constexpr size_t kMaxIndexColumnCount = 32;
+
+// Returns the column that an IndexElem node names.
+std::string read_index_element(const Node& element) {
+  reject_fields(element, {{"expr", "an index on an expression"},
+                          {"collation", "COLLATE in an index"},
+                          {"opclass", "an operator class"}});
+  if (element["ordering"].get_string() == "SORTBY_DESC" ||
+      element["nulls_ordering"].get_string() == "SORTBY_NULLS_FIRST") {
+    throw_unsupported("DESC or NULLS FIRST in an index");
+  }
+  return element["name"].get_string();
+}
+
+}  // namespace
+
+void TableEditor::check_constraint_name(std::string_view name) const {
+  if (table_.has_constraint(name)) {
+    throw Error(sql_state::kDuplicateObject, "constraint \"{}\" for relation \"{}\" already exists",
+                name, table_.name);
+  }
+}
+
+void TableEditor::reserve_index_name(const std::string& name) {
+  context_.reserve_relation_name(table_.schema_oid, name);
+  // A new table is not in the catalog yet.
+  if (name == table_.name || table_.find_index(name) != nullptr) {
+    throw Error(sql_state::kDuplicateTable, "relation \"{}\" already exists", name);
+  }
+}
+
+StandaloneExpression TableEditor::bind_check(const Node& expression) {
+  return bind_table_expression(expression, table_, types::kBool, "check constraints",
+                               context_.make_bind_environment());
+}
+
+void TableEditor::add_constraint(const Node& constraint, const std::string& column_name) {
+  const std::string& type = constraint["contype"].get_string();
+  reject_fields(constraint, {{"pktable", "FOREIGN KEY"},
+                             {"deferrable", "DEFERRABLE"},
+                             {"skip_validation", "NOT VALID"},
+                             {"nulls_not_distinct", "NULLS NOT DISTINCT"},
+                             {"including", "INCLUDE"},
+                             {"indexname", "USING INDEX"},
+                             {"indexspace", "TABLESPACE"},
+                             {"generated_when", "a generated column"}});
+  check_storage_parameters(constraint["options"]);
+  if (type == "CONSTR_CHECK") {
+    add_check(constraint);
+  } else if (type == "CONSTR_PRIMARY" || type == "CONSTR_UNIQUE") {
+    add_key(constraint,
+            column_name.empty() ? constraint["keys"].get_strings() : std::vector{column_name});
+  } else {
+    throw_unsupported(type.starts_with("CONSTR_ATTR") ? "DEFERRABLE" : describe_enumerator(type));
+  }
+}
+
+void TableEditor::add_check(const Node& constraint) {
+  const Node& expression = constraint["raw_expr"];
+  catalog::CheckConstraint check{.oid = context_.allocate_oid(),
+                                 .name = constraint["conname"].get_string(),
+                                 .columns = bind_check(expression).columns};
+  check.expression = format_expression(expression);
+  if (check.name.empty()) {
+    check.name = generate_name(
+        table_.name, check.columns.size() == 1 ? table_.get_column(check.columns[0]).name : "",
+        "check", [&](const std::string& name) { return !table_.has_constraint(name); });
+  }
+  check_constraint_name(check.name);
+  table_.checks.push_back(std::move(check));
+  // PostgreSQL evaluates checks in the order of their names.
+  std::ranges::sort(table_.checks, {}, &catalog::CheckConstraint::name);
+  needs_validation_ = true;
+}
+
+catalog::Index TableEditor::make_index(const std::string& name,
+                                       const std::vector<std::string>& column_names,
+                                       std::string_view label) {
+  if (column_names.size() > kMaxIndexColumnCount) {
+    throw Error(sql_state::kTooManyColumns, "cannot use more than {} columns in an index",
+                kMaxIndexColumnCount);
+  }
+  const bool is_primary_key = label == "pkey";
+  catalog::Index index{context_.allocate_oid(), name, is_primary_key ? 0 : context_.allocate_oid()};
+  for (const std::string& column_name : column_names) {
+    index.columns.push_back(require_column(table_, column_name).number);
+  }
+  if (name.empty()) {
+    index.name = context_.generate_relation_name(
+        table_, is_primary_key ? "" : absl::StrJoin(column_names, "_"), label);
+  } else {
+    reserve_index_name(name);
+  }
+  return index;
+}
+
+void TableEditor::add_key(const Node& constraint, const std::vector<std::string>& column_names) {
+  const bool is_primary = constraint["contype"].get_string() == "CONSTR_PRIMARY";
+  if (is_primary && table_.primary_key) {
+    throw Error(sql_state::kInvalidTableDefinition,
+                "multiple primary keys for table \"{}\" are not allowed", table_.name);
+  }
+  catalog::Index index =
+      make_index(constraint["conname"].get_string(), column_names, is_primary ? "pkey" : "key");
+  check_constraint_name(index.name);
+  for (const std::string& name : column_names) {
+    if (absl::c_count(column_names, name) > 1) {
+      throw Error(sql_state::kDuplicateColumn, "column \"{}\" appears twice in {} constraint", name,
+                  is_primary ? "primary key" : "unique");
+    }
+    if (is_primary) {
+      set_column_not_null(name, true);
+    }
+  }
+  index.is_unique = true;
+  index.constraint_oid = context_.allocate_oid();
+  if (is_primary) {
+    table_.primary_key = std::move(index);
+    needs_rewrite_ = true;
+  } else {
+    table_.indexes.push_back(std::move(index));
+  }
+}
+
+void TableEditor::add_index(const Node& statement) {
+  std::vector<std::string> column_names;
+  for (const Node& element : statement["indexParams"]) {
+    column_names.push_back(read_index_element(element));
+  }
+  catalog::Index index = make_index(statement["idxname"].get_string(), column_names, "idx");
+  index.is_unique = statement["unique"].get_boolean();
+  table_.indexes.push_back(std::move(index));
+}
+
+void TableEditor::drop_constraint(const std::string& name, bool is_missing_ok) {
+  if (!table_.has_constraint(name)) {
+    context_.throw_unless_tolerated(
+        is_missing_ok,
+        Error(sql_state::kUndefinedObject, "constraint \"{}\" of relation \"{}\" does not exist",
+              name, table_.name));
+  }
+  if (table_.primary_key && table_.primary_key->name == name) {
+    table_.primary_key.reset();
+    needs_rewrite_ = true;
+  }
+  std::erase_if(table_.checks,
+                [&](const catalog::CheckConstraint& check) { return check.name == name; });
+  std::erase_if(table_.indexes, [&](const catalog::Index& index) {
+    return index.name == name && index.constraint_oid != kInvalidOid;
+  });
+}
+
+void TableEditor::rename_constraint(const std::string& old_name, const std::string& new_name) {
+  if (!table_.has_constraint(old_name)) {
+    throw Error(sql_state::kUndefinedObject, "constraint \"{}\" for table \"{}\" does not exist",
+                old_name, table_.name);
+  }
+  const auto check = std::ranges::find(table_.checks, old_name, &catalog::CheckConstraint::name);
+  if (check == table_.checks.end()) {
+    rename_index(old_name, new_name);
+    return;
+  }
+  check_constraint_name(new_name);
+  check->name = new_name;
+  std::ranges::sort(table_.checks, {}, &catalog::CheckConstraint::name);
+}
+
+void TableEditor::rename_index(const std::string& old_name, const std::string& new_name) {
+  reserve_index_name(new_name);
+  const auto match = std::ranges::find(table_.indexes, old_name, &catalog::Index::name);
+  catalog::Index& index = match == table_.indexes.end() ? *table_.primary_key : *match;
+  if (index.constraint_oid != kInvalidOid) {
+    check_constraint_name(new_name);
+  }
+  index.name = new_name;
+}
+
+void TableEditor::set_replica_identity(const Node& definition) {
+  table_.replica_identity =
+      static_cast<catalog::ReplicaIdentity>(definition["identity_type"].get_string()[0]);
+  table_.replica_identity_index_oid = kInvalidOid;
+  if (table_.replica_identity != catalog::ReplicaIdentity::kIndex) {
+    return;
+  }
+  const std::string& name = definition["name"].get_string();
+  const catalog::Index* index = table_.find_index(name);
+  if (index == nullptr) {
+    throw Error(sql_state::kUndefinedObject, "index \"{}\" for table \"{}\" does not exist", name,
+                table_.name);
+  }
+  if (!index->is_unique) {
+    throw Error(sql_state::kWrongObjectType,
+                "cannot use non-unique index \"{}\" as replica identity", name);
+  }
+  for (const catalog::AttributeNumber number : index->columns) {
+    if (const catalog::Column& column = table_.get_column(number); !column.is_not_null) {
+      throw Error(
+          sql_state::kWrongObjectType,
+          "index \"{}\" cannot be used as replica identity because column \"{}\" is nullable", name,
+          column.name);
+    }
+  }
+  table_.replica_identity_index_oid = index->oid;
+}
+
+}  // namespace walshift::sql::ddl

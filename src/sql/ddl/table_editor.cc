@@ -1,0 +1,120 @@
+#include "sql/ddl/table_editor.h"
+
+#include <deque>
+
+#include "sql/executor/standalone_evaluator.h"
+#include "sql/parser/parser.h"
+#include "types/row_codec.h"
+
+namespace walshift::sql::ddl {
+
+TableEditor::TableEditor(Context& context, catalog::Table table)
+    : context_(context),
+      original_(context.get_catalog().find_table(table.oid)),
+      table_(std::move(table)) {}
+
+void TableEditor::apply_edits() {
+  if (original_ == nullptr) {
+    context_.put_object(table_);
+    return;
+  }
+  // Makes the rows that were committed during the lock wait visible.
+  transaction::Transaction& transaction = context_.get_transaction();
+  transaction.begin_statement();
+  if (needs_rewrite_) {
+    rewrite_rows();
+    return;
+  }
+  record_missing_values();
+  context_.put_object(table_);
+  if (needs_validation_) {
+    validate_rows();
+  }
+  for (const catalog::Index& index : table_.indexes) {
+    if (original_->find_index(index.oid) == nullptr) {
+      transaction.build_index(table_, index);
+    }
+  }
+}
+
+// Without a rewrite, each conversion is the default of an added column, equal for all rows.
+void TableEditor::record_missing_values() {
+  for (const Conversion& conversion : conversions_) {
+    StandaloneEvaluator evaluator(conversion.expression, context_.get_session());
+    types::append_field(table_.missing_values, conversion.column, evaluator.evaluate_row());
+  }
+  for (const catalog::Column& column :
+       std::span(table_.columns).subspan(original_->columns.size())) {
+    needs_validation_ |=
+        column.is_not_null && types::decode_field(table_.missing_values, column.number).is_null();
+  }
+}
+
+void TableEditor::rewrite_rows() {
+  assign_new_storage(table_, context_);
+  context_.put_object(table_);
+  std::deque<StandaloneEvaluator> evaluators;
+  for (const Conversion& conversion : conversions_) {
+    evaluators.emplace_back(conversion.expression, context_.get_session());
+  }
+  const auto validate_row = make_row_validator();
+  types::Row old_row;
+  context_.get_transaction().rewrite_table(*original_, table_, [&](types::Row& row) {
+    old_row = row;
+    row.resize(table_.columns.size());
+    for (const catalog::Column& column : table_.columns) {
+      if (column.is_dropped) {
+        row[column.number - 1] = {};
+      }
+    }
+    for (size_t index = 0; index < conversions_.size(); ++index) {
+      const auto& [number, expression] = conversions_[index];
+      row[number - 1] = evaluators[index].evaluate_row(
+          expression.columns.empty() ? std::span<types::Value>() : old_row);
+    }
+    validate_row(row);
+  });
+}
+
+void TableEditor::validate_rows() {
+  const auto validate_row = make_row_validator();
+  const auto scan = context_.get_transaction().open_latest_scan(table_);
+  for (transaction::TableRow row; scan->read_row(row);) {
+    validate_row(row.values);
+  }
+}
+
+std::function<void(const types::Row&)> TableEditor::make_row_validator() {
+  std::vector<std::shared_ptr<StandaloneEvaluator>> checks;
+  for (const catalog::CheckConstraint& check : table_.checks) {
+    checks.push_back(std::make_shared<StandaloneEvaluator>(
+        bind_check(*parse_expression(check.expression)), context_.get_session()));
+  }
+  return [this, checks](const types::Row& row) {
+    for (const catalog::Column& column : table_.columns) {
+      if (column.is_not_null && row[column.number - 1].is_null()) {
+        throw Error(sql_state::kNotNullViolation,
+                    "column \"{}\" of relation \"{}\" contains null values", column.name,
+                    table_.name);
+      }
+    }
+    for (size_t index = 0; index < checks.size(); ++index) {
+      const types::Value result = checks[index]->evaluate_row(row);
+      if (!result.is_null() && !result.get_bool()) {
+        throw Error(sql_state::kCheckViolation,
+                    "check constraint \"{}\" of relation \"{}\" is violated by some row",
+                    table_.checks[index].name, table_.name);
+      }
+    }
+  };
+}
+
+void assign_new_storage(catalog::Table& table, Context& context) {
+  table.storage_id = context.allocate_oid();
+  table.missing_values.clear();
+  for (catalog::Index& index : table.indexes) {
+    index.storage_id = context.allocate_oid();
+  }
+}
+
+}  // namespace walshift::sql::ddl

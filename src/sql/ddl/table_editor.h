@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "sql/ddl/context.h"
+
+namespace walshift::sql::ddl {
+
+// Edits a copy of a locked or new table. apply_edits stores it, and converts, validates and
+// indexes the existing rows as the edits require.
+// The Node arguments are the parse nodes of the matching clauses.
+class TableEditor {
+ public:
+  TableEditor(Context& context, catalog::Table table);
+
+  // table_columns.cc
+  // Returns the column's table constraints, which the caller passes to add_constraint.
+  std::vector<const Node*> add_column(const Node& definition, bool is_duplicate_ok = false);
+  void drop_column(const std::string& name, bool is_missing_ok, bool is_cascade);
+  void rename_column(const std::string& old_name, const std::string& new_name);
+  void set_column_default(const std::string& name, const Node& expression);
+  void set_column_not_null(const std::string& name, bool is_not_null);
+  void set_column_type(const std::string& name, const Node& definition);
+
+  // table_constraints.cc
+  // `column_name` is set for a constraint in a column definition.
+  void add_constraint(const Node& constraint, const std::string& column_name = {});
+  void drop_constraint(const std::string& name, bool is_missing_ok);
+  void rename_constraint(const std::string& old_name, const std::string& new_name);
+  void add_index(const Node& statement);
+  void rename_index(const std::string& old_name, const std::string& new_name);
+  void set_replica_identity(const Node& definition);
+
+  // table_editor.cc
+  void apply_edits();
+
+ private:
+  // Computes one column of each existing row from the row's old values.
+  struct Conversion {
+    catalog::AttributeNumber column;
+    StandaloneExpression expression;
+  };
+
+  catalog::Column& get_mutable_column(std::string_view name);
+  void check_not_identity(const catalog::Column& column) const;
+  void check_constraint_name(std::string_view name) const;
+  void reserve_index_name(const std::string& name);
+  void add_check(const Node& constraint);
+  void add_key(const Node& constraint, const std::vector<std::string>& column_names);
+  catalog::Index make_index(const std::string& name, const std::vector<std::string>& column_names,
+                            std::string_view label);
+  StandaloneExpression bind_check(const Node& expression);
+  StandaloneExpression bind_default(const catalog::Column& column);
+
+  std::function<void(const types::Row&)> make_row_validator();
+  void record_missing_values();
+  void rewrite_rows();
+  void validate_rows();
+
+  Context& context_;
+  const catalog::Table* original_;  // Null for a new table.
+  catalog::Table table_;
+  std::vector<Conversion> conversions_;
+  bool needs_rewrite_ = false;
+  bool needs_validation_ = false;
+};
+
+// Gives `table` and its indexes new, empty storage.
+void assign_new_storage(catalog::Table& table, Context& context);
+
+}  // namespace walshift::sql::ddl
