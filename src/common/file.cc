@@ -1,7 +1,6 @@
 #include "common/file.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -92,13 +91,22 @@ void File::sync() {
 }
 
 bool File::try_lock() {
-  if (::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) {
+  struct flock request = {.l_type = F_WRLCK};
+  if (::fcntl(descriptor_, F_SETLK, &request) == 0) {
     return true;
   }
-  if (errno != EWOULDBLOCK) {
+  if (errno != EAGAIN && errno != EACCES) {
     throw_errno("lock");
   }
   return false;
+}
+
+std::optional<int> File::get_lock_holder() const {
+  struct flock request = {.l_type = F_WRLCK};
+  if (::fcntl(descriptor_, F_GETLK, &request) != 0) {
+    throw_errno("query the lock of");
+  }
+  return request.l_type == F_UNLCK ? std::nullopt : std::optional(request.l_pid);
 }
 
 uint64_t File::get_size() const {

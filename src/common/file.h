@@ -32,8 +32,12 @@ class File {
   void truncate(uint64_t size);
   void sync();
 
-  // Takes an exclusive advisory lock until the file is closed. Returns false if it is taken.
+  // Takes an exclusive advisory lock until this process closes any descriptor of the file. Returns
+  // false if another process has it.
   bool try_lock();
+
+  // Returns the id of the other process that has the lock.
+  std::optional<int> get_lock_holder() const;
 
   uint64_t get_size() const;
 

@@ -4,34 +4,16 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <future>
 #include <thread>
 #include <unordered_set>
 
-#include "common/log.h"
 #include "runtime/fiber.h"
+#include "runtime/worker.h"
 
 namespace walshift::runtime {
 
 namespace asio = boost::asio;
-
-namespace {
-
-Error make_shutdown_error() {
-  return Error(sql_state::kAdminShutdown, "terminating connection due to administrator command")
-      .mark_fatal();
-}
-
-void run_to_completion(const std::function<void()>& function) {
-  try {
-    function();
-  } catch (const Error& error) {
-    if (!error.is_fatal()) {
-      log_fatal("unhandled error {} in a coroutine: {}", error.get_state(), error.what());
-    }
-  }
-}
-
-}  // namespace
 
 struct EventLoop::State {
   void stop_if_drained() {
@@ -160,5 +142,18 @@ void EventLoop::stop() {
 }
 
 asio::io_context& EventLoop::get_io_context() { return state_->io_context; }
+
+void run_concurrently(size_t count, const std::function<void(EventLoop&, size_t)>& function) {
+  std::vector<std::packaged_task<void(EventLoop&, size_t)>> calls(count);
+  std::vector<std::future<void>> results;
+  EventLoop loop("concurrent");
+  for (size_t index = 0; index < count; ++index) {
+    calls[index] = std::packaged_task<void(EventLoop&, size_t)>(std::cref(function));
+    results.push_back(calls[index].get_future());
+    loop.spawn([&, index] { calls[index](loop, index); });
+  }
+  std::ranges::for_each(results, &std::future<void>::wait);
+  std::ranges::for_each(results, &std::future<void>::get);
+}
 
 }  // namespace walshift::runtime

@@ -43,4 +43,8 @@ class EventLoop {
   std::unique_ptr<State> state_;
 };
 
+// Runs `function` for each index below `count`, as coroutines of a temporary loop. Waits for all of
+// them, then rethrows the first exception.
+void run_concurrently(size_t count, const std::function<void(EventLoop&, size_t index)>& function);
+
 }  // namespace walshift::runtime

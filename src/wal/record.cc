@@ -119,6 +119,8 @@ std::string encode_term_start(Term term) {
   return payload;
 }
 
+bool decode_status(std::string_view payload) { return ByteReader(payload).read_fixed<bool>(); }
+
 Term decode_term_start(std::string_view payload) { return ByteReader(payload).read_fixed<Term>(); }
 
 }  // namespace walshift::wal

@@ -28,6 +28,11 @@ enum class RecordType : uint8_t {
 
 std::string_view get_record_type_name(RecordType type);
 
+// Returns whether the record is for the slot state machine rather than for the tables.
+inline bool is_control_record(RecordType type) {
+  return type == RecordType::kTermStart || type == RecordType::kStatus || type == RecordType::kSlot;
+}
+
 struct Record {
   Lsn start_lsn = kInvalidLsn;
   Lsn end_lsn = kInvalidLsn;  // The start_lsn of the next record.
@@ -74,5 +79,8 @@ class RecordIterator {
 
 std::string encode_term_start(Term term);
 Term decode_term_start(std::string_view payload);
+
+// Returns true for an on record.
+bool decode_status(std::string_view payload);
 
 }  // namespace walshift::wal

@@ -91,12 +91,15 @@ Batch Segment::read_records(Lsn start_lsn, size_t max_size) const {
   return {start_lsn, *bytes, bytes};
 }
 
-Lsn Segment::find_end_lsn() const {
-  Lsn end_lsn = start_lsn_;
-  while (const size_t size = read_records(end_lsn, kScanSize).bytes.size()) {
-    end_lsn += size;
+Lsn Segment::scan_records(const std::function<void(const Record&)>& visit) const {
+  Batch batch = read_records(start_lsn_, kScanSize);
+  for (; !batch.bytes.empty(); batch = read_records(batch.get_end_lsn(), kScanSize)) {
+    RecordIterator records = batch.iterate_records();
+    while (const auto record = records.read_record()) {
+      visit(*record);
+    }
   }
-  return end_lsn;
+  return batch.start_lsn;
 }
 
 Lsn Segment::find_synced_lsn() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "common/file.h"
@@ -26,8 +27,8 @@ class Segment {
   // The batch is empty if no valid record starts there.
   Batch read_records(Lsn start_lsn, size_t max_size) const;
 
-  // Returns the end of the last valid record.
-  Lsn find_end_lsn() const;
+  // Calls `visit` for each record up to the first invalid one, and returns the end of the last.
+  Lsn scan_records(const std::function<void(const Record&)>& visit) const;
 
   // Returns the LSN in the trailer, or kInvalidLsn if a torn write has destroyed it.
   Lsn find_synced_lsn() const;

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "cli/cluster_layout.h"
+
+// `walshift cluster`. `node_name` is as for select_nodes.
+namespace walshift::cli {
+
+void start_cluster(const Path& data_directory, const ClusterOptions& options,
+                   std::string_view node_name);
+void print_cluster_status(const Path& data_directory, bool as_json);
+void switch_primary(const Path& data_directory, std::string_view node_name);
+void stop_cluster(const Path& data_directory, std::string_view node_name);
+
+}  // namespace walshift::cli

@@ -1,0 +1,156 @@
+#include "cli/cluster_layout.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+
+#include "common/bytes.h"
+#include "common/crypto.h"
+#include "runtime/socket.h"
+
+namespace walshift::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// With at least this many nodes, the last one cascades from the one before it.
+constexpr int kMinCascadingNodeCount = 4;
+
+enum class PortKind { kClient, kPeer, kHttp };
+
+std::string format_node_name(int index) { return fmt::format("node{}", index + 1); }
+
+std::string format_loopback_address(int base_port, PortKind kind, int index) {
+  return fmt::format("127.0.0.1:{}", base_port + static_cast<int>(kind) * kMaxNodeCount + index);
+}
+
+std::string generate_secret() { return absl::BytesToHexString(generate_random_bytes(24)); }
+
+void write_cluster_files(const Path& directory, const std::string& name, int base_port,
+                         const ClusterOptions& options) {
+  server::Configuration configuration{
+      .cluster_name = name,
+      // Clients read it as a bigint.
+      .system_identifier = ByteReader(generate_random_bytes(8)).read_fixed<uint64_t>() >> 1,
+      .password_file = "password",
+      .peer_secret_file = "peer_secret",
+      .settings = options.settings,
+  };
+  const std::string password = generate_secret();
+  write_file_atomically(directory / configuration.password_file, password + "\n");
+  write_file_atomically(directory / "pgpass", fmt::format("*:*:*:postgres:{}\n", password));
+  write_file_atomically(directory / configuration.peer_secret_file, generate_secret() + "\n");
+
+  for (int index = 0; index < options.node_count; ++index) {
+    configuration.members.push_back({static_cast<NodeId>(index + 1), format_node_name(index),
+                                     format_loopback_address(base_port, PortKind::kPeer, index)});
+  }
+  if (options.node_count >= kMinCascadingNodeCount) {
+    configuration.members.back().upstream = format_node_name(options.node_count - 2);
+  }
+  for (int index = 0; index < options.node_count; ++index) {
+    configuration.node_name = format_node_name(index);
+    configuration.data_directory = configuration.node_name;
+    configuration.listen_address = format_loopback_address(base_port, PortKind::kClient, index);
+    configuration.http_address = format_loopback_address(base_port, PortKind::kHttp, index);
+    write_file_atomically(directory / (configuration.node_name + ".toml"),
+                          server::format_configuration(configuration));
+  }
+}
+
+}  // namespace
+
+std::string NodeLayout::get_qualified_name() const {
+  return fmt::format("{}/{}", configuration.cluster_name, configuration.node_name);
+}
+
+std::string NodeLayout::format_dsn() const {
+  const runtime::Address address = runtime::parse_address(configuration.listen_address);
+  const Path passfile = configuration_path.parent_path() / "pgpass";
+  return fmt::format(
+      "host={} port={} user=postgres dbname=postgres passfile={}", address.host, address.port,
+      absl::StrReplaceAll(passfile.native(), {{"\\", "\\\\"}, {"'", "\\'"}, {" ", "\\ "}}));
+}
+
+void create_missing_clusters(const Path& data_directory, const ClusterOptions& options) {
+  if (const int end_port = options.base_port + options.cluster_count * kPortsPerCluster;
+      end_port > UINT16_MAX + 1) {
+    throw Error(
+        sql_state::kInvalidParameterValue,
+        "--base-port {} with --clusters {} needs ports up to {}, but the highest port is {}",
+        options.base_port, options.cluster_count, end_port - 1, UINT16_MAX);
+  }
+  for (int index = 0; index < options.cluster_count; ++index) {
+    const std::string name = fmt::format("cluster{}", index + 1);
+    if (fs::exists(data_directory / name)) {
+      continue;
+    }
+    const Path temporary_directory = data_directory / (name + ".tmp");
+    fs::remove_all(temporary_directory);
+    fs::create_directories(temporary_directory);
+    fs::permissions(temporary_directory, fs::perms::owner_all);
+    write_cluster_files(temporary_directory, name, options.base_port + index * kPortsPerCluster,
+                        options);
+    fs::rename(temporary_directory, data_directory / name);
+    sync_directory(data_directory);
+  }
+}
+
+std::vector<NodeLayout> load_nodes(const Path& data_directory) {
+  std::vector<NodeLayout> nodes;
+  std::error_code error;
+  for (const auto& cluster : fs::directory_iterator(fs::absolute(data_directory), error)) {
+    const std::string name = cluster.path().filename();
+    if (!cluster.is_directory() || !name.starts_with("cluster") || name.ends_with(".tmp")) {
+      continue;
+    }
+    for (const auto& file : fs::directory_iterator(cluster)) {
+      if (file.path().extension() == ".toml") {
+        const Path path = file.path().lexically_normal();
+        nodes.push_back({path, server::load_configuration(path)});
+      }
+    }
+  }
+  if (nodes.empty()) {
+    throw Error(sql_state::kUndefinedFile, "no cluster found in \"{}\"{}", data_directory.native(),
+                error ? ": " + error.message() : "")
+        .with_hint("Create one with: walshift cluster up --data-directory DIRECTORY");
+  }
+  // Shorter names first puts cluster2 before cluster10.
+  std::ranges::sort(nodes, {}, [](const NodeLayout& node) {
+    return std::pair(node.configuration.cluster_name.size(), node.get_qualified_name());
+  });
+  return nodes;
+}
+
+std::vector<NodeLayout> select_nodes(std::vector<NodeLayout> nodes, std::string_view name) {
+  std::erase_if(nodes, [&](const NodeLayout& node) {
+    return !name.empty() && name != node.configuration.node_name &&
+           name != node.get_qualified_name();
+  });
+  if (nodes.empty()) {
+    throw Error(sql_state::kUndefinedObject, "node \"{}\" does not exist", name)
+        .with_hint("walshift cluster status lists the nodes.");
+  }
+  return nodes;
+}
+
+bool update_settings(const NodeLayout& node, const std::map<std::string, std::string>& settings) {
+  server::Configuration configuration = node.configuration;
+  for (const auto& [name, value] : settings) {
+    configuration.settings[name] = value;
+  }
+  if (configuration == node.configuration) {
+    return false;
+  }
+  // Relative paths let the operator move or copy the cluster's directory.
+  for (Path* path : {&configuration.data_directory, &configuration.password_file,
+                     &configuration.peer_secret_file}) {
+    *path = path->lexically_proximate(node.configuration_path.parent_path());
+  }
+  write_file_atomically(node.configuration_path, server::format_configuration(configuration));
+  return true;
+}
+
+}  // namespace walshift::cli

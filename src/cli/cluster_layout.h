@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "server/configuration.h"
+
+// The files under --data-directory. Each cluster has a directory with its credentials and, for
+// each node, NAME.toml, NAME.log and the node directory NAME.
+namespace walshift::cli {
+
+// A cluster has 20 ports, and a node needs three: for clients, for peers and for HTTP.
+inline constexpr int kPortsPerCluster = 20;
+inline constexpr int kMaxNodeCount = kPortsPerCluster / 3;
+
+struct ClusterOptions {
+  int base_port = 5440;
+  int node_count = 4;
+  int cluster_count = 1;
+  std::map<std::string, std::string> settings;
+};
+
+struct NodeLayout {
+  Path configuration_path;
+  server::Configuration configuration;
+
+  Path get_log_path() const { return Path(configuration_path).replace_extension("log"); }
+
+  // Returns "CLUSTER/NODE".
+  std::string get_qualified_name() const;
+
+  // Returns a libpq keyword string for the superuser.
+  std::string format_dsn() const;
+};
+
+// Creates the clusters that do not exist, each atomically.
+void create_missing_clusters(const Path& data_directory, const ClusterOptions& options);
+
+// Returns the nodes, ordered by cluster and name. Throws if there is none.
+std::vector<NodeLayout> load_nodes(const Path& data_directory);
+
+// Returns the nodes whose name or qualified name is `name`, or all if it is empty. Throws if there
+// is none.
+std::vector<NodeLayout> select_nodes(std::vector<NodeLayout> nodes, std::string_view name);
+
+// Writes `settings` into the node's file. Returns false if it had them already.
+bool update_settings(const NodeLayout& node, const std::map<std::string, std::string>& settings);
+
+}  // namespace walshift::cli

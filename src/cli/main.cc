@@ -1,0 +1,138 @@
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/cluster_commands.h"
+#include "cli/wal_commands.h"
+#include "common/error.h"
+#include "server/run_server.h"
+
+namespace walshift::cli {
+namespace {
+
+constexpr int kUsageExitCode = 2;
+
+struct Arguments {
+  std::string path;
+  std::string node_name;
+  ClusterOptions cluster;
+  bool as_json = false;
+};
+
+void add_serve_command(CLI::App& app, Arguments& arguments) {
+  CLI::App* serve = app.add_subcommand("serve", "Run one node in the foreground");
+  serve->add_option("--config", arguments.path, "The node's TOML file")
+      ->required()
+      ->type_name("FILE");
+  serve->callback([&] { server::run_server(server::load_configuration(arguments.path)); });
+}
+
+void add_setting(ClusterOptions& options, const std::string& assignment) {
+  const size_t equals_index = assignment.find('=');
+  if (equals_index == std::string::npos) {
+    throw CLI::ValidationError(fmt::format("expected NAME=VALUE, found \"{}\"", assignment));
+  }
+  const std::string name = assignment.substr(0, equals_index);
+  const std::string value = assignment.substr(equals_index + 1);
+  server::validate_setting(name, value);
+  options.settings[name] = value;
+}
+
+void add_cluster_commands(CLI::App& app, Arguments& arguments) {
+  CLI::App* cluster = app.add_subcommand("cluster", "Manage clusters")->require_subcommand(1);
+  const auto add_command = [&](const char* name, const char* description) {
+    CLI::App* command = cluster->add_subcommand(name, description);
+    command->add_option("--data-directory", arguments.path, "The directory that holds the clusters")
+        ->required()
+        ->type_name("DIRECTORY");
+    return command;
+  };
+
+  ClusterOptions& options = arguments.cluster;
+  CLI::App* up = add_command(
+      "up", "Create what is missing, start the nodes that are down, and wait until they are ready");
+  up->add_option("--base-port", options.base_port, "The first port; each new cluster takes 20")
+      ->check(CLI::Range(1, 65535))
+      ->capture_default_str();
+  up->add_option("--nodes", options.node_count, "The number of nodes in each new cluster")
+      ->check(CLI::Range(1, kMaxNodeCount))
+      ->capture_default_str();
+  up->add_option("--clusters", options.cluster_count, "The number of clusters")
+      ->check(CLI::Range(1, 1000))
+      ->capture_default_str();
+  up->add_option("--node", arguments.node_name, "Start only this node")
+      ->type_name("[CLUSTER/]NAME");
+  up->add_option("--set", "Write a setting into the nodes' configuration files")
+      ->type_name("NAME=VALUE")
+      ->take_all()
+      ->each([&](const std::string& assignment) { add_setting(options, assignment); });
+  up->callback([&] { start_cluster(arguments.path, options, arguments.node_name); });
+
+  CLI::App* status = add_command("status", "Show each node's role, upstream and WAL level");
+  status->add_flag("--json", arguments.as_json, "Print JSON");
+  status->callback([&] { print_cluster_status(arguments.path, arguments.as_json); });
+
+  CLI::App* switchover = add_command("switchover", "Make a standby the primary");
+  switchover->add_option("--to", arguments.node_name, "The new primary")
+      ->required()
+      ->type_name("[CLUSTER/]NAME");
+  switchover->callback([&] { switch_primary(arguments.path, arguments.node_name); });
+
+  CLI::App* down = add_command("down", "Stop the nodes and keep their data");
+  down->add_option("--node", arguments.node_name, "Stop only this node")
+      ->type_name("[CLUSTER/]NAME");
+  down->callback([&] { stop_cluster(arguments.path, arguments.node_name); });
+}
+
+void add_wal_commands(CLI::App& app, Arguments& arguments) {
+  CLI::App* wal = app.add_subcommand("wal", "Inspect a node's WAL")->require_subcommand(1);
+  const auto add_command = [&](const char* name, const char* description,
+                               void (*run)(const Path&)) {
+    CLI::App* command = wal->add_subcommand(name, description);
+    command->add_option("NODE_DIRECTORY", arguments.path, "The node's data directory")
+        ->required()
+        ->check(CLI::ExistingDirectory);
+    command->callback([&arguments, run] { run(arguments.path); });
+  };
+  add_command("dump", "Print every record", dump_wal);
+  add_command("verify", "Check the checksums, and that rich mode contains no lean transaction",
+              verify_wal);
+}
+
+// The usual soft limit of 1,024 descriptors is too low for the sessions of a node.
+void raise_file_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+int run_command(int argument_count, char** argument_values) {
+  CLI::App app("A replicated SQL database that speaks PostgreSQL's protocols", "walshift");
+  app.set_version_flag("--version", "walshift " WALSHIFT_VERSION);
+  app.require_subcommand(1);
+  Arguments arguments;
+  add_serve_command(app, arguments);
+  add_cluster_commands(app, arguments);
+  add_wal_commands(app, arguments);
+  raise_file_limit();
+  try {
+    app.parse(argument_count, argument_values);
+    return EXIT_SUCCESS;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitCode;
+  } catch (const Error& error) {
+    fmt::print(stderr, "walshift: error: {}\n", error.what());
+    for (const auto& [field, text] : error.get_fields()) {
+      fmt::print(stderr, "{}\n", text);
+    }
+  } catch (const std::filesystem::filesystem_error& error) {
+    fmt::print(stderr, "walshift: {}\n", error.what());
+  }
+  return EXIT_FAILURE;
+}
+
+}  // namespace
+}  // namespace walshift::cli
+
+int main(int argc, char** argv) { return walshift::cli::run_command(argc, argv); }

@@ -1,0 +1,102 @@
+#include "cli/node_process.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <thread>
+
+#include "common/clock.h"
+#include "common/error.h"
+#include "node/directory.h"
+
+namespace walshift::cli {
+namespace {
+
+constexpr Duration kStopTimeout = 15s;
+constexpr Duration kPollInterval = 10ms;
+constexpr uint64_t kLogTailSize = 600;
+
+std::string read_log_tail(const NodeLayout& node) {
+  const File log(node.get_log_path(), File::Mode::kRead);
+  std::string tail(std::min(log.get_size(), kLogTailSize), '\0');
+  log.read_at(log.get_size() - tail.size(), tail.data(), tail.size());
+  return tail.size() < kLogTailSize ? tail : tail.substr(tail.find('\n') + 1);
+}
+
+// Returns whether any node was running.
+bool signal_nodes(const std::vector<NodeLayout>& nodes, int signal_number) {
+  bool is_any_running = false;
+  for (const NodeLayout& node : nodes) {
+    if (const auto pid = find_node_process(node)) {
+      is_any_running = true;
+      // The kernel reports 0 for a holder in another PID namespace.
+      if (*pid <= 0 || (::kill(*pid, signal_number) != 0 && errno != ESRCH)) {
+        throw Error(sql_state::kInsufficientPrivilege, "cannot signal process {} of {}", *pid,
+                    node.get_qualified_name());
+      }
+    }
+  }
+  return is_any_running;
+}
+
+}  // namespace
+
+std::optional<pid_t> find_node_process(const NodeLayout& node) {
+  const Path lock_path = node::get_lock_path(node.configuration.data_directory);
+  if (!std::filesystem::exists(lock_path)) {
+    return std::nullopt;
+  }
+  return File(lock_path, File::Mode::kRead).get_lock_holder();
+}
+
+pid_t start_node_process(const NodeLayout& node) {
+  posix_spawn_file_actions_t actions;
+  posix_spawnattr_t attributes;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawnattr_init(&attributes);
+  const absl::Cleanup destroy_arguments = [&] {
+    posix_spawn_file_actions_destroy(&actions);
+    posix_spawnattr_destroy(&attributes);
+  };
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, node.get_log_path().c_str(),
+                                   O_WRONLY | O_CREAT | O_APPEND, 0600);
+  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+
+  const Path program = std::filesystem::read_symlink("/proc/self/exe");
+  const std::array<const char*, 5> arguments = {program.c_str(), "serve", "--config",
+                                                node.configuration_path.c_str(), nullptr};
+  pid_t pid = 0;
+  if (const int code = posix_spawn(&pid, program.c_str(), &actions, &attributes,
+                                   const_cast<char* const*>(arguments.data()), environ)) {
+    throw Error(sql_state::kIoError, "cannot start {}: {}", node.get_qualified_name(),
+                std::generic_category().message(code));
+  }
+  return pid;
+}
+
+void check_node_process(const NodeLayout& node, pid_t pid) {
+  if (::waitpid(pid, nullptr, WNOHANG) == pid) {
+    throw Error(sql_state::kCannotConnectNow, "{} exited during startup", node.get_qualified_name())
+        .with_detail(
+            fmt::format("{} ends with:\n{}", node.get_log_path().native(), read_log_tail(node)));
+  }
+}
+
+void stop_node_processes(const std::vector<NodeLayout>& nodes) {
+  signal_nodes(nodes, SIGTERM);
+  const TimePoint deadline = make_deadline(kStopTimeout);
+  // SIGCONT lets a paused node handle the SIGTERM.
+  while (signal_nodes(nodes, get_monotonic_time() < deadline ? SIGCONT : SIGKILL)) {
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+}  // namespace walshift::cli

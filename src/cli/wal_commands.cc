@@ -1,0 +1,91 @@
+#include "cli/wal_commands.h"
+
+#include "node/directory.h"
+#include "slot/command.h"
+#include "transaction/commit_record.h"
+#include "wal/verifier.h"
+
+namespace walshift::cli {
+namespace {
+
+node::Checkpoint load_checkpoint(const Path& node_directory) {
+  const std::optional<node::Control> control = node::read_control(node_directory);
+  if (!control) {
+    throw Error(sql_state::kUndefinedFile, "\"{}\" is not a node directory",
+                node_directory.native())
+        .with_hint("walshift cluster status --json shows each node's directory.");
+  }
+  return control->checkpoint;
+}
+
+std::string describe_transaction(std::string_view payload, bool is_rich) {
+  transaction::CommitRecordReader reader(payload, is_rich);
+  size_t entry_count = 0;
+  size_t old_row_count = 0;
+  while (const auto entry = reader.read_entry()) {
+    ++entry_count;
+    old_row_count += !entry->old_row.empty();
+  }
+  return fmt::format("entries={} old_rows={}{}", entry_count, old_row_count,
+                     is_rich ? fmt::format(" xid={}", reader.get_header().xid) : "");
+}
+
+// Throws XX001 if the payload is malformed.
+std::string describe_payload(const wal::Record& record) {
+  switch (record.type) {
+    case wal::RecordType::kTermStart:
+      return fmt::format("term={}", wal::decode_term_start(record.payload));
+    case wal::RecordType::kLeanTransaction:
+    case wal::RecordType::kRichTransaction:
+      return describe_transaction(record.payload, record.type == wal::RecordType::kRichTransaction);
+    case wal::RecordType::kStatus:
+      return wal::decode_status(record.payload) ? "on" : "off";
+    case wal::RecordType::kSlot:
+      return slot::describe_command(slot::decode_command(record.payload));
+    case wal::RecordType::kSequence:
+      return "";
+  }
+  throw Error(sql_state::kDataCorrupted, "WAL record at {} has unknown type {}",
+              format_lsn(record.start_lsn), static_cast<int>(record.type));
+}
+
+}  // namespace
+
+void dump_wal(const Path& node_directory) {
+  const Lsn redo_lsn = load_checkpoint(node_directory).redo_lsn;
+  wal::scan_log(node::get_wal_directory(node_directory), [&](const wal::Record& record) {
+    fmt::print("{} {} size={} {}{}\n", format_lsn(record.start_lsn),
+               wal::get_record_type_name(record.type), record.end_lsn - record.start_lsn,
+               describe_payload(record), record.start_lsn == redo_lsn ? " (redo starts here)" : "");
+  });
+}
+
+void verify_wal(const Path& node_directory) {
+  struct Total {
+    uint64_t record_count = 0;
+    uint64_t byte_count = 0;
+  };
+  const node::Checkpoint checkpoint = load_checkpoint(node_directory);
+  std::map<wal::RecordType, Total> totals;
+  wal::Verifier verifier;
+  wal::scan_log(node::get_wal_directory(node_directory), [&](const wal::Record& record) {
+    if (record.start_lsn == checkpoint.redo_lsn) {
+      verifier.check_level(checkpoint.is_rich, checkpoint.redo_lsn);
+    }
+    verifier.check_record(record);
+    if (record.end_lsn == checkpoint.redo_lsn) {
+      verifier.check_level(checkpoint.is_rich, checkpoint.redo_lsn);
+    }
+    describe_payload(record);
+    ++totals[record.type].record_count;
+    totals[record.type].byte_count += record.end_lsn - record.start_lsn;
+  });
+  for (const auto& [type, total] : totals) {
+    fmt::print("{:<17} {:>10} records {:>13} bytes\n", wal::get_record_type_name(type),
+               total.record_count, total.byte_count);
+  }
+  fmt::print(
+      "OK: checksums match, status records alternate, and rich mode has no lean transaction\n");
+}
+
+}  // namespace walshift::cli

@@ -1,0 +1,55 @@
+#include "node/checkpointer.h"
+
+#include "common/log.h"
+
+namespace walshift::node {
+
+constexpr Duration kCheckpointRetryInterval = 1s;
+
+Checkpointer::Checkpointer(CheckpointOptions options, const Directory& directory, wal::Wal& wal,
+                           storage::Store& store, transaction::Database& database,
+                           SlotService& slot_service, Replayer& replayer)
+    : options_(options),
+      directory_(directory),
+      wal_(wal),
+      store_(store),
+      database_(database),
+      slot_service_(slot_service),
+      replayer_(replayer),
+      redo_hold_(wal.get_retention().acquire_hold(wal::HolderKind::kCheckpoint, "redo",
+                                                  directory.load_checkpoint().redo_lsn)),
+      worker_("checkpoint", [this] { run_schedule(); }) {}
+
+void Checkpointer::take_checkpoint() {
+  const std::lock_guard lock(checkpoint_mutex_);
+  const Checkpoint checkpoint = replayer_.capture_checkpoint();
+  if (checkpoint.redo_lsn > redo_hold_->get_lsn()) {
+    store_.flush();
+    runtime::pause_at_injection_point("checkpoint_before_save");
+    directory_.save_checkpoint(checkpoint);
+    redo_hold_->advance_to(checkpoint.redo_lsn);
+  }
+  slot_service_.on_checkpoint_durable();
+  runtime::pause_at_injection_point("checkpoint_before_removal");
+  wal_.remove_unretained_segments();
+  database_.discard_catalog_history(wal_.get_retention().get_oldest_lsn());
+}
+
+void Checkpointer::run_schedule() {
+  while (true) {
+    database_.get_applied_watermark().wait_for(redo_hold_->get_lsn() + options_.max_wal_size,
+                                               make_deadline(options_.timeout));
+    try {
+      take_checkpoint();
+    } catch (const Error& error) {
+      if (error.get_state() != sql_state::kDiskFull) {
+        throw;
+      }
+      log_warning("checkpoint failed: {}", error.what());
+      runtime::sleep_for(kCheckpointRetryInterval);
+    }
+    runtime::check_interrupts();
+  }
+}
+
+}  // namespace walshift::node

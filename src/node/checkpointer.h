@@ -1,0 +1,40 @@
+#pragma once
+
+#include "node/replayer.h"
+#include "storage/store.h"
+
+namespace walshift::node {
+
+struct CheckpointOptions {
+  Duration timeout = 5min;
+  uint64_t max_wal_size = uint64_t{256} << 20;  // Of the WAL after the redo LSN, in bytes.
+};
+
+// Takes a checkpoint whenever a limit of CheckpointOptions is reached, until it is destroyed.
+// Thread-safe.
+class Checkpointer {
+ public:
+  Checkpointer(CheckpointOptions options, const Directory& directory, wal::Wal& wal,
+               storage::Store& store, transaction::Database& database, SlotService& slot_service,
+               Replayer& replayer);
+
+  // Makes all applied WAL durable in the row store, records the new redo LSN, and removes the WAL
+  // that nothing needs. Blocks the thread, but no commit.
+  void take_checkpoint();
+
+ private:
+  void run_schedule();
+
+  const CheckpointOptions options_;
+  const Directory& directory_;
+  wal::Wal& wal_;
+  storage::Store& store_;
+  transaction::Database& database_;
+  SlotService& slot_service_;
+  Replayer& replayer_;
+  const std::unique_ptr<wal::RetentionHold> redo_hold_;
+  std::mutex checkpoint_mutex_;
+  runtime::Worker worker_;
+};
+
+}  // namespace walshift::node

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <string>
+
+#include "common/file.h"
+#include "wal/record.h"
+
+namespace walshift::node {
+
+inline Path get_lock_path(const Path& directory) { return directory / "lock"; }
+inline Path get_wal_directory(const Path& directory) { return directory / "wal"; }
+inline Path get_store_directory(const Path& directory) { return directory / "store"; }
+
+// Where recovery starts. The row store durably has at least the WAL before `redo_lsn`.
+struct Checkpoint {
+  Lsn redo_lsn = wal::kFirstLsn;
+  bool is_rich = false;    // Whether the last status record before `redo_lsn` is an on record.
+  std::string slot_state;  // Of the slot state machine at `redo_lsn`.
+};
+
+// The contents of the file "control".
+struct Control {
+  uint64_t system_identifier = 0;
+  NodeId node_id = kNoNode;
+  Checkpoint checkpoint;
+};
+
+// Returns nullopt for a directory that no node has used.
+std::optional<Control> read_control(const Path& directory);
+void write_control(const Path& directory, const Control& control);
+
+// A node's directory, locked against other processes while this object lives.
+class Directory {
+ public:
+  // Creates the directory and its control file if they are missing. Throws 55006 if another process
+  // uses it, and 55000 if it belongs to another cluster or node.
+  Directory(Path path, uint64_t system_identifier, NodeId node_id);
+
+  Checkpoint load_checkpoint() const;
+  void save_checkpoint(Checkpoint checkpoint) const;
+
+  const Path& get_path() const { return path_; }
+
+ private:
+  const Path path_;
+  const uint64_t system_identifier_;
+  const NodeId node_id_;
+  File lock_file_;
+};
+
+}  // namespace walshift::node

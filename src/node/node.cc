@@ -1,0 +1,105 @@
+#include "node/node.h"
+
+#include "common/log.h"
+
+namespace walshift::node {
+
+std::string_view get_role_name(Role role) {
+  switch (role) {
+    case Role::kRecovering:
+      return "recovering";
+    case Role::kStandby:
+      return "standby";
+    case Role::kPrimary:
+      return "primary";
+  }
+}
+
+Node::Node(NodeOptions options)
+    : options_(std::move(options)),
+      directory_(options_.directory, options_.replication.system_identifier,
+                 options_.replication.node_id),
+      initial_checkpoint_(directory_.load_checkpoint()),
+      wal_({.directory = get_wal_directory(options_.directory)}),
+      store_(transaction::open_store({.directory = get_store_directory(options_.directory),
+                                      .memory_budget_bytes = options_.memory_budget_bytes})),
+      redo_end_lsn_(std::max(initial_checkpoint_.redo_lsn, store_->get_applied_lsn())),
+      database_(wal_, *store_),
+      replicator_(make_replication_options(), wal_, *this),
+      slot_service_({.node_id = options_.replication.node_id,
+                     .directory = options_.directory,
+                     .limits = options_.slot_limits,
+                     .checkpoint_state = initial_checkpoint_.slot_state,
+                     .on_writable = [this](Term term) { set_writable_term(term); }},
+                    wal_, database_, replicator_) {}
+
+replication::Options Node::make_replication_options() {
+  const Lsn oldest_lsn = wal_.get_retention().get_oldest_lsn();
+  const Lsn end_lsn = wal_.get_flush_watermark().get_lsn();
+  const Lsn stored_lsn = std::max(store_->get_applied_lsn(), wal::kFirstLsn);
+  const Lsn redo_lsn = initial_checkpoint_.redo_lsn;
+  if (oldest_lsn > redo_lsn || redo_lsn > stored_lsn || stored_lsn > end_lsn) {
+    throw Error(
+        sql_state::kDataCorrupted,
+        "cannot recover from redo_lsn {}: the row store is at {} and the WAL spans {} to {}",
+        format_lsn(redo_lsn), format_lsn(stored_lsn), format_lsn(oldest_lsn), format_lsn(end_lsn));
+  }
+  replication::Options options = options_.replication;
+  options.directory = options_.directory;
+  options.committed_lsn = redo_end_lsn_;
+  return options;
+}
+
+void Node::start() {
+  log_info("recovery starts at {}; the WAL ends at {}", format_lsn(initial_checkpoint_.redo_lsn),
+           format_lsn(wal_.get_flush_watermark().get_lsn()));
+  replayer_.emplace(initial_checkpoint_, wal_, replicator_.get_commit_watermark(), database_,
+                    slot_service_);
+  checkpointer_.emplace(options_.checkpoint, directory_, wal_, *store_, database_, slot_service_,
+                        *replayer_);
+  replicator_.start();
+  slot_service_.start();
+}
+
+void Node::stop() {
+  checkpointer_.reset();
+  replayer_.reset();
+  slot_service_.stop();
+  replicator_.stop();
+}
+
+Role Node::get_role() const {
+  if (get_writable_term() != 0) {
+    return Role::kPrimary;
+  }
+  const Lsn required_lsn =
+      std::max(redo_end_lsn_, replicator_.get_catch_up_lsn().value_or(kMaxLsn));
+  return database_.get_applied_watermark().get_lsn() >= required_lsn ? Role::kStandby
+                                                                     : Role::kRecovering;
+}
+
+void Node::checkpoint() {
+  slot_service_.prepare_checkpoint();
+  runtime::run_blocking([this] { checkpointer_->take_checkpoint(); });
+}
+
+void Node::set_writable_term(Term term) {
+  if (writable_term_.exchange(term) != term && options_.on_writable_term_changed) {
+    options_.on_writable_term_changed();
+  }
+}
+
+void Node::on_leadership_changed(const replication::Leadership& leadership) {
+  // After this call the slot service can no longer enable writes for an earlier term.
+  slot_service_.on_leadership_changed(leadership);
+  if (Term term = writable_term_;
+      term != 0 && (!leadership.is_primary || term != leadership.term)) {
+    set_writable_term(0);
+  }
+}
+
+void Node::on_message_received(NodeId, std::string_view payload) {
+  slot_service_.on_message_received(payload);
+}
+
+}  // namespace walshift::node

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <optional>
+
+#include "node/checkpointer.h"
+#include "replication/replicator.h"
+
+namespace walshift::node {
+
+enum class Role {
+  kRecovering,  // Has not caught up since it started, and answers no client.
+  kStandby,     // Includes an elected primary before its end of recovery.
+  kPrimary,
+};
+
+std::string_view get_role_name(Role role);
+
+struct NodeOptions {
+  Path directory;
+  replication::Options replication;  // The node sets `directory` and `committed_lsn`.
+  size_t memory_budget_bytes = size_t{512} << 20;
+  CheckpointOptions checkpoint;
+  SlotLimits slot_limits;
+
+  // Called after get_writable_term has changed. Must not block.
+  std::function<void()> on_writable_term_changed;
+};
+
+// One member of a cluster, without its clients: the WAL, the tables, replication and the slots.
+// Thread-safe, except that only the owner calls start and stop.
+class Node final : private replication::Listener {
+ public:
+  // Opens the directory, or creates it.
+  explicit Node(NodeOptions options);
+  ~Node() override { stop(); }
+
+  // Starts recovery and joins the cluster. No callback runs earlier.
+  void start();
+
+  // Call it after the last session has ended. Idempotent.
+  void stop();
+
+  Role get_role() const;
+
+  // Returns the term in which this node accepts writes, or 0.
+  Term get_writable_term() const { return writable_term_; }
+
+  std::string_view get_effective_wal_level() const {
+    return slot_service_.get_effective_wal_level();
+  }
+
+  // The CHECKPOINT statement. Blocks the calling task.
+  void checkpoint();
+
+  wal::Wal& get_wal() { return wal_; }
+  storage::Store& get_store() { return *store_; }
+  transaction::Database& get_database() { return database_; }
+  replication::Replicator& get_replicator() { return replicator_; }
+  SlotService& get_slot_service() { return slot_service_; }
+
+ private:
+  replication::Options make_replication_options();
+  void set_writable_term(Term term);
+
+  void on_leadership_changed(const replication::Leadership& leadership) override;
+  void on_peer_changed(const replication::PeerStatus&) override {}
+  void on_message_received(NodeId sender_id, std::string_view payload) override;
+
+  const NodeOptions options_;
+  const Directory directory_;
+  const Checkpoint initial_checkpoint_;
+  std::atomic<Term> writable_term_ = 0;
+  wal::Wal wal_;
+  const std::unique_ptr<storage::Store> store_;
+  const Lsn redo_end_lsn_;  // What the row store had when it was opened.
+  transaction::Database database_;
+  replication::Replicator replicator_;
+  SlotService slot_service_;
+  std::optional<Replayer> replayer_;
+  std::optional<Checkpointer> checkpointer_;
+};
+
+}  // namespace walshift::node

@@ -1,0 +1,66 @@
+#include "node/replayer.h"
+
+#include "wal/reader.h"
+
+namespace walshift::node {
+
+// Bounds the memory of a batch, and the wait of its first commit, during catch-up.
+constexpr uint64_t kMaxUnpublishedSize = uint64_t{256} << 10;
+
+Replayer::Replayer(const Checkpoint& checkpoint, const wal::Wal& wal,
+                   const runtime::Watermark& commit_watermark, transaction::Database& database,
+                   SlotService& slot_service)
+    : wal_(wal),
+      commit_watermark_(commit_watermark),
+      database_(database),
+      slot_service_(slot_service),
+      is_rich_(checkpoint.is_rich) {
+  database_.publish(checkpoint.redo_lsn);
+  worker_.emplace("replay", [this, redo_lsn = checkpoint.redo_lsn] { replay_records(redo_lsn); });
+}
+
+Checkpoint Replayer::capture_checkpoint() {
+  const std::lock_guard lock(control_record_mutex_);
+  return {database_.get_applied_watermark().get_lsn(), is_rich_, slot_service_.capture_state()};
+}
+
+void Replayer::replay_records(Lsn redo_lsn) {
+  const runtime::Watermark& flush_watermark = wal_.get_flush_watermark();
+  wal::Reader reader(wal_, redo_lsn);
+  while (true) {
+    commit_watermark_.wait_for(reader.get_lsn() + 1);
+    flush_watermark.wait_for(reader.get_lsn() + 1);
+    // In this order: an earlier flush LSN could belong to a tail that has since been replaced.
+    const Lsn commit_lsn = commit_watermark_.get_lsn();
+    const Lsn limit_lsn = std::min(commit_lsn, flush_watermark.get_lsn());
+
+    while (const std::optional<wal::Record> record = reader.read_record(limit_lsn)) {
+      runtime::check_interrupts();
+      if (wal::is_control_record(record->type)) {
+        apply_control_record(*record);
+        continue;
+      }
+      database_.apply_record(*record);
+      if (record->end_lsn == limit_lsn ||
+          record->end_lsn - database_.get_applied_watermark().get_lsn() >= kMaxUnpublishedSize) {
+        database_.publish(record->end_lsn);
+      }
+    }
+  }
+}
+
+void Replayer::apply_control_record(const wal::Record& record) {
+  if constexpr (injection::kEnabled) {
+    runtime::pause_at_injection_point(
+        fmt::format("replay_before_{}", wal::get_record_type_name(record.type)));
+  }
+  const std::lock_guard lock(control_record_mutex_);
+  // A slot that starts at this record takes the snapshot at exactly its end.
+  database_.publish(record.end_lsn);
+  slot_service_.apply_record(record);
+  if (record.type == wal::RecordType::kStatus) {
+    is_rich_ = wal::decode_status(record.payload);
+  }
+}
+
+}  // namespace walshift::node

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <mutex>
+
+#include "node/directory.h"
+#include "node/slot_service.h"
+#include "runtime/worker.h"
+#include "transaction/database.h"
+
+namespace walshift::node {
+
+// Applies the WAL that is both quorum-committed and locally durable (I2), on its own thread, until
+// it is destroyed. The primary, the standbys and crash recovery all use this one path.
+class Replayer {
+ public:
+  Replayer(const Checkpoint& checkpoint, const wal::Wal& wal,
+           const runtime::Watermark& commit_watermark, transaction::Database& database,
+           SlotService& slot_service);
+
+  // Returns the applied LSN with the slot state at exactly that LSN. Thread-safe.
+  Checkpoint capture_checkpoint();
+
+ private:
+  void replay_records(Lsn redo_lsn);
+  void apply_control_record(const wal::Record& record);
+
+  const wal::Wal& wal_;
+  const runtime::Watermark& commit_watermark_;
+  transaction::Database& database_;
+  SlotService& slot_service_;
+  std::mutex control_record_mutex_;  // Held while the slot state is behind the applied LSN.
+  bool is_rich_;                     // Guarded by control_record_mutex_.
+  std::optional<runtime::Worker> worker_;
+};
+
+}  // namespace walshift::node

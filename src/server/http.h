@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "runtime/socket.h"
+
+// HTTP/1.1 with one exchange per connection. Failures throw a fatal Error.
+namespace walshift::server {
+
+struct HttpRequest {
+  std::string method;
+  std::string target;
+  std::string authorization;
+};
+
+struct HttpResponse {
+  unsigned status_code = 200;
+  std::string body;
+  std::string content_type = "text/plain; charset=utf-8";
+};
+
+void serve_http_request(runtime::Socket& socket,
+                        const std::function<HttpResponse(const HttpRequest&)>& handle_request);
+
+// Call it from a coroutine of `loop`.
+HttpResponse send_http_request(runtime::EventLoop& loop, const std::string& address,
+                               const HttpRequest& request, TimePoint deadline);
+
+}  // namespace walshift::server

@@ -1,0 +1,89 @@
+#include "server/http_server.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/escaping.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "common/crypto.h"
+#include "node/node.h"
+
+namespace walshift::server {
+
+constexpr size_t kMaxHttpConnectionCount = 256;
+
+std::string sign_promotion(const Configuration& configuration, Term term) {
+  return "Bearer " + absl::BytesToHexString(compute_hmac_sha256(
+                         read_secret_file(configuration.peer_secret_file),
+                         fmt::format("promote {} in term {}", configuration.node_name, term)));
+}
+
+HttpServer::HttpServer(Configuration configuration, node::Node& node)
+    : configuration_(std::move(configuration)),
+      node_(node),
+      listener_(loop_, runtime::parse_address(configuration_.http_address)) {
+  loop_.spawn([this] {
+    while (true) {
+      auto socket = std::make_shared<runtime::Socket>(listener_.accept(loop_));
+      if (connection_count_ == kMaxHttpConnectionCount) {
+        continue;
+      }
+      ++connection_count_;
+      loop_.spawn([this, socket] {
+        const absl::Cleanup release_connection = [this] { --connection_count_; };
+        serve_http_request(*socket, std::bind_front(&HttpServer::handle_request, this));
+      });
+    }
+  });
+}
+
+HttpResponse HttpServer::handle_request(const HttpRequest& request) {
+  try {
+    if (request.method == "GET" && request.target == "/status") {
+      return report_status();
+    }
+    if (request.method == "POST" && request.target == "/promote") {
+      return promote_node(request);
+    }
+    return {404, "no such endpoint"};
+  } catch (const Error& error) {
+    return {500, error.get_message()};
+  }
+}
+
+HttpResponse HttpServer::report_status() const {
+  const replication::Status replication = node_.get_replicator().get_status();
+  const auto upstream =
+      std::ranges::find(configuration_.members, replication.upstream_id, &MemberConfiguration::id);
+  const nlohmann::json status = {
+      {"name", configuration_.node_name},
+      {"system_identifier", std::to_string(configuration_.system_identifier)},
+      {"pid", ::getpid()},
+      {"role", node::get_role_name(node_.get_role())},
+      {"upstream",
+       upstream == configuration_.members.end() ? nullptr : nlohmann::json(upstream->name)},
+      {"effective_wal_level", node_.get_effective_wal_level()},
+      {"term", replication.leadership.term},
+      {"oldest_lsn", format_lsn(node_.get_wal().get_retention().get_oldest_lsn())},
+      {"flush_lsn", format_lsn(node_.get_wal().get_flush_watermark().get_lsn())},
+      {"applied_lsn", format_lsn(node_.get_database().get_applied_watermark().get_lsn())},
+      {"barrier_rejection_count", node_.get_wal().get_barrier_rejection_count()},
+  };
+  return {200, status.dump(), "application/json"};
+}
+
+HttpResponse HttpServer::promote_node(const HttpRequest& request) {
+  replication::Replicator& replicator = node_.get_replicator();
+  const Term term = replicator.get_status().leadership.term;
+  if (!are_secrets_equal(request.authorization, sign_promotion(configuration_, term))) {
+    return {403, fmt::format("the request is not signed with the peer secret for term {}", term)};
+  }
+  if (!replicator.promote(make_deadline(kHttpPromotionTimeout))) {
+    return {503, fmt::format("not elected within {} s: an election needs a majority of the nodes",
+                             kHttpPromotionTimeout / 1s)};
+  }
+  return {200, "promoted"};
+}
+
+}  // namespace walshift::server

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "runtime/socket.h"
+#include "server/configuration.h"
+#include "server/http.h"
+
+namespace walshift::node {
+class Node;
+}
+
+namespace walshift::server {
+
+inline constexpr Duration kHttpPromotionTimeout = 30s;
+
+// Returns the Authorization header of POST /promote. It proves knowledge of the peer secret without
+// revealing it, and is valid for one node in one term.
+std::string sign_promotion(const Configuration& configuration, Term term);
+
+// Serves GET /status and POST /promote on the node's http_address until it is destroyed. Its own
+// thread keeps it responsive under load.
+class HttpServer {
+ public:
+  HttpServer(Configuration configuration, node::Node& node);
+  ~HttpServer() { loop_.stop(); }
+
+ private:
+  HttpResponse handle_request(const HttpRequest& request);
+  HttpResponse report_status() const;
+  HttpResponse promote_node(const HttpRequest& request);
+
+  const Configuration configuration_;
+  node::Node& node_;
+  runtime::EventLoop loop_{"http"};
+  runtime::Listener listener_;
+  size_t connection_count_ = 0;
+};
+
+}  // namespace walshift::server

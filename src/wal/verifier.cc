@@ -1,0 +1,65 @@
+#include "wal/verifier.h"
+
+#include "common/error.h"
+#include "wal/segment.h"
+
+namespace walshift::wal {
+
+void scan_log(const Path& directory, const std::function<void(const Record&)>& visit) {
+  // An open segment stays readable when a checkpoint removes it.
+  std::vector<Segment> segments;
+  for (const Lsn start_lsn : Segment::list_segments(directory)) {
+    try {
+      segments.emplace_back(directory, start_lsn, File::Mode::kRead);
+    } catch (const Error& error) {
+      if (error.get_state() != sql_state::kUndefinedFile) {
+        throw;
+      }
+      segments.clear();
+    }
+  }
+  for (size_t index = 0; index < segments.size(); ++index) {
+    const Lsn synced_lsn = index + 1 < segments.size() ? segments[index + 1].get_start_lsn()
+                                                       : segments[index].find_synced_lsn();
+    if (const Lsn end_lsn = segments[index].scan_records(visit); end_lsn < synced_lsn) {
+      throw Error(sql_state::kDataCorrupted, "WAL from {} to {} is corrupt or missing",
+                  format_lsn(end_lsn), format_lsn(synced_lsn));
+    }
+  }
+}
+
+void Verifier::check_record(const Record& record) {
+  if (record.type == RecordType::kTermStart) {
+    const Term term = decode_term_start(record.payload);
+    if (term <= term_) {
+      throw Error(sql_state::kDataCorrupted, "term {} at {} follows term {}", term,
+                  format_lsn(record.start_lsn), term_);
+    }
+    term_ = term;
+  } else if (record.type == RecordType::kStatus) {
+    const bool is_on = decode_status(record.payload);
+    check_level(!is_on, record.start_lsn);
+    is_rich_ = is_on;
+    last_lean_lsn_ = kInvalidLsn;
+  } else if (record.type == RecordType::kLeanTransaction) {
+    last_lean_lsn_ = record.start_lsn;
+    if (is_rich_) {
+      check_level(*is_rich_, record.start_lsn);
+    }
+  }
+}
+
+void Verifier::check_level(bool is_rich, Lsn lsn) {
+  if (is_rich_.value_or(is_rich) != is_rich) {
+    throw Error(sql_state::kDataCorrupted,
+                "I3 is violated: expected {} mode at {}, but the last status record is {}",
+                is_rich ? "rich" : "lean", format_lsn(lsn), is_rich ? "off" : "on");
+  }
+  if (is_rich && last_lean_lsn_ != kInvalidLsn) {
+    throw Error(sql_state::kDataCorrupted, "I3 is violated: lean transaction at {} in rich mode",
+                format_lsn(last_lean_lsn_));
+  }
+  is_rich_ = is_rich;
+}
+
+}  // namespace walshift::wal

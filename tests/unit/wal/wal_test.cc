@@ -1,0 +1,209 @@
+#include "wal/wal.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/unit/common/test_support.h"
+#include "wal/reader.h"
+#include "wal/segment.h"
+#include "wal/verifier.h"
+
+namespace walshift::wal {
+namespace {
+
+using ::testing::ElementsAre;
+
+class WalTest : public ::testing::Test {
+ protected:
+  WalTest() {
+    reopen();
+    wal->begin_term(1);
+  }
+
+  Path get_wal_directory() const { return directory.get_path() / "wal"; }
+
+  // Without a tail cache, every read of flushed WAL uses the files.
+  void reopen() {
+    wal.emplace(WalOptions{get_wal_directory(), /*segment_size=*/4096, /*tail_cache_size=*/0});
+  }
+
+  AppendResult append_durably(std::string_view payload, Term term = 1) {
+    const AppendResult result = wal->append(RecordType::kLeanTransaction, payload, term);
+    wal->get_flush_watermark().wait_for(result.end_lsn);
+    return result;
+  }
+
+  std::vector<std::string> read_payloads() {
+    std::vector<std::string> payloads;
+    Reader reader(*wal, wal->get_retention().get_oldest_lsn());
+    while (const auto record = reader.read_record(kMaxLsn)) {
+      if (record->type != RecordType::kTermStart) {
+        payloads.emplace_back(record->payload);
+      }
+    }
+    return payloads;
+  }
+
+  // Closes the log and calls `modify` with the first segment and the offset of `payload` in it.
+  void modify_segment(std::string_view payload, const std::function<void(File&, size_t)>& modify) {
+    wal.reset();
+    const Path path = get_wal_directory() / fmt::format("{:016X}.wal", kFirstLsn);
+    File file(path, File::Mode::kReadWrite);
+    modify(file, read_file(path).find(payload));
+  }
+
+  TemporaryDirectory directory;
+  std::optional<Wal> wal;
+};
+
+TEST_F(WalTest, RecoversRecordsOfAllSizesAcrossSegments) {
+  std::vector<std::string> expected;
+  for (const size_t size : {0, 1, 5000, 100, 300'000, 3'000'000, 7}) {
+    append_durably(expected.emplace_back(size, static_cast<char>('a' + size % 26)));
+  }
+  EXPECT_EQ(read_payloads(), expected);
+  reopen();
+  EXPECT_EQ(read_payloads(), expected);
+  EXPECT_GT(Segment::list_segments(get_wal_directory()).size(), 2U);
+}
+
+TEST_F(WalTest, KeepsEveryConcurrentAppend) {
+  {
+    std::vector<std::jthread> writers;
+    for (const char* payload : {"a", "b", "c", "d"}) {
+      writers.emplace_back([this, payload] {
+        for (int count = 0; count < 2000; ++count) {
+          ASSERT_EQ(wal->append(RecordType::kLeanTransaction, payload, 1).status,
+                    AppendStatus::kAppended);
+        }
+      });
+    }
+  }
+  reopen();
+  const std::vector<std::string> payloads = read_payloads();
+  EXPECT_EQ(payloads.size(), 8000U);
+  EXPECT_EQ(std::ranges::count(payloads, "c"), 2000);
+}
+
+TEST_F(WalTest, BarrierRejectsOnlyLeanTransactions) {
+  wal->set_barrier(true);
+  EXPECT_EQ(append_durably("lean").status, AppendStatus::kRejectedByBarrier);
+  EXPECT_EQ(wal->append(RecordType::kRichTransaction, "rich", 1).status, AppendStatus::kAppended);
+  wal->set_barrier(false);
+  append_durably("lean again");
+  EXPECT_THAT(read_payloads(), ElementsAre("rich", "lean again"));
+  EXPECT_EQ(wal->get_barrier_rejection_count(), 1U);
+}
+
+TEST_F(WalTest, RejectsAppendsOutsideTheOpenTerm) {
+  EXPECT_EQ(append_durably("x", 2).status, AppendStatus::kWrongTerm);
+  wal->end_term();
+  EXPECT_EQ(append_durably("x", 1).status, AppendStatus::kWrongTerm);
+  EXPECT_EQ(append_durably("x", 0).status, AppendStatus::kWrongTerm);
+}
+
+TEST_F(WalTest, TruncatesATornTail) {
+  append_durably("first");
+  append_durably("second");
+  modify_segment("second", [](File& file, size_t offset) { file.truncate(offset + 2); });
+  reopen();
+  EXPECT_THAT(read_payloads(), ElementsAre("first"));
+  EXPECT_FALSE(wal->has_lost_durable_records());
+}
+
+TEST_F(WalTest, RemembersCorruptionOfSyncedRecords) {
+  append_durably("first");
+  append_durably("second");
+  append_durably("third");
+  modify_segment("second", [](File& file, size_t offset) { file.write_at(offset, "X"); });
+  EXPECT_THROW(scan_log(get_wal_directory(), [](const Record&) {}), Error);
+  reopen();
+  reopen();
+  EXPECT_THAT(read_payloads(), ElementsAre("first"));
+  EXPECT_TRUE(wal->has_lost_durable_records());
+  wal->clear_lost_durable_records();
+  EXPECT_FALSE(wal->has_lost_durable_records());
+}
+
+TEST_F(WalTest, NeverReturnsACorruptRecordOfAnOlderSegment) {
+  append_durably("first" + std::string(5000, 'x'));
+  append_durably("second");
+  modify_segment("first", [](File& file, size_t offset) { file.write_at(offset, "X"); });
+  reopen();
+  EXPECT_EQ(capture_sql_state([&] { read_payloads(); }), sql_state::kDataCorrupted);
+}
+
+TEST_F(WalTest, ReplacesADivergentTail) {
+  const Lsn common_lsn = append_durably("common").end_lsn;
+  wal->begin_term(2);
+  append_durably(std::string(5000, 'x'), 2);
+  const LogPosition stale{2, append_durably("stale", 2).end_lsn};
+  wal->end_term();
+  wal->truncate(common_lsn);
+  EXPECT_EQ(wal->read_batch_after(stale, kMaxLsn, 100), std::nullopt);
+
+  const std::string record =
+      RecordEncoder(RecordType::kLeanTransaction, "new").encode_at(common_lsn);
+  EXPECT_FALSE(wal->append_replicated({2, common_lsn}, record));
+  EXPECT_THROW(std::ignore = wal->append_replicated({1, common_lsn + 1}, record), Error);
+  EXPECT_TRUE(wal->append_replicated({1, common_lsn}, record));
+  reopen();
+  EXPECT_THAT(read_payloads(), ElementsAre("common", "new"));
+  EXPECT_EQ(wal->get_flush_position(), (LogPosition{1, common_lsn + record.size()}));
+}
+
+TEST_F(WalTest, RemovesOnlyWhatNoHolderNeeds) {
+  append_durably(std::string(5000, 'a'));
+  const Lsn held_lsn = append_durably(std::string(5000, 'b')).start_lsn;
+  append_durably("c");
+  auto hold = wal->get_retention().acquire_hold(HolderKind::kSlot, "orders", held_lsn);
+  wal->remove_unretained_segments();
+  EXPECT_EQ(read_payloads().size(), 2U);
+  EXPECT_EQ(wal->get_retention().acquire_hold(HolderKind::kSlot, "late", kFirstLsn), nullptr);
+
+  hold.reset();
+  wal->remove_unretained_segments();
+  EXPECT_THAT(read_payloads(), ElementsAre("c"));
+  EXPECT_EQ(capture_sql_state([&] { wal->read_batch(held_lsn, kMaxLsn, 100); }),
+            sql_state::kUndefinedFile);
+}
+
+TEST(TermHistory, FindsTheCommonEnd) {
+  TermHistory left;
+  left.add_term(1, 100);
+  TermHistory right = left;
+  EXPECT_EQ(left.find_common_end(500, right, 400), 400U);
+  left.add_term(2, 300);
+  right.add_term(3, 200);
+  EXPECT_EQ(left.find_common_end(500, right, 400), 200U);
+  EXPECT_EQ(left.get_term_at(100), 0U);
+  EXPECT_EQ(left.get_term_at(300), 1U);
+  EXPECT_EQ(left.get_term_at(301), 2U);
+}
+
+// `log` has a letter per record: L(ean), R(ich), + (on), - (off); C is a checkpoint in rich mode.
+bool is_valid_log(std::string_view log) {
+  Verifier verifier;
+  const std::map<char, Record> records = {
+      {'L', {1, 2, RecordType::kLeanTransaction}},
+      {'R', {1, 2, RecordType::kRichTransaction}},
+      {'+', {1, 2, RecordType::kStatus, "\1"}},
+      {'-', {1, 2, RecordType::kStatus, std::string_view("\0", 1)}}};
+  return sql_state::kSuccessfulCompletion == capture_sql_state([&] {
+           for (const char letter : log) {
+             letter == 'C' ? verifier.check_level(true, 2)
+                           : verifier.check_record(records.at(letter));
+           }
+         });
+}
+
+TEST(Verifier, EnforcesInvariantI3) {
+  for (const char* log : {"LRL+RR-RL+R", "RR-L", "L+RCR-L", "RCR"}) {
+    EXPECT_TRUE(is_valid_log(log)) << log;
+  }
+  for (const char* log : {"+RLR", "++", "+--", "RL-", "CL", "LC", "-C", "C+"}) {
+    EXPECT_FALSE(is_valid_log(log)) << log;
+  }
+}
+
+}  // namespace
+}  // namespace walshift::wal
