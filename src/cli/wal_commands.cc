@@ -1,5 +1,7 @@
 #include "cli/wal_commands.h"
 
+#include <map>
+
 #include "node/directory.h"
 #include "slot/command.h"
 #include "transaction/commit_record.h"

@@ -43,6 +43,7 @@ class Node final : private replication::Listener {
   void stop();
 
   Role get_role() const;
+  uint64_t get_system_identifier() const { return options_.replication.system_identifier; }
 
   // Returns the term in which this node accepts writes, or 0.
   Term get_writable_term() const { return writable_term_; }

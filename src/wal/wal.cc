@@ -97,6 +97,11 @@ AppendResult Wal::append(RecordType type, std::string_view payload, Term term) {
   return append_unlocked(encoder);
 }
 
+void Wal::set_barrier(bool is_raised) {
+  const std::lock_guard lock(mutex_);
+  is_barrier_raised_ = is_raised;
+}
+
 AppendResult Wal::append_unlocked(const RecordEncoder& encoder) {
   const Lsn start_lsn = tail_->get_end_lsn();
   encoder.write_to(tail_->extend(encoder.get_size()), start_lsn);
