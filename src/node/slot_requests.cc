@@ -122,8 +122,6 @@ slot::Slot SlotService::create_slot(int32_t process_id, const SlotCreation& crea
     slot::Slot slot = slot::unwrap_result(commit_command(
         scope, {.operation = Operation::kPersist, .session = session, .name = creation.name}));
     runtime::pause_at_injection_point("creation_after_persist");
-    // A cancellation that came too late must not fail the statement, because the slot exists.
-    runtime::Task::get_current().clear_interrupts();
     return slot;
   } catch (const std::exception&) {
     release_slot(scope, session, creation.name);

@@ -1,0 +1,145 @@
+#include <deque>
+
+#include "node/node.h"
+#include "server/logical/registration.h"
+#include "server/logical/slot_reader.h"
+#include "server/session.h"
+#include "sql/functions/registry.h"
+#include "transaction/database.h"
+
+// pg_logical_slot_{get,peek}_[binary_]changes.
+namespace walshift::server {
+namespace {
+
+using types::Value;
+
+// A result up to this size is decoded, and consumed, before its first row is returned, as in
+// PostgreSQL. A larger one is decoded in batches of this size and consumed with the last.
+constexpr size_t kMaxBufferedSize = size_t{16} << 20;
+constexpr size_t kRowOverhead = sizeof(types::Row) + 3 * sizeof(Value);
+
+struct Variant {
+  bool is_consuming;
+  bool is_binary;
+};
+
+decoding::PluginOptions make_plugin_options(std::span<const Value> values) {
+  if (values.size() % 2 != 0) {
+    throw Error(sql_state::kFeatureNotSupported, "options must have an even number of elements");
+  }
+  decoding::PluginOptions options;
+  for (size_t index = 0; index < values.size(); index += 2) {
+    if (values[index].is_null() || values[index + 1].is_null()) {
+      throw Error(sql_state::kNullValueNotAllowed, "options must not contain nulls");
+    }
+    options.push_back(
+        {std::string(values[index].get_text()), std::string(values[index + 1].get_text())});
+  }
+  return options;
+}
+
+class ChangeGenerator final : private decoding::MessageSink {
+ public:
+  ChangeGenerator(const sql::FunctionCall& call, Variant variant)
+      : session_(get_session(call.session)), is_consuming_(variant.is_consuming) {
+    if (call[0].is_null()) {
+      throw Error(sql_state::kNullValueNotAllowed, "slot name must not be null");
+    }
+    // As in PostgreSQL, zero also means no limit.
+    if (!call[1].is_null() && call[1].get_lsn() != kInvalidLsn) {
+      upto_lsn_ = call[1].get_lsn();
+    }
+    if (!call[2].is_null() && call[2].get_integer() != 0) {
+      max_row_count_ = call[2].get_integer();
+    }
+    decoding::MessageSink& sink = *this;
+    reader_.emplace(session_, std::string(call[0].get_text()), kInvalidLsn,
+                    make_plugin_options(call.arguments.subspan(3)), sink);
+    if (reader_->has_binary_output() && !variant.is_binary) {
+      throw Error(sql_state::kFeatureNotSupported,
+                  "logical decoding output plugin \"{}\" produces binary output, but the function "
+                  "expects textual data",
+                  reader_->get_acquisition().get_slot().plugin)
+          .with_hint(
+              "Use pg_logical_slot_get_binary_changes or pg_logical_slot_peek_binary_changes.");
+    }
+    limit_lsn_ = session_.get_node().get_database().get_applied_watermark().get_lsn();
+  }
+
+  bool read_row(types::Row& row) {
+    if (rows_.empty() && reader_) {
+      decode_batch();
+    }
+    if (rows_.empty()) {
+      return false;
+    }
+    row = std::move(rows_.front());
+    rows_.pop_front();
+    return true;
+  }
+
+ private:
+  void decode_batch() {
+    for (buffered_size_ = 0; buffered_size_ < kMaxBufferedSize;) {
+      if (row_count_ >= max_row_count_ || reader_->get_lsn() >= upto_lsn_ ||
+          !reader_->decode_next_record(limit_lsn_)) {
+        if (is_consuming_) {
+          runtime::check_interrupts();
+          reader_->get_acquisition().advance_durably(reader_->get_lsn(), reader_->get_lsn());
+          session_.disable_cancellation();
+        }
+        reader_.reset();
+        return;
+      }
+    }
+  }
+
+  void write_message(Lsn lsn, Xid xid, std::string_view bytes, bool) override {
+    rows_.push_back({Value::from_lsn(lsn), Value::from_integer(static_cast<uint32_t>(xid)),
+                     Value::from_bytes(bytes)});
+    buffered_size_ += kRowOverhead + bytes.size();
+    ++row_count_;
+  }
+
+  void report_warning(const Error& warning) override {
+    session_.send_notice(sql::NoticeSeverity::kWarning, warning);
+  }
+
+  Session& session_;
+  const bool is_consuming_;
+  Lsn upto_lsn_ = kMaxLsn;
+  Lsn limit_lsn_ = kInvalidLsn;
+  int64_t max_row_count_ = std::numeric_limits<int64_t>::max();
+  int64_t row_count_ = 0;
+  std::deque<types::Row> rows_;
+  size_t buffered_size_ = 0;
+  std::optional<SlotReader> reader_;  // Empty after the last batch.
+};
+
+}  // namespace
+
+void register_change_functions(sql::FunctionRegistry& registry) {
+  for (const Variant variant :
+       {Variant{true, false}, {true, true}, {false, false}, {false, true}}) {
+    registry.add_function({
+        .name = fmt::format("pg_logical_slot_{}_{}changes", variant.is_consuming ? "get" : "peek",
+                            variant.is_binary ? "binary_" : ""),
+        .parameters = {{types::kName, "slot_name"},
+                       {types::kPgLsn, "upto_lsn"},
+                       {types::kInt4, "upto_nchanges"},
+                       {types::kText, "options", Value::from_array({})}},
+        .output_columns = {{"lsn", types::kPgLsn},
+                           {"xid", types::kXid},
+                           {"data", variant.is_binary ? types::kBytea : types::kText}},
+        .volatility = sql::Volatility::kVolatile,
+        .is_strict = false,
+        .is_variadic = true,
+        .generate = [variant](const sql::FunctionCall& call) -> sql::RowGenerator {
+          return std::bind_front(&ChangeGenerator::read_row,
+                                 std::make_shared<ChangeGenerator>(call, variant));
+        },
+    });
+  }
+}
+
+}  // namespace walshift::server

@@ -1,0 +1,44 @@
+#include "server/logical/slot_creation.h"
+
+#include "decoding/decoder.h"
+#include "node/node.h"
+#include "server/session.h"
+
+namespace walshift::server {
+
+void check_slot_options(slot::Scope scope, bool is_temporary, SlotOptions options) {
+  if (options.is_two_phase) {
+    throw_unsupported("two-phase decoding");
+  }
+  if (options.is_failover && is_temporary) {
+    throw_unsupported("failover of a temporary replication slot");
+  }
+  if (options.is_failover && scope == slot::Scope::kLocal) {
+    throw_unsupported("failover of a replication slot with logical_slot_scope = local");
+  }
+}
+
+slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOptions options) {
+  if (session.get_settings().get_text(Setting::kLogicalSlotScope) == "local") {
+    creation.scope = slot::Scope::kLocal;
+  }
+  check_slot_options(creation.scope, creation.is_temporary, options);
+  decoding::check_plugin_exists(creation.plugin);
+
+  creation.before_persist = [&session, use_snapshot = std::move(creation.before_persist)](
+                                const transaction::SnapshotPtr& snapshot) {
+    if (use_snapshot) {
+      use_snapshot(snapshot);
+    }
+    if (session.get_connection().get_socket().is_closed_by_peer()) {
+      throw Error(sql_state::kConnectionFailure, "client closed the connection").mark_fatal();
+    }
+  };
+  slot::Slot slot =
+      session.get_node().get_slot_service().create_slot(session.get_process_id(), creation);
+  // The slot exists, so a late cancellation must not fail the statement.
+  session.disable_cancellation();
+  return slot;
+}
+
+}  // namespace walshift::server

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "node/slot_service.h"
+
+namespace walshift::server {
+
+class Session;
+
+struct SlotOptions {
+  bool is_two_phase = false;
+  bool is_failover = false;
+};
+
+// Throws 0A000 if a slot with the given properties cannot have `options`.
+void check_slot_options(slot::Scope scope, bool is_temporary, SlotOptions options);
+
+// Creates a slot in the session's logical_slot_scope, for SQL and the replication protocol alike.
+slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOptions options = {});
+
+}  // namespace walshift::server

@@ -1,0 +1,173 @@
+#include "node/node.h"
+#include "server/logical/registration.h"
+#include "server/logical/slot_creation.h"
+#include "server/logical/slot_reader.h"
+#include "server/session.h"
+#include "sql/functions/registry.h"
+
+namespace walshift::server {
+namespace {
+
+using sql::FunctionCall;
+using types::Row;
+using types::Value;
+
+constexpr auto kVolatile = sql::Volatility::kVolatile;
+
+std::string get_string(const FunctionCall& call, size_t index) {
+  return std::string(call[index].get_text());
+}
+
+node::SlotService& get_slot_service(const FunctionCall& call) {
+  return get_session(call.session).get_node().get_slot_service();
+}
+
+Row create_logical_slot(const FunctionCall& call) {
+  if (call.session.get_transaction().get_view().write_count != 0) {
+    throw Error(sql_state::kActiveSqlTransaction,
+                "cannot create logical replication slot in transaction that has performed writes");
+  }
+  const slot::Slot slot =
+      create_slot(get_session(call.session),
+                  {.name = get_string(call, 0),
+                   .plugin = get_string(call, 1),
+                   .is_temporary = call[2].get_bool()},
+                  {.is_two_phase = call[3].get_bool(), .is_failover = call[4].get_bool()});
+  return {call[0], Value::from_lsn(slot.confirmed_lsn)};
+}
+
+Row copy_logical_slot(const FunctionCall& call) {
+  if (call[0] == call[1]) {
+    throw Error(sql_state::kInvalidParameterValue, "cannot copy replication slot \"{}\" to itself",
+                call[0].get_text());
+  }
+  const slot::Slot source = get_slot_service(call).get_slot(get_string(call, 0));
+  const slot::Slot slot = create_slot(
+      get_session(call.session),
+      {.name = get_string(call, 1),
+       .plugin = call.arguments.size() > 3 ? get_string(call, 3) : source.plugin,
+       .source_name = source.name,
+       .is_temporary = call.arguments.size() > 2 ? call[2].get_bool() : source.is_temporary});
+  return {call[1], Value::from_lsn(slot.confirmed_lsn)};
+}
+
+Row advance_logical_slot(const FunctionCall& call) {
+  if (call[1].get_lsn() == kInvalidLsn) {
+    throw Error(sql_state::kInvalidParameterValue, "invalid target WAL LSN 0/0");
+  }
+  return {call[0], Value::from_lsn(advance_slot(get_session(call.session), get_string(call, 0),
+                                                call[1].get_lsn()))};
+}
+
+Row reject_physical_slot(const FunctionCall&) { throw_unsupported("a physical replication slot"); }
+
+Value drop_slot(const FunctionCall& call) {
+  get_slot_service(call).drop_slot(call.session.get_process_id(), get_string(call, 0), false);
+  get_session(call.session).disable_cancellation();
+  return Value::from_text("");
+}
+
+Value synchronize_slots(const FunctionCall& call) {
+  if (get_session(call.session).get_node().get_role() == node::Role::kPrimary) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "replication slots can only be synchronized to a standby server");
+  }
+  get_slot_service(call).synchronize_slots();
+  return Value::from_text("");
+}
+
+// The argument `flush` has no effect, because every message is durable when its commit returns.
+Value emit_message(const FunctionCall& call) {
+  return Value::from_lsn(call.session.get_transaction().emit_message(
+      {call[0].get_bool(), call[1].get_text(), call[2].get_bytes()}));
+}
+
+// Adds a function that returns one row: a slot name and an LSN.
+void add_position_function(sql::FunctionRegistry& registry, std::string name,
+                           std::vector<sql::FunctionParameter> parameters,
+                           Row (*compute_row)(const FunctionCall&),
+                           std::string lsn_column = "lsn") {
+  registry.add_function(
+      {.name = std::move(name),
+       .parameters = std::move(parameters),
+       .output_columns = {{"slot_name", types::kName}, {std::move(lsn_column), types::kPgLsn}},
+       .volatility = kVolatile,
+       .generate = [compute_row](const FunctionCall& call) {
+         return sql::make_row_generator({compute_row(call)});
+       }});
+}
+
+[[maybe_unused]] void register_injection_functions(sql::FunctionRegistry& registry) {
+  const auto attach_point = [](const FunctionCall& call) {
+    static const std::map<std::string_view, injection::Action> kActions = {
+        {"count", injection::Action::kCount},
+        {"hold", injection::Action::kHold},
+        {"crash", injection::Action::kCrash}};
+    if (!kActions.contains(call[1].get_text())) {
+      throw Error(sql_state::kInvalidParameterValue, "action \"{}\" is not count, hold or crash",
+                  call[1].get_text());
+    }
+    injection::attach_point(call[0].get_text(), kActions.at(call[1].get_text()));
+    return Value::from_text("");
+  };
+  const auto detach_point = [](const FunctionCall& call) {
+    injection::detach_point(call[0].get_text());
+    return Value::from_text("");
+  };
+  const auto get_hit_count = [](const FunctionCall& call) {
+    return Value::from_integer(static_cast<int64_t>(injection::get_hit_count(call[0].get_text())));
+  };
+  registry.add_scalar("injection_points_attach", {types::kText, types::kText}, types::kVoid,
+                      attach_point, kVolatile);
+  registry.add_scalar("injection_points_detach", {types::kText}, types::kVoid, detach_point,
+                      kVolatile);
+  registry.add_scalar("injection_points_hit_count", {types::kText}, types::kInt8, get_hit_count,
+                      kVolatile);
+}
+
+}  // namespace
+
+void register_slot_functions(sql::FunctionRegistry& registry) {
+  const sql::FunctionParameter slot_name(types::kName, "slot_name");
+  const sql::FunctionParameter plugin(types::kName, "plugin");
+  const auto make_flag = [](std::string name) {
+    return sql::FunctionParameter(types::kBool, std::move(name), Value::from_bool(false));
+  };
+
+  add_position_function(
+      registry, "pg_create_logical_replication_slot",
+      {slot_name, plugin, make_flag("temporary"), make_flag("twophase"), make_flag("failover")},
+      create_logical_slot);
+  add_position_function(registry, "pg_create_physical_replication_slot",
+                        {slot_name, make_flag("immediately_reserve"), make_flag("temporary")},
+                        reject_physical_slot);
+  add_position_function(registry, "pg_replication_slot_advance",
+                        {slot_name, {types::kPgLsn, "upto_lsn"}}, advance_logical_slot, "end_lsn");
+
+  std::vector<sql::FunctionParameter> copy_parameters = {{types::kName, "src_slot_name"},
+                                                         {types::kName, "dst_slot_name"},
+                                                         {types::kBool, "temporary"},
+                                                         plugin};
+  for (; copy_parameters.size() >= 2; copy_parameters.pop_back()) {
+    add_position_function(registry, "pg_copy_logical_replication_slot", copy_parameters,
+                          copy_logical_slot);
+    add_position_function(registry, "pg_copy_physical_replication_slot", copy_parameters,
+                          reject_physical_slot);
+  }
+
+  registry.add_scalar("pg_drop_replication_slot", {slot_name}, types::kVoid, drop_slot, kVolatile);
+  registry.add_scalar("pg_sync_replication_slots", {}, types::kVoid, synchronize_slots, kVolatile);
+  for (const Oid message_type : {types::kText, types::kBytea}) {
+    registry.add_scalar("pg_logical_emit_message",
+                        {{types::kBool, "transactional"},
+                         {types::kText, "prefix"},
+                         {message_type, "message"},
+                         make_flag("flush")},
+                        types::kPgLsn, emit_message, kVolatile);
+  }
+  if constexpr (injection::kEnabled) {
+    register_injection_functions(registry);
+  }
+}
+
+}  // namespace walshift::server

@@ -1,0 +1,234 @@
+#include "server/logical/wal_sender.h"
+
+#include <deque>
+
+#include "node/node.h"
+#include "protocol/backend_messages.h"
+#include "server/logical/slot_reader.h"
+#include "server/session.h"
+#include "transaction/database.h"
+
+namespace walshift::server {
+namespace {
+
+using protocol::BackendType;
+using protocol::FrontendType;
+
+// The first byte of a CopyData message.
+constexpr char kXLogData = 'w';
+constexpr char kKeepalive = 'k';
+constexpr char kStatusUpdate = 'r';
+constexpr char kHotStandbyFeedback = 'h';
+
+constexpr size_t kFlushThreshold = 128 << 10;
+
+// The WAL that is decoded between two checks for input, and the most by which restart_lsn trails.
+constexpr Lsn kBatchSize = 256 << 10;
+
+// Each advance of a cluster slot is a WAL record, and some clients confirm every message.
+constexpr Duration kAdvanceInterval = 100ms;
+
+// A keepalive reports progress over WAL that had no output. Clients confirm it, and that advance is
+// new WAL again, so progress over slot records alone is reported less often.
+constexpr Duration kProgressInterval = 50ms;
+constexpr Duration kIdleProgressInterval = 1s;
+
+class WalSender final : private decoding::MessageSink {
+ public:
+  WalSender(Session& session, const ReplicationCommand& command)
+      : session_(session),
+        connection_(session.get_connection()),
+        status_(session.get_status().stream),
+        applied_watermark_(session.get_node().get_database().get_applied_watermark()),
+        timeout_(session.get_settings().get_duration(Setting::kWalSenderTimeout)),
+        reader_(session, command.slot_name, command.start_lsn, command.plugin_options, *this),
+        slot_(reader_.get_acquisition().get_slot()),
+        restart_points_{slot_.restart_lsn},
+        confirmed_lsn_(slot_.confirmed_lsn) {
+    status_.is_streaming = true;
+  }
+
+  ~WalSender() override {
+    status_.is_streaming = false;
+    submit_advance();
+  }
+
+  void run_stream() {
+    protocol::write_copy_response(connection_.get_output(), BackendType::kCopyBothResponse,
+                                  protocol::Format::kText, 0);
+    while (read_client_messages()) {
+      runtime::check_interrupts();
+      const bool is_caught_up = decode_batch();
+      const TimePoint next_timer = run_timers();
+      flush_output();
+      if (is_caught_up) {
+        const runtime::Watermark::Alarm alarm(applied_watermark_, reader_.get_lsn() + 1);
+        if (applied_watermark_.get_lsn() <= reader_.get_lsn()) {
+          connection_.get_socket().wait_readable(next_timer);
+        }
+      }
+    }
+    protocol::write_empty_message(connection_.get_output(), BackendType::kCopyDone);
+  }
+
+ private:
+  void write_message(Lsn lsn, Xid, std::string_view bytes, bool is_metadata) override {
+    {
+      protocol::MessageWriter writer(connection_.get_output(), BackendType::kCopyData);
+      writer.write_fixed(kXLogData);
+      writer.write_big_endian(is_metadata ? kInvalidLsn : lsn);
+      writer.write_big_endian(is_metadata ? kInvalidLsn : lsn);
+      writer.write_big_endian(batch_time_);
+      writer.write_bytes(bytes);
+    }
+    if (connection_.get_unsent_size() >= kFlushThreshold) {
+      flush_output();
+    }
+  }
+
+  void report_warning(const Error& warning) override {
+    session_.send_notice(sql::NoticeSeverity::kWarning, warning);
+  }
+
+  void flush_output() { connection_.flush(timeout_ > 0s ? make_deadline(timeout_) : kNoDeadline); }
+
+  // Returns true if it reached the end of the applied WAL.
+  bool decode_batch() {
+    batch_time_ = get_wall_time();
+    const Lsn limit_lsn = applied_watermark_.get_lsn();
+    const Lsn batch_end_lsn = restart_points_.back() + kBatchSize;
+    while (const auto type = reader_.decode_next_record(limit_lsn)) {
+      has_unreported_transaction_ |= *type == wal::RecordType::kRichTransaction;
+      if (reader_.get_lsn() >= batch_end_lsn) {
+        restart_points_.push_back(reader_.get_lsn());
+        break;
+      }
+    }
+    status_.sent_lsn = reader_.get_lsn();
+    return reader_.get_lsn() >= limit_lsn;
+  }
+
+  // Returns the time at which the next timer is due.
+  TimePoint run_timers() {
+    const TimePoint now = get_monotonic_time();
+    TimePoint next_timer = now + kIdleProgressInterval;
+    const auto is_due = [&](TimePoint due_time) {
+      if (due_time > now) {
+        next_timer = std::min(next_timer, due_time);
+      }
+      return due_time <= now;
+    };
+    if (confirmed_lsn_ > slot_.confirmed_lsn && is_due(last_advance_time_ + kAdvanceInterval)) {
+      last_advance_time_ = now;
+      submit_advance();
+    }
+    const Duration progress_interval =
+        has_unreported_transaction_ ? kProgressInterval : kIdleProgressInterval;
+    if (reader_.get_lsn() > reported_lsn_ && is_due(last_keepalive_time_ + progress_interval)) {
+      write_keepalive(now, false);
+    }
+    if (timeout_ > 0s && !reply_deadline_ && is_due(last_reply_time_ + timeout_ / 2)) {
+      reply_deadline_ = now + timeout_ / 2;
+      write_keepalive(now, true);
+    }
+    if (reply_deadline_ && is_due(*reply_deadline_)) {
+      throw Error(
+          sql_state::kConnectionFailure,
+          "terminating the stream of slot \"{}\": no reply within wal_sender_timeout ({} ms)",
+          slot_.name, timeout_ / 1ms)
+          .mark_fatal();
+    }
+    return next_timer;
+  }
+
+  // Only between transactions: drivers confirm a keepalive's LSN by themselves.
+  void write_keepalive(TimePoint now, bool is_reply_requested) {
+    last_keepalive_time_ = now;
+    reported_lsn_ = reader_.get_lsn();
+    has_unreported_transaction_ = false;
+    protocol::MessageWriter writer(connection_.get_output(), BackendType::kCopyData);
+    writer.write_fixed(kKeepalive);
+    writer.write_big_endian(reported_lsn_);
+    writer.write_big_endian(batch_time_);
+    writer.write_fixed(is_reply_requested);
+  }
+
+  // Returns false after CopyDone.
+  bool read_client_messages() {
+    while (const auto message = connection_.try_read_message()) {
+      last_reply_time_ = get_monotonic_time();
+      reply_deadline_.reset();
+      switch (message->type) {
+        case FrontendType::kCopyData:
+          read_feedback(message->body);
+          break;
+        case FrontendType::kCopyDone:
+          return false;
+        case FrontendType::kTerminate:
+          throw Error(sql_state::kConnectionFailure, "client closed the connection").mark_fatal();
+        default:
+          throw Error(sql_state::kProtocolViolation, "invalid standby message type {}",
+                      static_cast<int>(message->type))
+              .mark_fatal();
+      }
+    }
+    return true;
+  }
+
+  void read_feedback(std::string_view body) {
+    protocol::MessageReader reader(body);
+    const char type = reader.read_fixed<char>();
+    if (type == kStatusUpdate) {
+      status_.write_lsn = reader.read_big_endian<Lsn>();
+      status_.flush_lsn = reader.read_big_endian<Lsn>();
+      status_.replay_lsn = reader.read_big_endian<Lsn>();
+      confirmed_lsn_ =
+          std::max(confirmed_lsn_, std::min<Lsn>(status_.flush_lsn, reader_.get_lsn()));
+    } else if (type != kHotStandbyFeedback) {
+      throw Error(sql_state::kProtocolViolation, "invalid feedback message type {}", int{type})
+          .mark_fatal();
+    }
+  }
+
+  void submit_advance() {
+    if (confirmed_lsn_ <= slot_.confirmed_lsn) {
+      return;
+    }
+    while (restart_points_.size() > 1 && restart_points_[1] <= confirmed_lsn_) {
+      restart_points_.pop_front();
+    }
+    const bool is_known_boundary =
+        confirmed_lsn_ == reported_lsn_ || confirmed_lsn_ == reader_.get_lsn();
+    reader_.get_acquisition().advance(is_known_boundary ? confirmed_lsn_ : restart_points_.front(),
+                                      confirmed_lsn_);
+  }
+
+  Session& session_;
+  protocol::Connection& connection_;
+  StreamStatus& status_;
+  const runtime::Watermark& applied_watermark_;
+  const Duration timeout_;  // Zero disables it.
+  SlotReader reader_;
+  const slot::Slot& slot_;
+
+  // Record boundaries, ascending; the first is at or before confirmed_lsn_. A client can confirm
+  // any LSN, but reading must restart at a boundary.
+  std::deque<Lsn> restart_points_;
+  Lsn confirmed_lsn_;
+  Lsn reported_lsn_ = kInvalidLsn;
+  bool has_unreported_transaction_ = false;
+
+  WallTime batch_time_ = 0;
+  TimePoint last_advance_time_;
+  TimePoint last_keepalive_time_;
+  TimePoint last_reply_time_ = get_monotonic_time();
+  std::optional<TimePoint> reply_deadline_;
+};
+
+}  // namespace
+
+void stream_changes(Session& session, const ReplicationCommand& command) {
+  WalSender(session, command).run_stream();
+}
+
+}  // namespace walshift::server

@@ -1,0 +1,130 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "slot/state_machine.h"
+
+namespace walshift::simulation {
+
+// How often each race was reached.
+using Coverage = std::map<std::string_view, uint64_t>;
+
+// Runs the production slot state machine on four nodes. The replicated log is a model of what
+// consensus guarantees: a committed prefix, and a tail that a failover can lose. The network, disk,
+// clock, writers and sessions are drawn from the seed.
+class SlotSimulator {
+ public:
+  SlotSimulator(uint64_t seed, Coverage& coverage);
+
+  // Throws std::logic_error for a violated invariant.
+  void run_simulation();
+
+ private:
+  enum class RecordKind { kTermStart, kLean, kRich, kOn, kOff, kSlot };
+
+  // The record at index i ends at LSN i + 1.
+  struct Record {
+    RecordKind kind;
+    Term term = 0;
+    std::string payload;
+  };
+
+  enum class SessionState { kIdle, kCreating, kPersisting, kConsuming };
+
+  // Follows the protocol of node::SlotService.
+  struct Session {
+    SessionState state = SessionState::kIdle;
+    slot::Scope scope = slot::Scope::kCluster;
+    slot::Command command;
+    std::shared_ptr<std::optional<slot::Result>> result;
+  };
+
+  struct Disk {
+    std::string checkpoint_state;
+    Lsn checkpoint_lsn = 0;
+    std::string local_slots;
+    Lsn oldest_wal_lsn = 0;
+  };
+
+  struct Node final : slot::Environment {
+    std::optional<Lsn> append_status_record(Term term, bool is_on) override;
+    std::optional<Lsn> append_slot_record(Term term, std::string_view payload) override;
+    void set_log_logical_info(bool is_set) override { log_logical_info = is_set; }
+    void set_barrier(bool is_set) override { has_barrier = is_set; }
+    void enable_writes(Term term) override { writable_term = term; }
+    void send_to_primary(std::string payload) override;
+    Lsn get_applied_lsn() override { return applied_lsn; }
+    WallTime get_current_time() override { return simulator->time_; }
+    bool is_held(std::string_view) override;
+
+    SlotSimulator* simulator = nullptr;
+    NodeId id = kNoNode;
+    Disk disk;
+    std::optional<slot::StateMachine> machine;
+    std::optional<std::string> unfinished_save;
+    std::array<Session, 3> sessions;
+    std::vector<RecordKind> encoded_transactions;
+    Lsn applied_lsn = 0;
+    Lsn catch_up_lsn = 0;
+    Term writable_term = 0;
+    bool log_logical_info = false;
+    bool has_barrier = false;
+  };
+
+  uint64_t draw_number(uint64_t limit) { return random_() % limit; }
+  bool draw_chance(uint64_t percent) { return draw_number(100) < percent; }
+  void count_event(std::string_view name, bool has_occurred = true) {
+    coverage_[name] += has_occurred;
+  }
+
+  std::optional<Lsn> append_record(const Node& node, Record record);
+  void run_random_step();
+  void restart_node(Node& node);
+  void elect_primary(Node& node);
+  void report_leadership(Node& node);
+  void apply_next_record(Node& node);
+  void deliver_message();
+  void step_writer(Node& node);
+  void step_local_save(Node& node);
+  void write_checkpoint(Node& node);
+  void run_maintenance(Node& node);
+
+  void submit_command(Node& node, Session& session, slot::Operation operation, SessionState state);
+  void start_operation(Node& node, Session& session);
+  void step_session(Node& node, Session& session);
+  void abort_creation(Node& node, Session& session);
+
+  void run_until_quiescent();
+  void check_node(const Node& node) const;
+  void check_convergence();
+
+  std::mt19937_64 random_;
+  Coverage& coverage_;
+  // Rates vary by seed: frequent faults and requests hide the races that need many steps.
+  const uint64_t fault_percent_ = 100 >> draw_number(5);
+  const uint64_t request_percent_ = 100 >> draw_number(3);
+  bool are_faults_enabled_ = true;
+  WallTime time_ = 0;
+  std::array<Node, 4> nodes_;
+  std::vector<Record> log_;
+  Lsn commit_lsn_ = 0;
+  Term term_ = 0;
+  Node* primary_ = nullptr;
+  std::vector<std::string> messages_;
+  std::vector<std::string> delayed_messages_;  // Duplicates that can arrive at any later time.
+
+  // Names are reused, so each creation is identified by a unique plugin name.
+  struct Creation {
+    bool has_failed = false;
+    bool is_permanent_success = false;
+    bool is_dropped = false;
+  };
+  std::map<std::string, Creation> creations_;
+};
+
+}  // namespace walshift::simulation
