@@ -82,7 +82,8 @@ PlanPtr Engine::acquire_plan(const Statement& statement, std::span<const Oid> pa
     const catalog::CatalogPtr catalog = session.get_transaction().get_catalog();
     plan = std::make_shared<const StatementPlan>(
         statement, parameter_oids,
-        BindEnvironment{*catalog, *functions_, &virtual_tables_, session.get_search_path()});
+        BindEnvironment{*catalog, *functions_, &virtual_tables_, session.get_search_path(),
+                        session.get_format_options().object_names});
     plan_cache_->add_plan(plan);
   }
   return plan;

@@ -88,6 +88,7 @@ class MemoryReservation {
       : execution_(other.execution_), size_(std::exchange(other.size_, 0)) {}
   ~MemoryReservation() { release_all(); }
 
+  size_t get_size() const { return size_; }
   void add_bytes(size_t size);
   void add_key(std::string_view key) { add_bytes(2 * sizeof(std::string) + key.size()); }
   void add_row(std::span<const types::Value> row);
@@ -108,6 +109,7 @@ class RowBuffer {
     rows_.push_back(std::move(row));
   }
   size_t size() const { return rows_.size(); }
+  size_t get_memory_size() const { return reservation_.get_size(); }
   const types::Row& operator[](size_t index) const { return rows_[index]; }
 
  private:

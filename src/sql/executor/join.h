@@ -28,4 +28,16 @@ struct HashJoin {
   RowStream open_stream(Execution& execution) const;
 };
 
+// For an `input` that a correlated subquery or LATERAL item reads repeatedly, and that is the same
+// each time. Produces at least the rows whose `keys` equal `probes`: all rows on the first few
+// scans, and afterward the matches from a hash table, unless that would be too large.
+struct CachedLookup {
+  Operator input;
+  Expressions probes;
+  Expressions keys;
+  Variables saved_variables;
+
+  RowStream open_stream(Execution& execution) const;
+};
+
 }  // namespace walshift::sql

@@ -142,6 +142,42 @@ Operator Planner::plan_from(const FromItems& items, const std::optional<Expressi
 // The result applies all of `conjuncts`.
 Operator Planner::plan_item(const FromItem& item, Conjuncts conjuncts) {
   stack_guard_.check_depth();
+  Operator lookup = item.kind == FromKind::kJoin ? Operator() : plan_cached_lookup(item, conjuncts);
+  return lookup ? std::move(lookup) : plan_source(item, std::move(conjuncts));
+}
+
+// Returns an empty operator unless `item` is compared with outer variables and no index serves
+// that.
+Operator Planner::plan_cached_lookup(const FromItem& item, const Conjuncts& conjuncts) {
+  const VariableSet variables = collect_live_variables(item);
+  CachedLookup lookup{.saved_variables = list_variables(variables)};
+  Conjuncts local_conjuncts;
+  Expressions other_conditions;
+  for (const Conjunct& conjunct : conjuncts) {
+    if (!conjunct.is_volatile && !Usage(*conjunct.expression).is_correlated(variables)) {
+      local_conjuncts.push_back(conjunct);
+      continue;
+    }
+    other_conditions.push_back(conjunct.expression);
+    const auto comparison = match_comparison(*conjunct.expression, variables);
+    if (comparison && comparison->kind == ComparisonKind::kEqual &&
+        !Usage(*comparison->inner).is_correlated(variables)) {
+      lookup.probes.push_back(comparison->outer);
+      lookup.keys.push_back(comparison->inner);
+    }
+  }
+  if (lookup.keys.empty() || rate_access(item, list_expressions(conjuncts)) >
+                                 rate_access(item, list_expressions(local_conjuncts))) {
+    return {};
+  }
+  if (const Usage usage(item); usage.is_volatile || usage.is_correlated()) {
+    return {};
+  }
+  lookup.input = plan_source(item, std::move(local_conjuncts));
+  return add_filter(std::move(lookup), std::move(other_conditions));
+}
+
+Operator Planner::plan_source(const FromItem& item, Conjuncts conjuncts) {
   const auto apply_conjuncts = [&](Operator input) {
     return add_filter(std::move(input), list_expressions(conjuncts));
   };
@@ -212,6 +248,10 @@ Operator Planner::plan_outer_join(const FromItem& join, Conjuncts conjuncts) {
   const JoinKind kind = is_swapped ? JoinKind::kLeft : join.join_kind;
   const FromItem& left = join.children[is_swapped ? 1 : 0];
   const JoinInput right = describe_input(join.children[is_swapped ? 0 : 1]);
+  if (has_row_locks(kind == JoinKind::kFull ? join : *right.item)) {
+    throw Error(sql_state::kFeatureNotSupported,
+                "FOR UPDATE cannot be applied to the nullable side of an outer join");
+  }
   Operator left_plan = plan_item(left, kind == JoinKind::kLeft
                                            ? take_independent_conjuncts(conjuncts, right.variables)
                                            : Conjuncts());

@@ -16,11 +16,6 @@ Planner::FromItems list_from_items(const Query& query) {
   return query.from ? Planner::FromItems{&*query.from} : Planner::FromItems();
 }
 
-bool has_row_locks(const FromItem& item) {
-  return (item.kind == FromKind::kTable && item.locks_rows) ||
-         std::ranges::any_of(item.children, has_row_locks);
-}
-
 // Returns a path that provides `order`, if the query reads a single table and its best path does.
 std::optional<AccessChoice> find_ordered_path(const Query& query, const OrderRequest& order) {
   if (order.keys.empty() || !query.from || query.from->kind != FromKind::kTable) {
@@ -78,6 +73,11 @@ std::optional<HashedAnyPlan> plan_hashed_test(const Expression& any_test) {
 }
 
 }  // namespace
+
+bool has_row_locks(const FromItem& item) {
+  return (item.kind == FromKind::kTable && item.locks_rows) ||
+         std::ranges::any_of(item.children, has_row_locks);
+}
 
 Operator add_filter(Operator input, Expressions conditions) {
   if (conditions.empty()) {

@@ -44,6 +44,8 @@ class Planner {
 
   Operator plan_from(const FromItems& items, const std::optional<Expression>& where);
   Operator plan_item(const FromItem& item, Conjuncts conjuncts);
+  Operator plan_source(const FromItem& item, Conjuncts conjuncts);
+  Operator plan_cached_lookup(const FromItem& item, const Conjuncts& conjuncts);
   Operator plan_table(const FromItem& item, AccessChoice choice);
   Operator plan_inner_join(const FromItems& items, Conjuncts conjuncts);
   Operator plan_outer_join(const FromItem& join, Conjuncts conjuncts);
@@ -64,6 +66,8 @@ class Planner {
   size_t variable_count_;
   absl::flat_hash_map<const FromItem*, VariableIndex> row_key_variables_;
 };
+
+bool has_row_locks(const FromItem& item);
 
 // Returns `input` itself if there are no conditions.
 Operator add_filter(Operator input, Expressions conditions);

@@ -22,10 +22,12 @@ bool have_common_variable(const VariableSet& left, const VariableSet& right) {
                      [&](VariableIndex variable) { return right.contains(variable); });
 }
 
-bool Usage::is_correlated() const {
-  return std::any_of(
-             read_variables.begin(), read_variables.end(),
-             [&](VariableIndex variable) { return !defined_variables_.contains(variable); }) ||
+bool Usage::is_correlated(const VariableSet& local_variables) const {
+  return std::any_of(read_variables.begin(), read_variables.end(),
+                     [&](VariableIndex variable) {
+                       return !defined_variables_.contains(variable) &&
+                              !local_variables.contains(variable);
+                     }) ||
          std::ranges::any_of(working_tables_, [&](const CommonTable* table) {
            return !common_tables.contains(table);
          });

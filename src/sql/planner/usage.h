@@ -25,8 +25,9 @@ class Usage {
     return have_common_variable(read_variables, variables);
   }
 
-  // True if the result depends on the current row of an enclosing query.
-  bool is_correlated() const;
+  // True if the result depends on the current row of an enclosing query, other than through
+  // `local_variables`.
+  bool is_correlated(const VariableSet& local_variables = {}) const;
 
   VariableSet read_variables;
   absl::flat_hash_set<const Query*> subqueries;  // Those in expressions.
