@@ -1,14 +1,17 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "protocol/connection.h"
+#include "protocol/scram.h"
+#include "server/configuration.h"
+#include "server/portal.h"
 #include "server/session_registry.h"
 #include "server/settings.h"
 #include "server/transaction_block.h"
+#include "sql/functions/object_names.h"
 #include "sql/session_context.h"
 
 namespace walshift::node {
@@ -17,34 +20,107 @@ class Node;
 
 namespace walshift::server {
 
+// What all sessions of a node share. It outlives them.
+struct ServerContext {
+  const Configuration& configuration;
+  node::Node& node;
+  sql::Engine& engine;
+  SessionRegistry& sessions;
+  const Settings& settings;
+  protocol::ScramVerifier superuser_verifier;
+};
+
+// What the client asked for in its startup packet.
+struct SessionOptions {
+  std::string user_name;
+  std::string database_name;
+  bool is_replication = false;
+  Settings settings;
+};
+
 // The state of one authenticated connection. Only its own task uses it.
 class Session final : public sql::SessionContext {
  public:
-  protocol::Connection& get_connection();
-  node::Node& get_node() const;
-  Settings& get_settings();
-  TransactionBlock& get_transaction_block();
-  SessionStatus& get_status();
+  // Registers the session, or throws 53300. `connection` must outlive it.
+  Session(const ServerContext& server, protocol::Connection& connection, SessionOptions options);
+  ~Session() override;
 
-  // Runs `callback` on the session's task when the session ends, after its transaction has rolled
-  // back. A fatal interrupt may be pending. An Error from it is logged.
-  void add_exit_callback(std::function<void()> callback);
+  const ServerContext& get_server() const { return server_; }
+  node::Node& get_node() const { return server_.node; }
+  protocol::Connection& get_connection() { return connection_; }
+  Settings& get_settings() { return settings_; }
+  TransactionBlock& get_transaction_block() { return transaction_block_; }
+  StatementRegistry& get_statements() { return statements_; }
+  SessionStatus& get_status() { return status_; }
+
+  // Starts the statement's clock and timeout, unless they are running. Throws a fatal 57P01 if the
+  // node was the primary during this SQL session and no longer is.
+  void begin_statement();
+  void end_statement();
+
+  // Makes the rest of the statement ignore cancel requests and statement_timeout. For an effect
+  // that a rollback cannot undo, which an error must therefore not follow.
+  void disable_cancellation();
+
+  // On a primary, waits until no other primary can exist, so that reads are not stale.
+  void wait_for_lease();
+
+  // Shows `text` in pg_stat_activity.
+  void publish_query(std::string_view text);
+
+  // Returns the value that SHOW prints.
+  SettingValue get_setting_value(Setting setting) const;
+
+  // Acts as SET, or as RESET if `text` is nullopt.
+  void assign_setting(Setting setting, std::optional<std::string_view> text, bool is_local);
+
+  // Updates the state that is derived from the settings. Call it after changing get_settings.
+  void apply_settings();
+
+  // Writes ParameterStatus for each reported setting that changed, then ReadyForQuery, and flushes.
+  void send_ready_for_query();
 
   // Keeps `object`, such as an exported snapshot, alive until the client's next query.
-  void hold_until_next_query(std::shared_ptr<const void> object);
+  void hold_until_next_query(std::shared_ptr<const void> object) {
+    held_object_ = std::move(object);
+  }
 
-  sql::Engine& get_engine() override;
-  transaction::Transaction& get_transaction() override;
+  sql::Engine& get_engine() override { return server_.engine; }
+  transaction::Transaction& get_transaction() override {
+    return transaction_block_.get_transaction();
+  }
   std::optional<std::string> find_setting(std::string_view name) const override;
   void set_setting(std::string_view name, std::string_view value, bool is_local) override;
-  const std::vector<std::string>& get_search_path() const override;
-  const types::FormatOptions& get_format_options() const override;
-  const std::string& get_user_name() const override;
-  const std::string& get_database_name() const override;
-  int32_t get_process_id() const override;
-  WallTime get_transaction_start_time() const override;
-  WallTime get_statement_start_time() const override;
+  const std::vector<std::string>& get_search_path() const override { return search_path_; }
+  const types::FormatOptions& get_format_options() const override { return format_options_; }
+  const std::string& get_user_name() const override { return status_.user_name; }
+  const std::string& get_database_name() const override { return status_.database_name; }
+  int32_t get_process_id() const override { return status_.process_id; }
+  WallTime get_transaction_start_time() const override { return status_.transaction_start_time; }
+  WallTime get_statement_start_time() const override { return status_.statement_start_time; }
   void send_notice(sql::NoticeSeverity severity, const Error& notice) override;
+
+ private:
+  void refresh_primary_term();
+  void report_changed_settings();
+
+  const ServerContext& server_;
+  protocol::Connection& connection_;
+  SessionStatus status_;
+  bool is_statement_active_ = false;
+
+  Settings settings_;
+  uint64_t applied_settings_version_ = 0;
+  std::vector<std::string> search_path_;
+  sql::CatalogNameResolver object_names_{*this};
+  types::FormatOptions format_options_;
+
+  uint64_t reported_settings_version_ = 0;
+  std::map<Setting, std::string> reported_values_;
+
+  TransactionBlock transaction_block_{*this};
+  StatementRegistry statements_;
+  std::shared_ptr<const void> held_object_;
 };
 
 // Every context that the server passes to the SQL engine is a Session.

@@ -43,8 +43,24 @@ void SessionRegistry::visit_sessions(const Visitor& visitor) const {
 }
 
 void cancel_statement(const SessionStatus& status) {
+  const std::lock_guard lock(status.mutex);
+  if (!status.is_cancellation_disabled) {
+    status.task->interrupt(
+        Error(sql_state::kQueryCanceled, "canceling statement due to user request"));
+  }
+}
+
+void terminate_session(const SessionStatus& status) {
   status.task->interrupt(
-      Error(sql_state::kQueryCanceled, "canceling statement due to user request"));
+      Error(sql_state::kAdminShutdown, "terminating connection due to administrator command")
+          .mark_fatal());
+}
+
+Error make_demotion_error() {
+  return Error(sql_state::kAdminShutdown,
+               "terminating connection because this node is no longer the primary")
+      .with_hint("Reconnect with target_session_attrs=read-write to reach the new primary.")
+      .mark_fatal();
 }
 
 }  // namespace walshift::server

@@ -46,6 +46,7 @@ struct SessionStatus {
   mutable std::mutex mutex;  // Guards the fields below.
   std::string application_name;
   std::string query;
+  bool is_cancellation_disabled = false;
 };
 
 // The authenticated sessions of a node. Thread-safe.
@@ -72,5 +73,11 @@ class SessionRegistry {
 
 // Cancels the statement that the session is running, if any.
 void cancel_statement(const SessionStatus& status);
+
+// Disconnects the session with 57P01.
+void terminate_session(const SessionStatus& status);
+
+// Returns the error that ends the SQL sessions of a former primary.
+Error make_demotion_error();
 
 }  // namespace walshift::server

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace walshift::server {
 
@@ -20,6 +21,7 @@ enum class Setting : uint8_t {
   kDefaultTransactionIsolation,
   kDefaultTransactionReadOnly,
   kEffectiveWalLevel,
+  kExtraFloatDigits,
   kIdleInTransactionSessionTimeout,
   kIdleReplicationSlotTimeout,
   kInHotStandby,
@@ -51,9 +53,10 @@ struct SettingValue {
 enum class SettingType { kBoolean, kInteger, kDuration, kSize, kEnum, kString };
 
 enum class SettingContext {
-  kInternal,  // Read-only.
-  kServer,    // Set in the configuration file.
-  kUser,      // Also set by a session.
+  kInternal,     // Read-only.
+  kServer,       // Set in the configuration file.
+  kUser,         // Also set by a session.
+  kTransaction,  // Set by a session, for one transaction.
 };
 
 struct SettingDefinition {
@@ -87,5 +90,14 @@ Setting resolve_setting(std::string_view name);
 
 // Throws 22023 if `text` is not a valid value of `setting`.
 SettingValue parse_setting_value(Setting setting, std::string_view text);
+
+// Returns the schema names in a value of search_path, which may be empty.
+std::vector<std::string> parse_search_path(std::string_view text);
+
+// The settings whose values the client receives in ParameterStatus messages.
+std::span<const Setting> get_reported_settings();
+
+// Returns `value` as pg_settings shows it: a duration or size is a number without its unit.
+std::string format_in_base_unit(Setting setting, const SettingValue& value);
 
 }  // namespace walshift::server

@@ -22,11 +22,28 @@ class TransactionBlock {
   State get_state() const { return state_; }
   bool is_explicit() const { return state_ == State::kExplicit || state_ == State::kFailed; }
 
+  // The statements of one Query message form an implicit block, in which cursors and SET LOCAL
+  // work.
+  void mark_multiple_statements();
+  bool is_in_block() const { return is_explicit() || has_multiple_statements_; }
+
   // Throws 25P02 in a failed block.
   void check_not_failed() const;
 
   // Starts an implicit transaction if there is none.
   transaction::Transaction& get_transaction();
+
+  // `level` is a value of the setting transaction_isolation. Both throw 0A000 if the result would
+  // be a SERIALIZABLE transaction that can write.
+  void set_isolation_level(std::string_view level);
+  void set_read_only(bool is_read_only);
+
+  // In state kIdle, these describe the next transaction.
+  std::string_view get_isolation_level() const;
+  bool is_read_only() const;
+
+  // Passes the setting lock_timeout to the current transaction.
+  void apply_lock_timeout();
 
   // Makes the current transaction explicit.
   void begin();
@@ -54,12 +71,15 @@ class TransactionBlock {
     uint64_t portal_count;
   };
 
+  transaction::TransactionOptions get_options() const;
   size_t find_savepoint_index(std::string_view name) const;
   void end_transaction(bool is_committed);
 
   Session& session_;
   State state_ = State::kIdle;
   std::unique_ptr<transaction::Transaction> transaction_;
+  bool has_multiple_statements_ = false;
+  bool is_serializable_ = false;
   std::vector<NamedSavepoint> savepoints_;
 };
 

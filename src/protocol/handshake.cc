@@ -1,0 +1,116 @@
+#include "protocol/handshake.h"
+
+#include <vector>
+
+namespace walshift::protocol {
+namespace {
+
+constexpr uint32_t kProtocolVersion = 3 << 16;
+constexpr uint32_t kCancelRequestCode = 80877102;
+constexpr uint32_t kSslRequestCode = 80877103;
+constexpr uint32_t kGssEncryptionRequestCode = 80877104;
+
+enum class AuthenticationCode : int32_t {
+  kOk = 0,
+  kSasl = 10,
+  kSaslContinue = 11,
+  kSaslFinal = 12
+};
+
+template <typename T>
+T check_not_timed_out(const std::optional<T>& result) {
+  if (!result) {
+    throw Error(sql_state::kConnectionFailure, "canceling authentication due to timeout");
+  }
+  return *result;
+}
+
+StartupRequest parse_startup_request(uint32_t version, MessageReader& reader, std::string& output) {
+  if (version >> 16 != kProtocolVersion >> 16) {
+    throw_unsupported(fmt::format("frontend protocol {}.{}", version >> 16, version & 0xFFFF));
+  }
+  StartupRequest request;
+  std::vector<std::string_view> unknown_extensions;
+  for (auto name = reader.read_c_string(); !name.empty(); name = reader.read_c_string()) {
+    const std::string_view value = reader.read_c_string();
+    if (name.starts_with("_pq_.")) {
+      unknown_extensions.push_back(name);
+    } else {
+      request.parameters[std::string(name)] = value;
+    }
+  }
+  reader.expect_end();
+  if (version != kProtocolVersion || !unknown_extensions.empty()) {
+    MessageWriter writer(output, BackendType::kNegotiateProtocolVersion);
+    writer.write_big_endian(kProtocolVersion);
+    writer.write_big_endian(static_cast<int32_t>(unknown_extensions.size()));
+    for (const std::string_view name : unknown_extensions) {
+      writer.write_c_string(name);
+    }
+  }
+  return request;
+}
+
+void write_authentication(Connection& connection, AuthenticationCode code, std::string_view data) {
+  MessageWriter writer(connection.get_output(), BackendType::kAuthentication);
+  writer.write_big_endian(static_cast<int32_t>(code));
+  writer.write_bytes(data);
+}
+
+std::string_view read_sasl_response(Connection& connection, TimePoint deadline) {
+  connection.flush(deadline);
+  const Message message = check_not_timed_out(connection.read_message(deadline));
+  if (message.type != FrontendType::kSaslResponse) {
+    throw Error(sql_state::kProtocolViolation, "expected SASL response, got message type {}",
+                static_cast<int>(message.type));
+  }
+  return message.body;
+}
+
+}  // namespace
+
+std::variant<StartupRequest, CancelRequest> read_first_request(Connection& connection,
+                                                               TimePoint deadline) {
+  constexpr int kMaxEncryptionRequestCount = 2;  // GSS, then SSL.
+  for (int request_count = 0;; ++request_count) {
+    MessageReader reader(check_not_timed_out(connection.read_startup_packet(deadline)));
+    const auto code = reader.read_big_endian<uint32_t>();
+    if (code == kCancelRequestCode) {
+      return CancelRequest{reader.read_big_endian<int32_t>(), std::string(reader.get_remaining())};
+    }
+    if ((code != kSslRequestCode && code != kGssEncryptionRequestCode) ||
+        request_count == kMaxEncryptionRequestCount) {
+      return parse_startup_request(code, reader, connection.get_output());
+    }
+    connection.get_output().push_back('N');
+    connection.flush(deadline);
+  }
+}
+
+bool authenticate_client(Connection& connection, const ScramVerifier& verifier, bool is_known_user,
+                         TimePoint deadline) {
+  // A list of strings that ends with an empty one.
+  write_authentication(connection, AuthenticationCode::kSasl,
+                       std::string(kScramMechanism).append(2, '\0'));
+  MessageReader reader(read_sasl_response(connection, deadline));
+  if (reader.read_c_string() != kScramMechanism) {
+    throw Error(sql_state::kProtocolViolation, "SASL mechanism must be {}", kScramMechanism);
+  }
+  const std::string_view first_message = reader.read_bytes(reader.read_big_endian<uint32_t>());
+  reader.expect_end();
+
+  ScramExchange exchange(verifier, generate_scram_nonce());
+  write_authentication(connection, AuthenticationCode::kSaslContinue,
+                       exchange.answer_first_message(first_message));
+  const std::optional<std::string> signature =
+      exchange.answer_final_message(read_sasl_response(connection, deadline));
+  if (!signature || !is_known_user) {
+    return false;
+  }
+  write_authentication(connection, AuthenticationCode::kSaslFinal, *signature);
+  write_authentication(connection, AuthenticationCode::kOk, {});
+  connection.set_max_message_size(kMaxMessageSize);
+  return true;
+}
+
+}  // namespace walshift::protocol

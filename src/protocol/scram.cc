@@ -1,0 +1,108 @@
+#include "protocol/scram.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <openssl/evp.h>
+#include <openssl/sha.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "common/check.h"
+#include "common/crypto.h"
+#include "common/error.h"
+
+namespace walshift::protocol {
+namespace {
+
+constexpr size_t kKeySize = SHA256_DIGEST_LENGTH;
+constexpr size_t kNonceSize = 18;
+
+const unsigned char* get_unsigned_data(std::string_view bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
+std::string compute_sha256(std::string_view bytes) {
+  std::string digest(kKeySize, '\0');
+  SHA256(get_unsigned_data(bytes), bytes.size(), reinterpret_cast<unsigned char*>(digest.data()));
+  return digest;
+}
+
+[[noreturn]] void throw_malformed(std::string_view cause) {
+  throw Error(sql_state::kProtocolViolation, "malformed SCRAM message: {}", cause);
+}
+
+// Removes "name=value," from the front of `message` and returns the value.
+std::string consume_attribute(std::string_view& message, char name) {
+  if (message.size() < 2 || message[0] != name || message[1] != '=') {
+    throw_malformed(fmt::format("expected attribute \"{}\"", name));
+  }
+  const size_t end = std::min(message.find(','), message.size());
+  std::string value(message.substr(2, end - 2));
+  message.remove_prefix(std::min(end + 1, message.size()));
+  return value;
+}
+
+}  // namespace
+
+ScramVerifier make_scram_verifier(std::string_view password, std::string salt,
+                                  int iteration_count) {
+  if (!std::ranges::all_of(password, absl::ascii_isprint)) {
+    throw Error(sql_state::kInvalidParameterValue,
+                "password must consist of printable ASCII characters");
+  }
+  std::string salted_password(kKeySize, '\0');
+  WALSHIFT_CHECK(PKCS5_PBKDF2_HMAC(password.data(), static_cast<int>(password.size()),
+                                   get_unsigned_data(salt), static_cast<int>(salt.size()),
+                                   iteration_count, EVP_sha256(), kKeySize,
+                                   reinterpret_cast<unsigned char*>(salted_password.data())) == 1);
+  return {.salt = std::move(salt),
+          .iteration_count = iteration_count,
+          .stored_key = compute_sha256(compute_hmac_sha256(salted_password, "Client Key")),
+          .server_key = compute_hmac_sha256(salted_password, "Server Key")};
+}
+
+std::string ScramExchange::answer_first_message(std::string_view message) {
+  // "y" means that the client supports channel binding and that the server did not offer it.
+  gs2_header_ = message.substr(0, 3);
+  if (gs2_header_ != "n,," && gs2_header_ != "y,,") {
+    throw_malformed("channel binding and authorization identities are not supported");
+  }
+  message.remove_prefix(gs2_header_.size());
+  transcript_ = message;
+  consume_attribute(message, 'n');  // The startup packet names the user.
+  nonce_.insert(0, consume_attribute(message, 'r'));
+
+  std::string response = fmt::format("r={},s={},i={}", nonce_, absl::Base64Escape(verifier_.salt),
+                                     verifier_.iteration_count);
+  transcript_ += "," + response + ",";
+  return response;
+}
+
+std::optional<std::string> ScramExchange::answer_final_message(std::string_view message) {
+  const size_t proof_offset = message.rfind(",p=");
+  std::string proof;
+  if (proof_offset == std::string_view::npos ||
+      !absl::Base64Unescape(std::string(message.substr(proof_offset + 3)), &proof) ||
+      proof.size() != kKeySize) {
+    throw_malformed("missing or invalid proof");
+  }
+  transcript_ += message.substr(0, proof_offset);
+  if (consume_attribute(message, 'c') != absl::Base64Escape(gs2_header_)) {
+    throw_malformed("channel binding does not match");
+  }
+  if (consume_attribute(message, 'r') != nonce_) {
+    throw_malformed("nonce does not match");
+  }
+
+  std::string client_key = compute_hmac_sha256(verifier_.stored_key, transcript_);
+  std::ranges::transform(client_key, proof, client_key.begin(), std::bit_xor<char>());
+  if (!are_secrets_equal(compute_sha256(client_key), verifier_.stored_key)) {
+    return std::nullopt;
+  }
+  return "v=" + absl::Base64Escape(compute_hmac_sha256(verifier_.server_key, transcript_));
+}
+
+std::string generate_scram_nonce() { return absl::Base64Escape(generate_random_bytes(kNonceSize)); }
+
+}  // namespace walshift::protocol

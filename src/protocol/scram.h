@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+// The server's side of SCRAM-SHA-256 (RFC 5802, RFC 7677), without channel binding.
+namespace walshift::protocol {
+
+inline constexpr std::string_view kScramMechanism = "SCRAM-SHA-256";
+
+struct ScramVerifier {
+  std::string salt;
+  int iteration_count = 0;
+  std::string stored_key;
+  std::string server_key;
+};
+
+// Throws 22023 unless `password` is printable ASCII, which SASLprep leaves unchanged.
+ScramVerifier make_scram_verifier(std::string_view password, std::string salt,
+                                  int iteration_count = 4096);
+
+// One authentication attempt. A malformed message throws 08P01. `verifier` must outlive it.
+class ScramExchange {
+ public:
+  // `server_nonce` is random printable text without a comma.
+  ScramExchange(const ScramVerifier& verifier, std::string server_nonce)
+      : verifier_(verifier), nonce_(std::move(server_nonce)) {}
+
+  // Returns the server-first-message.
+  std::string answer_first_message(std::string_view message);
+
+  // Returns the server-final-message, or nullopt if the client's proof is wrong.
+  std::optional<std::string> answer_final_message(std::string_view message);
+
+ private:
+  const ScramVerifier& verifier_;
+  std::string nonce_;
+  std::string gs2_header_;
+  std::string transcript_;  // AuthMessage in the RFC.
+};
+
+std::string generate_scram_nonce();
+
+}  // namespace walshift::protocol

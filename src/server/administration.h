@@ -1,0 +1,16 @@
+#pragma once
+
+namespace walshift::sql {
+class FunctionRegistry;
+class VirtualTableRegistry;
+}  // namespace walshift::sql
+
+namespace walshift::server {
+
+// Adds pg_promote, the WAL position functions and the functions that signal sessions.
+void register_administration_functions(sql::FunctionRegistry& functions);
+
+// Adds pg_settings, pg_stat_activity and pg_stat_replication.
+void register_statistics_views(sql::VirtualTableRegistry& tables);
+
+}  // namespace walshift::server

@@ -1,0 +1,126 @@
+#include "node/node.h"
+#include "server/administration.h"
+#include "server/session.h"
+#include "sql/functions/registry.h"
+
+namespace walshift::server {
+namespace {
+
+using sql::FunctionCall;
+using types::Value;
+
+constexpr auto kVolatile = sql::Volatility::kVolatile;
+
+node::Node& get_node(const FunctionCall& call) { return get_session(call.session).get_node(); }
+
+Lsn get_applied_lsn(node::Node& node) {
+  return node.get_database().get_applied_watermark().get_lsn();
+}
+Lsn get_flush_lsn(node::Node& node) { return node.get_wal().get_flush_watermark().get_lsn(); }
+Lsn get_insert_lsn(node::Node& node) { return node.get_wal().get_insert_watermark().get_lsn(); }
+
+void register_wal_functions(sql::FunctionRegistry& functions) {
+  const auto add_primary_function = [&functions](const std::string& name,
+                                                 Lsn (*get_lsn)(node::Node&)) {
+    const auto evaluate = [name, get_lsn](const FunctionCall& call) {
+      if (get_node(call).get_writable_term() == 0) {
+        throw Error(sql_state::kObjectNotInPrerequisiteState, "recovery is in progress")
+            .with_hint(name + "() cannot be executed on a standby.");
+      }
+      return Value::from_lsn(get_lsn(get_node(call)));
+    };
+    functions.add_scalar(name, {}, types::kPgLsn, evaluate, kVolatile);
+  };
+  // Clients wait for consumers to reach this position, so it must survive a failover.
+  add_primary_function("pg_current_wal_lsn", get_applied_lsn);
+  add_primary_function("pg_current_wal_flush_lsn", get_applied_lsn);
+  add_primary_function("pg_current_wal_insert_lsn", get_insert_lsn);
+
+  functions.add_scalar(
+      "pg_last_wal_receive_lsn", {}, types::kPgLsn,
+      [](const FunctionCall& call) { return Value::from_lsn(get_flush_lsn(get_node(call))); },
+      kVolatile);
+  functions.add_scalar(
+      "pg_last_wal_replay_lsn", {}, types::kPgLsn,
+      [](const FunctionCall& call) { return Value::from_lsn(get_applied_lsn(get_node(call))); },
+      kVolatile);
+}
+
+Value promote_node(const FunctionCall& call) {
+  node::Node& node = get_node(call);
+  const int64_t wait_seconds = call[1].get_integer();
+  if (node.get_writable_term() != 0) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState, "recovery is not in progress")
+        .with_hint("This node is already the primary.");
+  }
+  if (wait_seconds <= 0) {
+    throw Error(sql_state::kNumericValueOutOfRange, "\"wait_seconds\" must be positive, not {}",
+                wait_seconds);
+  }
+  const TimePoint deadline = make_deadline(wait_seconds * 1s);
+  bool is_promoted = node.get_replicator().promote(deadline);
+  while (is_promoted && call[0].get_bool() && node.get_writable_term() == 0) {
+    is_promoted = get_monotonic_time() < deadline;
+    runtime::sleep_for(1ms);
+  }
+  if (!is_promoted) {
+    call.session.send_notice(
+        sql::NoticeSeverity::kWarning,
+        Error(sql_state::kWarning, "server did not promote within {} seconds", wait_seconds));
+  }
+  return Value::from_bool(is_promoted);
+}
+
+template <void (*kSendSignal)(const SessionStatus&)>
+Value signal_session(const FunctionCall& call) {
+  const auto process_id = static_cast<int32_t>(call[0].get_integer());
+  const bool exists =
+      get_session(call.session).get_server().sessions.visit_session(process_id, kSendSignal);
+  if (!exists) {
+    call.session.send_notice(
+        sql::NoticeSeverity::kWarning,
+        Error(sql_state::kWarning, "PID {} is not a session of this node", process_id));
+  }
+  runtime::check_interrupts();  // A session can signal itself.
+  return Value::from_bool(exists);
+}
+
+Value export_snapshot(const FunctionCall& call) {
+  if (get_session(call.session).get_transaction_block().has_savepoints()) {
+    throw Error(sql_state::kActiveSqlTransaction, "cannot export a snapshot from a subtransaction");
+  }
+  return Value::from_text(call.session.get_transaction().export_snapshot());
+}
+
+}  // namespace
+
+void register_administration_functions(sql::FunctionRegistry& functions) {
+  register_wal_functions(functions);
+  functions.add_scalar("pg_promote",
+                       {{types::kBool, "wait", Value::from_bool(true)},
+                        {types::kInt4, "wait_seconds", Value::from_integer(60)}},
+                       types::kBool, promote_node, kVolatile);
+  functions.add_scalar(
+      "pg_is_in_recovery", {}, types::kBool,
+      [](const FunctionCall& call) {
+        return Value::from_bool(get_node(call).get_writable_term() == 0);
+      },
+      kVolatile);
+  functions.add_scalar(
+      "pg_backend_pid", {}, types::kInt4,
+      [](const FunctionCall& call) { return Value::from_integer(call.session.get_process_id()); },
+      sql::Volatility::kStable);
+  functions.add_scalar(
+      "pg_postmaster_start_time", {}, types::kTimestamptz,
+      [start_time = get_wall_time()](const FunctionCall&) {
+        return Value::from_integer(start_time);
+      },
+      sql::Volatility::kStable);
+  functions.add_scalar("pg_cancel_backend", {{types::kInt4, "pid"}}, types::kBool,
+                       signal_session<cancel_statement>, kVolatile);
+  functions.add_scalar("pg_terminate_backend", {{types::kInt4, "pid"}}, types::kBool,
+                       signal_session<terminate_session>, kVolatile);
+  functions.add_scalar("pg_export_snapshot", {}, types::kText, export_snapshot, kVolatile);
+}
+
+}  // namespace walshift::server

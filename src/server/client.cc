@@ -1,0 +1,162 @@
+#include "server/client.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "common/crypto.h"
+#include "common/log.h"
+#include "node/node.h"
+#include "protocol/handshake.h"
+#include "server/query_processor.h"
+#include "server/session.h"
+
+namespace walshift::server {
+namespace {
+
+constexpr std::string_view kSuperuserName = "postgres";
+constexpr std::string_view kDatabaseName = "postgres";
+
+// Splits at white space. A backslash makes the next character literal.
+std::vector<std::string> split_arguments(std::string_view text) {
+  std::vector<std::string> arguments(1);
+  for (size_t index = 0; index < text.size(); ++index) {
+    if (absl::ascii_isspace(text[index])) {
+      arguments.emplace_back();
+    } else if (text[index] != '\\' || ++index < text.size()) {
+      arguments.back() += text[index];
+    }
+  }
+  std::erase(arguments, "");
+  return arguments;
+}
+
+void apply_startup_setting(Settings& settings, std::string_view name, std::string_view value) {
+  const Setting setting = resolve_setting(name);
+  check_user_setting(setting);
+  settings.set_default(setting, value);
+}
+
+// Applies the startup parameter "options": any number of "-c name=value" and "--name=value".
+void apply_startup_options(Settings& settings, std::string_view text) {
+  const std::vector<std::string> arguments = split_arguments(text);
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    std::string argument = arguments[index];
+    if (argument == "-c" && ++index < arguments.size()) {
+      argument += arguments[index];
+    }
+    const size_t separator = argument.find('=');
+    if (!(argument.starts_with("-c") || argument.starts_with("--")) ||
+        separator == std::string::npos) {
+      throw Error(sql_state::kSyntaxError,
+                  "invalid connection option \"{}\": expected -c name=value", argument);
+    }
+    std::string name = argument.substr(2, separator - 2);
+    std::ranges::replace(name, '-', '_');
+    apply_startup_setting(settings, name, argument.substr(separator + 1));
+  }
+}
+
+bool parse_replication_mode(std::string_view text) {
+  if (text == "database") {
+    return true;
+  }
+  const std::optional<bool> is_physical = types::parse_bool(text);
+  if (!is_physical) {
+    throw Error(sql_state::kInvalidParameterValue,
+                R"(invalid value for parameter "replication": "{}")", text);
+  }
+  if (*is_physical) {
+    throw Error(sql_state::kFeatureNotSupported,
+                "physical replication connections are not supported")
+        .with_hint("Connect with replication=database.");
+  }
+  return false;
+}
+
+SessionOptions parse_session_options(const protocol::StartupRequest& request,
+                                     const Settings& defaults) {
+  SessionOptions options{.settings = defaults};
+  if (const auto entry = request.parameters.find("options"); entry != request.parameters.end()) {
+    apply_startup_options(options.settings, entry->second);
+  }
+  for (const auto& [name, value] : request.parameters) {
+    if (name == "user") {
+      options.user_name = value;
+    } else if (name == "database") {
+      options.database_name = value;
+    } else if (name == "replication") {
+      options.is_replication = parse_replication_mode(value);
+    } else if (name != "options") {
+      apply_startup_setting(options.settings, name, value);
+    }
+  }
+  if (options.database_name.empty()) {
+    options.database_name = options.user_name;
+  }
+  if (options.database_name != kDatabaseName) {
+    throw Error(sql_state::kInvalidCatalogName, "database \"{}\" does not exist",
+                options.database_name);
+  }
+  return options;
+}
+
+void authenticate_user(const ServerContext& server, protocol::Connection& connection,
+                       const protocol::StartupRequest& request, TimePoint deadline) {
+  const auto user = request.parameters.find("user");
+  if (user == request.parameters.end()) {
+    throw Error(sql_state::kInvalidAuthorizationSpecification,
+                "no user name specified in startup packet");
+  }
+  if (!authenticate_client(connection, server.superuser_verifier, user->second == kSuperuserName,
+                           deadline)) {
+    Error error(sql_state::kInvalidPassword, "password authentication failed for user \"{}\"",
+                user->second);
+    log_warning("{}: {}", format_address(connection.get_socket().get_peer_address()), error.what());
+    throw error;
+  }
+}
+
+void serve_connection(const ServerContext& server, protocol::Connection& connection) {
+  const TimePoint deadline =
+      make_deadline(server.settings.get_duration(Setting::kAuthenticationTimeout));
+  const auto first_request = read_first_request(connection, deadline);
+  if (const auto* request = std::get_if<protocol::CancelRequest>(&first_request)) {
+    server.sessions.visit_session(request->process_id, [request](const SessionStatus& status) {
+      if (are_secrets_equal(status.cancel_key, request->cancel_key)) {
+        cancel_statement(status);
+      }
+    });
+    return;
+  }
+
+  const auto& request = std::get<protocol::StartupRequest>(first_request);
+  if (server.node.get_role() == node::Role::kRecovering) {
+    throw Error(sql_state::kCannotConnectNow, "the database system is starting up")
+        .with_detail("The node has not caught up with a primary yet.");
+  }
+  authenticate_user(server, connection, request, deadline);
+  Session session(server, connection, parse_session_options(request, server.settings));
+  {
+    protocol::MessageWriter writer(connection.get_output(), protocol::BackendType::kBackendKeyData);
+    writer.write_big_endian(session.get_process_id());
+    writer.write_bytes(session.get_status().cancel_key);
+  }
+  session.send_ready_for_query();
+  process_queries(session);
+}
+
+}  // namespace
+
+void serve_client(const ServerContext& server, runtime::Socket socket) {
+  protocol::Connection connection(std::move(socket));
+  try {
+    serve_connection(server, connection);
+  } catch (Error& error) {
+    protocol::write_error(connection.get_output(), std::move(error).mark_fatal());
+    // Never waits for the client. If the connection is lost, its fatal error ends the coroutine.
+    connection.try_flush();
+  }
+}
+
+}  // namespace walshift::server

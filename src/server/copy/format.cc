@@ -1,0 +1,309 @@
+#include "server/copy/format.h"
+
+#include <algorithm>
+
+#include "common/bytes.h"
+#include "types/text.h"
+#include "types/value.h"
+
+namespace walshift::server {
+namespace {
+
+using sql_state::kBadCopyFileFormat;
+
+constexpr std::string_view kEndMarker = "\\.";
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+constexpr std::string_view kControlCharacters = "\b\f\n\r\t\v";
+constexpr std::string_view kControlEscapes = "bfnrtv";
+
+void append_text_field(std::string& output, std::string_view text, char delimiter) {
+  if (text.starts_with(kByteOrderMark)) {
+    output += "\\357";  // Its first byte, so that CopyReader keeps the character.
+    text.remove_prefix(1);
+  }
+  for (const char character : text) {
+    if (character >= '\b' && character <= '\r') {
+      output += {'\\', kControlEscapes[kControlCharacters.find(character)]};
+    } else if (character == '\\' || character == delimiter) {
+      output += {'\\', character};
+    } else {
+      output += character;
+    }
+  }
+}
+
+// Reads what follows a backslash in the text format.
+char read_escape(types::Scanner& scanner) {
+  if (scanner.is_at_end() || scanner.peek_character() == '.') {
+    throw Error(kBadCopyFileFormat, "invalid backslash sequence; write a backslash as \\\\");
+  }
+  const bool is_hexadecimal =
+      types::get_digit_value(scanner.peek_character(1)) < 16 && scanner.consume('x');
+  const int base = is_hexadecimal ? 16 : 8;
+  const int max_digit_count = is_hexadecimal ? 2 : 3;
+  int value = 0;
+  int digit_count = 0;
+  for (; digit_count < max_digit_count && types::get_digit_value(scanner.peek_character()) < base;
+       ++digit_count) {
+    value = value * base + types::get_digit_value(scanner.read_character());
+  }
+  if (digit_count > 0) {
+    return static_cast<char>(value);
+  }
+  const char character = scanner.read_character();
+  const size_t index = kControlEscapes.find(character);
+  return index == std::string_view::npos ? character : kControlCharacters[index];
+}
+
+void read_text_field(types::Scanner& scanner, const CopyOptions& options, CopyField& field) {
+  // The null text is compared before escapes are resolved.
+  bool is_escaped = false;
+  const std::string_view raw_text = scanner.read_while([&](char character) {
+    const bool is_end = !is_escaped && character == options.delimiter;
+    is_escaped = !is_escaped && character == '\\';
+    return !is_end;
+  });
+  field.is_null = raw_text == options.null_text;
+  for (types::Scanner field_scanner(raw_text); !field.is_null && !field_scanner.is_at_end();) {
+    field.bytes += field_scanner.read_while([](char character) { return character != '\\'; });
+    if (field_scanner.consume('\\')) {
+      field.bytes += read_escape(field_scanner);
+    }
+  }
+}
+
+void read_csv_field(types::Scanner& scanner, const CopyOptions& options, const CopyColumn& column,
+                    CopyField& field) {
+  bool has_quotes = false;
+  bool is_in_quotes = false;
+  while (!scanner.is_at_end() && (is_in_quotes || scanner.peek_character() != options.delimiter)) {
+    const char character = scanner.read_character();
+    const char next = scanner.peek_character();
+    if (is_in_quotes && character == options.escape &&
+        (next == options.escape || next == options.quote)) {
+      field.bytes += scanner.read_character();
+    } else if (character == options.quote) {
+      has_quotes = true;
+      is_in_quotes = !is_in_quotes;
+    } else {
+      field.bytes += character;
+    }
+  }
+  if (is_in_quotes) {
+    throw Error(kBadCopyFileFormat, "unterminated CSV quoted field");
+  }
+  field.is_null = field.bytes == options.null_text &&
+                  (has_quotes ? column.forces_null : !column.forces_not_null);
+}
+
+}  // namespace
+
+void append_copy_field(std::string& output, std::string_view text, const CopyOptions& options,
+                       bool forces_quote) {
+  if (options.format == CopyFormat::kText) {
+    return append_text_field(output, text, options.delimiter);
+  }
+  const auto is_special = [&options](char character) {
+    return character == options.delimiter || character == options.quote || character == '\n' ||
+           character == '\r';
+  };
+  if (!forces_quote && text != options.null_text && text != kEndMarker &&
+      !text.starts_with(kByteOrderMark) && std::ranges::none_of(text, is_special)) {
+    output += text;
+    return;
+  }
+  output += options.quote;
+  for (const char character : text) {
+    if (character == options.quote || character == options.escape) {
+      output += options.escape;
+    }
+    output += character;
+  }
+  output += options.quote;
+}
+
+bool CopyReader::read_row() {
+  const bool is_binary = options_.format == CopyFormat::kBinary;
+  if (line_number_ == 0 && is_binary) {
+    read_binary_header();
+  } else if (line_number_ == 0 && options_.header != CopyHeader::kNone) {
+    read_header_line();
+  }
+  if (is_binary) {
+    return read_binary_row();
+  }
+  if (!read_data_line()) {
+    return false;
+  }
+  split_line();
+  return true;
+}
+
+bool CopyReader::has_input() {
+  while (chunk_.empty() && !is_at_end_) {
+    const std::optional<std::string_view> chunk = source_();
+    is_at_end_ = !chunk;
+    chunk_ = chunk.value_or("");
+  }
+  return !chunk_.empty();
+}
+
+void CopyReader::read_bytes(size_t size, std::string& output) {
+  types::check_value_size(size);
+  output.clear();
+  while (output.size() < size) {
+    if (!has_input()) {
+      throw Error(kBadCopyFileFormat, "unexpected EOF in COPY data");
+    }
+    const std::string_view piece = chunk_.substr(0, size - output.size());
+    output += piece;
+    chunk_.remove_prefix(piece.size());
+  }
+}
+
+template <typename Integer>
+Integer CopyReader::read_integer() {
+  read_bytes(sizeof(Integer), line_);
+  return ByteReader(line_).read_big_endian<Integer>();
+}
+
+void CopyReader::read_binary_header() {
+  // The signature and the critical half of the flags; a reader ignores the rest of the header.
+  const std::string_view required_prefix = kBinaryCopyHeader.substr(0, 13);
+  read_bytes(required_prefix.size() + sizeof(uint16_t), line_);
+  if (!line_.starts_with(required_prefix)) {
+    throw Error(kBadCopyFileFormat, "COPY file signature or flags not recognized");
+  }
+  read_bytes(read_integer<uint32_t>(), line_);
+}
+
+bool CopyReader::read_binary_row() {
+  ++line_number_;
+  const int16_t field_count = has_input() ? read_integer<int16_t>() : kBinaryCopyTrailer;
+  if (field_count == kBinaryCopyTrailer) {
+    if (has_input()) {
+      throw Error(kBadCopyFileFormat, "received COPY data after the end-of-data marker");
+    }
+    return false;
+  }
+  if (field_count != std::ssize(fields_)) {
+    throw Error(kBadCopyFileFormat, "row field count is {}, expected {}", field_count,
+                fields_.size());
+  }
+  for (CopyField& field : fields_) {
+    const auto size = read_integer<int32_t>();
+    if (size < -1) {
+      throw Error(kBadCopyFileFormat, "invalid field size {}", size);
+    }
+    field.is_null = size == -1;
+    read_bytes(std::max(size, 0), field.bytes);
+  }
+  return true;
+}
+
+bool CopyReader::read_line() {
+  line_.clear();
+  if (!has_input()) {
+    return false;
+  }
+  ++line_number_;
+  const bool is_csv = options_.format == CopyFormat::kCsv;
+  bool is_escaped = false;
+  bool is_in_quotes = false;
+  const auto is_line_end = [&](char character) {
+    if (is_escaped) {
+      is_escaped = false;
+      return false;
+    }
+    if (is_csv && character == options_.quote) {
+      is_in_quotes = !is_in_quotes;
+    } else {
+      is_escaped = is_csv ? is_in_quotes && character == options_.escape : character == '\\';
+    }
+    return !is_in_quotes && (character == '\n' || character == '\r');
+  };
+  while (has_input()) {
+    const size_t size = std::ranges::find_if(chunk_, is_line_end) - chunk_.begin();
+    types::check_value_size(line_.size() + size);
+    line_ += chunk_.substr(0, size);
+    chunk_.remove_prefix(size);
+    if (!chunk_.empty()) {
+      consume_line_end();
+      break;
+    }
+  }
+  if (line_number_ == 1 && line_.starts_with(kByteOrderMark)) {
+    line_.erase(0, kByteOrderMark.size());
+  }
+  return true;
+}
+
+// LF and CRLF can be mixed. A lone CR among them could be data, and so could an LF among lone CRs.
+void CopyReader::consume_line_end() {
+  bool is_lone_carriage_return = chunk_.front() == '\r';
+  chunk_.remove_prefix(1);
+  if (is_lone_carriage_return && has_input() && chunk_.front() == '\n') {
+    is_lone_carriage_return = false;
+    chunk_.remove_prefix(1);
+  }
+  if (line_number_ == 1) {
+    has_carriage_return_line_ends_ = is_lone_carriage_return;
+  } else if (is_lone_carriage_return != has_carriage_return_line_ends_) {
+    throw Error(kBadCopyFileFormat, "unquoted {} found in data",
+                is_lone_carriage_return ? "carriage return" : "newline");
+  }
+}
+
+bool CopyReader::read_data_line() {
+  bool has_end_marker = false;
+  while (read_line()) {
+    // With one column, an empty line is a value.
+    if (line_.empty() && (has_end_marker || fields_.size() > 1)) {
+      continue;
+    }
+    if (has_end_marker && line_ != kEndMarker) {
+      throw Error(kBadCopyFileFormat, "received COPY data after the end-of-data marker");
+    }
+    has_end_marker = line_ == kEndMarker;
+    if (!has_end_marker) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void CopyReader::read_header_line() {
+  if (!read_data_line() || options_.header != CopyHeader::kMatch) {
+    return;
+  }
+  types::check_utf8(line_);
+  split_line();
+  for (size_t index = 0; index < fields_.size(); ++index) {
+    if (fields_[index].bytes != options_.columns[index].name) {
+      throw Error(kBadCopyFileFormat,
+                  R"(column name mismatch in header line field {}: got "{}", expected "{}")",
+                  index + 1, fields_[index].bytes, options_.columns[index].name);
+    }
+  }
+}
+
+void CopyReader::split_line() {
+  types::Scanner scanner(line_);
+  for (size_t index = 0; index < fields_.size(); ++index) {
+    if (index > 0 && !scanner.consume(options_.delimiter)) {
+      throw Error(kBadCopyFileFormat, "missing data for column \"{}\"",
+                  options_.columns[index].name);
+    }
+    fields_[index].bytes.clear();
+    if (options_.format == CopyFormat::kCsv) {
+      read_csv_field(scanner, options_, options_.columns[index], fields_[index]);
+    } else {
+      read_text_field(scanner, options_, fields_[index]);
+    }
+  }
+  if (!scanner.is_at_end()) {
+    throw Error(kBadCopyFileFormat, "extra data after last expected column");
+  }
+}
+
+}  // namespace walshift::server

@@ -1,0 +1,348 @@
+#include "server/query_processor.h"
+
+#include "common/log.h"
+#include "server/logical/replication_command.h"
+#include "server/session.h"
+
+namespace walshift::server {
+namespace {
+
+using protocol::BackendType;
+using protocol::Format;
+using protocol::FrontendType;
+using protocol::MessageReader;
+
+void read_formats(MessageReader& reader, Formats& formats) {
+  formats.resize(reader.read_big_endian<uint16_t>());
+  for (Format& format : formats) {
+    format = static_cast<Format>(reader.read_big_endian<int16_t>());
+    if (format != Format::kText && format != Format::kBinary) {
+      throw Error(sql_state::kInvalidParameterValue, "unsupported format code: {}",
+                  static_cast<int>(format));
+    }
+  }
+}
+
+void check_format_count(const Formats& formats, size_t value_count, std::string_view noun) {
+  if (formats.size() > 1 && formats.size() != value_count) {
+    throw Error(sql_state::kProtocolViolation, "bind message has {} formats for {} {}",
+                formats.size(), value_count, noun);
+  }
+}
+
+// The operand of a Describe or Close message.
+struct Target {
+  bool is_portal;
+  std::string_view name;
+};
+
+Target read_target(MessageReader& reader) {
+  const char kind = reader.read_fixed<char>();
+  if (kind != 'S' && kind != 'P') {
+    throw Error(sql_state::kProtocolViolation, "invalid Describe or Close subtype {}", int{kind});
+  }
+  const Target target{kind == 'P', reader.read_c_string()};
+  reader.expect_end();
+  return target;
+}
+
+class QueryProcessor {
+ public:
+  explicit QueryProcessor(Session& session) : session_(session) {}
+
+  void process_messages() {
+    for (auto message = read_message(); message.type != FrontendType::kTerminate;
+         message = read_message()) {
+      if (is_skipping_until_sync_ && message.type != FrontendType::kSync) {
+        continue;
+      }
+      try {
+        dispatch_message(message);
+      } catch (const Error& error) {
+        report_error(error);
+      } catch (const std::bad_alloc&) {
+        report_error(Error(sql_state::kOutOfMemory, "out of memory"));
+      } catch (const std::exception& exception) {
+        report_error(Error(sql_state::kInternalError, "{}", exception.what()));
+      }
+      if (message.type == FrontendType::kSync || message.type == FrontendType::kQuery ||
+          message.type == FrontendType::kFunctionCall) {
+        is_skipping_until_sync_ = false;
+        session_.send_ready_for_query();
+      } else {
+        connection_.flush_if_full();
+      }
+    }
+  }
+
+ private:
+  protocol::Message read_message() {
+    // A client that pipelines reads never makes its session wait.
+    runtime::yield_if_due(runtime::Interrupts::kFatalOnly);
+    TimePoint deadline = kNoDeadline;
+    if (block_.is_explicit()) {
+      const Duration timeout =
+          session_.get_settings().get_duration(Setting::kIdleInTransactionSessionTimeout);
+      deadline = timeout > 0ms ? make_deadline(timeout) : kNoDeadline;
+    }
+    if (const std::optional<protocol::Message> message = connection_.read_message(deadline)) {
+      return *message;
+    }
+    throw Error(sql_state::kIdleInTransactionSessionTimeout,
+                "terminating connection due to idle-in-transaction timeout")
+        .mark_fatal();
+  }
+
+  void dispatch_message(const protocol::Message& message) {
+    MessageReader reader(message.body);
+    switch (message.type) {
+      case FrontendType::kQuery:
+        return handle_query(reader);
+      case FrontendType::kParse:
+        return handle_parse(reader);
+      case FrontendType::kBind:
+        return handle_bind(reader);
+      case FrontendType::kDescribe:
+        return handle_describe(read_target(reader));
+      case FrontendType::kExecute:
+        return handle_execute(reader);
+      case FrontendType::kClose:
+        return handle_close(read_target(reader));
+      case FrontendType::kSync:
+        return commit_implicit_transaction();
+      case FrontendType::kFlush:
+        return connection_.flush();
+      case FrontendType::kFunctionCall:
+        throw_unsupported("the fast-path function call protocol");
+      case FrontendType::kCopyData:
+      case FrontendType::kCopyDone:
+      case FrontendType::kCopyFail:
+        return;  // The client has not yet seen the error that ended its COPY.
+      case FrontendType::kSaslResponse:
+      case FrontendType::kTerminate:
+        break;
+    }
+    throw Error(sql_state::kProtocolViolation, "invalid frontend message type {}",
+                static_cast<int>(message.type))
+        .mark_fatal();
+  }
+
+  void report_error(Error error) {
+    if (!error.is_fatal()) {
+      try {
+        block_.fail();
+      } catch (const Error& dependency_error) {
+        // The original error may derive from a row version that is not committed.
+        error = dependency_error;
+      }
+    }
+    if (error.get_state().starts_with("XX") || error.get_state().starts_with("58")) {
+      log_warning("session {}: error {}: {}", session_.get_process_id(), error.get_state(),
+                  error.what());
+    }
+    if (error.is_fatal()) {
+      throw error;
+    }
+    protocol::write_error(connection_.get_output(), error);
+    // A client that sent Flush instead of Sync waits for this message.
+    connection_.flush();
+    is_skipping_until_sync_ = true;
+  }
+
+  void commit_implicit_transaction() {
+    if (!block_.is_explicit()) {
+      block_.commit();
+    }
+  }
+
+  std::vector<sql::Statement> parse_statements(std::string_view text) const {
+    const std::string_view cache_key = text.substr(0, text.size() - (text.ends_with(';') ? 1 : 0));
+    if (const auto statement = session_.get_engine().find_cached_statement(cache_key)) {
+      return std::vector(1, *statement);
+    }
+    return sql::parse_sql(text);
+  }
+
+  void handle_query(MessageReader& reader) {
+    const std::string_view text = reader.read_c_string();
+    reader.expect_end();
+    session_.begin_statement();
+    statements_.remove_statement("");
+    statements_.close_portal("");
+    if (session_.get_status().is_replication && is_replication_command(text)) {
+      block_.check_not_failed();
+      session_.get_status().task->set_statement_deadline(kNoDeadline);
+      execute_replication_command(session_, text);
+      return commit_implicit_transaction();
+    }
+
+    if (execute_from_template(text)) {
+      return;
+    }
+
+    std::vector<sql::Statement> statements = parse_statements(text);
+    if (statements.empty()) {
+      commit_implicit_transaction();
+      write_empty_message(connection_.get_output(), BackendType::kEmptyQueryResponse);
+    }
+    for (sql::Statement& statement : statements) {
+      session_.begin_statement();
+      if (statements.size() > 1) {
+        block_.mark_multiple_statements();
+      }
+      execute_simple_statement(std::make_shared<PreparedStatement>(session_, std::move(statement)),
+                               {}, &statement == &statements.back());
+    }
+  }
+
+  // Avoids parsing and planning if `text` differs from an earlier query only in its literals.
+  bool execute_from_template(std::string_view text) {
+    if (block_.get_state() == TransactionBlock::State::kFailed) {
+      return false;
+    }
+    auto prepared = session_.get_engine().prepare_template(text, session_);
+    if (prepared) {
+      execute_simple_statement(std::make_shared<PreparedStatement>(std::move(prepared->plan), text),
+                               std::move(prepared->parameters), /*is_last=*/true);
+    }
+    return prepared.has_value();
+  }
+
+  void execute_simple_statement(PreparedStatementPtr statement, types::Row parameters,
+                                bool is_last) {
+    const std::string tag =
+        Portal(std::move(statement), std::move(parameters)).execute_with_description(session_);
+    // A client takes the last CommandComplete as the confirmation of the commit.
+    if (is_last) {
+      commit_implicit_transaction();
+    } else {
+      runtime::yield_if_due();
+    }
+    protocol::write_command_complete(connection_.get_output(), tag);
+    connection_.flush_if_full();
+    session_.end_statement();
+  }
+
+  void handle_parse(MessageReader& reader) {
+    const std::string_view name = reader.read_c_string();
+    const std::string_view text = reader.read_c_string();
+    std::vector<Oid> parameter_oids(reader.read_big_endian<uint16_t>());
+    for (Oid& oid : parameter_oids) {
+      oid = reader.read_big_endian<Oid>();
+    }
+    reader.expect_end();
+
+    session_.begin_statement();
+    if (name.empty()) {
+      statements_.remove_statement(name);
+    }
+    std::vector<sql::Statement> statements = parse_statements(text);
+    if (statements.size() > 1) {
+      throw Error(sql_state::kSyntaxError,
+                  "cannot insert multiple commands into a prepared statement");
+    }
+    statements_.add_statement(name, statements.empty()
+                                        ? std::make_shared<PreparedStatement>()
+                                        : std::make_shared<PreparedStatement>(
+                                              session_, std::move(statements[0]), parameter_oids));
+    write_empty_message(connection_.get_output(), BackendType::kParseComplete);
+  }
+
+  void handle_bind(MessageReader& reader) {
+    const std::string_view portal_name = reader.read_c_string();
+    session_.begin_statement();
+    const PreparedStatementPtr& statement = statements_.get_statement(reader.read_c_string());
+    statement->check_transaction_state(session_);
+    block_.get_transaction();  // Its end closes the portal.
+    types::Row parameters = read_parameters(reader, statement->get_parameter_types());
+    Formats result_formats;
+    read_formats(reader, result_formats);
+    reader.expect_end();
+    if (const ResultColumns* columns = statement->find_result_columns()) {
+      check_format_count(result_formats, columns->size(), "result columns");
+    }
+    statements_.add_portal(portal_name, std::make_shared<Portal>(statement, std::move(parameters),
+                                                                 std::move(result_formats)));
+    write_empty_message(connection_.get_output(), BackendType::kBindComplete);
+  }
+
+  types::Row read_parameters(MessageReader& reader,
+                             const std::vector<types::Type>& parameter_types) {
+    read_formats(reader, parameter_formats_);
+    const size_t parameter_count = reader.read_big_endian<uint16_t>();
+    if (parameter_count != parameter_types.size()) {
+      throw Error(sql_state::kProtocolViolation,
+                  "bind message supplies {} parameters, but the prepared statement requires {}",
+                  parameter_count, parameter_types.size());
+    }
+    check_format_count(parameter_formats_, parameter_count, "parameters");
+    types::Row parameters(parameter_count);
+    for (size_t index = 0; index < parameter_count; ++index) {
+      const auto size = reader.read_big_endian<int32_t>();
+      if (size == -1) {
+        continue;
+      }
+      const std::string_view bytes = reader.read_bytes(static_cast<uint32_t>(size));
+      parameters[index] =
+          get_format(parameter_formats_, index) == Format::kText
+              ? types::parse_text(bytes, parameter_types[index], session_.get_format_options())
+              : types::parse_binary(bytes, parameter_types[index]);
+    }
+    return parameters;
+  }
+
+  void handle_describe(Target target) {
+    std::string& output = connection_.get_output();
+    if (target.is_portal) {
+      return statements_.get_portal(target.name)->write_description(output);
+    }
+    const PreparedStatement& statement = *statements_.get_statement(target.name);
+    {
+      protocol::MessageWriter writer(output, BackendType::kParameterDescription);
+      writer.write_big_endian(static_cast<uint16_t>(statement.get_parameter_types().size()));
+      for (const types::Type& type : statement.get_parameter_types()) {
+        writer.write_big_endian(type.oid);
+      }
+    }
+    write_result_description(output, statement.find_result_columns(), {});
+  }
+
+  void handle_execute(MessageReader& reader) {
+    // A copy of the pointer, because COMMIT closes its own portal.
+    const PortalPtr portal = statements_.get_portal(reader.read_c_string());
+    const auto max_row_count = std::max(reader.read_big_endian<int32_t>(), 0);
+    reader.expect_end();
+    session_.begin_statement();
+    std::string& output = connection_.get_output();
+    if (portal->get_statement().is_empty()) {
+      write_empty_message(output, BackendType::kEmptyQueryResponse);
+    } else if (const std::optional<std::string> tag = portal->execute(session_, max_row_count)) {
+      protocol::write_command_complete(output, *tag);
+    } else {
+      write_empty_message(output, BackendType::kPortalSuspended);
+    }
+    session_.end_statement();
+  }
+
+  void handle_close(Target target) {
+    if (target.is_portal) {
+      statements_.close_portal(target.name);
+    } else {
+      statements_.remove_statement(target.name);
+    }
+    write_empty_message(connection_.get_output(), BackendType::kCloseComplete);
+  }
+
+  Session& session_;
+  protocol::Connection& connection_ = session_.get_connection();
+  TransactionBlock& block_ = session_.get_transaction_block();
+  StatementRegistry& statements_ = session_.get_statements();
+  Formats parameter_formats_;  // A member so that Bind reuses its capacity.
+  bool is_skipping_until_sync_ = false;
+};
+
+}  // namespace
+
+void process_queries(Session& session) { QueryProcessor(session).process_messages(); }
+
+}  // namespace walshift::server

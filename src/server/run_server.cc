@@ -1,0 +1,125 @@
+#include "server/run_server.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <csignal>
+
+#include "common/crypto.h"
+#include "common/log.h"
+#include "node/node.h"
+#include "server/administration.h"
+#include "server/client_listener.h"
+#include "server/http_server.h"
+#include "server/logical/registration.h"
+#include "server/session.h"
+
+namespace walshift::server {
+namespace {
+
+constexpr size_t kSaltSize = 16;
+
+// Returns the signals that stop the server. Threads that start later inherit the mask.
+sigset_t configure_process() {
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGTERM);
+  sigaddset(&stop_signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGHUP, SIG_IGN);
+  umask(S_IRWXG | S_IRWXO);
+
+  // The usual soft limit of 1,024 descriptors is below the number of sessions.
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  return stop_signals;
+}
+
+Settings make_settings(const Configuration& configuration) {
+  Settings settings;
+  for (const auto& [name, value] : configuration.settings) {
+    settings.set_default(resolve_setting(name), value);
+  }
+  settings.set_default(Setting::kClusterName, configuration.cluster_name);
+  settings.set_default(Setting::kDataDirectory, configuration.data_directory.string());
+  settings.set_default(Setting::kMaxReplicationSlots, std::to_string(slot::kMaxSlotCount));
+  settings.set_default(Setting::kPort,
+                       std::to_string(runtime::parse_address(configuration.listen_address).port));
+  return settings;
+}
+
+node::NodeOptions make_node_options(const Configuration& configuration, const Settings& settings) {
+  node::NodeOptions options;
+  options.directory = configuration.data_directory;
+  options.replication.node_id = get_member(configuration, configuration.node_name).id;
+  options.replication.system_identifier = configuration.system_identifier;
+  options.replication.peer_secret = read_secret_file(configuration.peer_secret_file);
+  for (const MemberConfiguration& member : configuration.members) {
+    const NodeId upstream =
+        member.upstream.empty() ? kNoNode : get_member(configuration, member.upstream).id;
+    options.replication.members.push_back({member.id, member.name, member.peer_address, upstream});
+  }
+  options.memory_budget_bytes = settings.get_number(Setting::kMemoryBudget);
+  options.checkpoint.timeout = settings.get_duration(Setting::kCheckpointTimeout);
+  options.checkpoint.max_wal_size = settings.get_number(Setting::kMaxWalSize);
+  options.slot_limits.idle_timeout = settings.get_duration(Setting::kIdleReplicationSlotTimeout);
+  if (const int64_t size = settings.get_number(Setting::kMaxSlotWalKeepSize); size >= 0) {
+    options.slot_limits.max_wal_keep_size = size;
+  }
+  return options;
+}
+
+// A committing session is left to learn its outcome; it disconnects at its next statement.
+void disconnect_demoted_sessions(const SessionRegistry& sessions, Term writable_term) {
+  sessions.visit_sessions([writable_term](const SessionStatus& status) {
+    const Term term = status.primary_term;
+    if (term != 0 && term != writable_term && !status.is_replication && !status.is_committing) {
+      status.task->interrupt(make_demotion_error());
+    }
+  });
+}
+
+}  // namespace
+
+void run_server(const Configuration& configuration) {
+  const sigset_t stop_signals = configure_process();
+  const Settings settings = make_settings(configuration);
+  SessionRegistry sessions(settings.get_number(Setting::kMaxConnections));
+
+  std::optional<node::Node> node;
+  node::NodeOptions node_options = make_node_options(configuration, settings);
+  node_options.on_writable_term_changed = [&] {
+    disconnect_demoted_sessions(sessions, node->get_writable_term());
+  };
+  node.emplace(std::move(node_options));
+
+  sql::Engine engine;
+  register_administration_functions(engine.get_functions());
+  register_statistics_views(engine.get_virtual_tables());
+  register_logical_replication(engine);
+  const ServerContext server{
+      configuration,
+      *node,
+      engine,
+      sessions,
+      settings,
+      protocol::make_scram_verifier(read_secret_file(configuration.password_file),
+                                    generate_random_bytes(kSaltSize))};
+
+  const absl::Cleanup node_stopper = [&node] { node->stop(); };
+  const ClientListener client_listener(server);
+  const HttpServer http_server(configuration, *node);
+  node->start();
+  log_info("node \"{}\" of cluster \"{}\" listens on {}", configuration.node_name,
+           configuration.cluster_name, configuration.listen_address);
+
+  int signal_number = 0;
+  sigwait(&stop_signals, &signal_number);
+  log_info("received signal {}; shutting down", signal_number);
+}
+
+}  // namespace walshift::server

@@ -1,0 +1,183 @@
+#include "server/transaction_block.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "node/node.h"
+#include "server/session.h"
+#include "transaction/database.h"
+
+namespace walshift::server {
+namespace {
+
+using transaction::IsolationLevel;
+
+IsolationLevel parse_isolation_level(std::string_view level) {
+  return level.starts_with("read ") ? IsolationLevel::kReadCommitted
+                                    : IsolationLevel::kRepeatableRead;
+}
+
+// While no writer is SERIALIZABLE, PostgreSQL too runs such a reader exactly as REPEATABLE READ.
+void check_serializable_mode(bool is_serializable, bool is_read_only) {
+  if (is_serializable && !is_read_only) {
+    throw_unsupported("isolation level SERIALIZABLE without READ ONLY");
+  }
+}
+
+}  // namespace
+
+void TransactionBlock::check_not_failed() const {
+  if (state_ == State::kFailed) {
+    throw Error(sql_state::kInFailedSqlTransaction,
+                "current transaction is aborted, commands ignored until end of transaction block");
+  }
+}
+
+transaction::TransactionOptions TransactionBlock::get_options() const {
+  if (transaction_) {
+    return transaction_->get_options();
+  }
+  const Settings& settings = session_.get_settings();
+  return {.term = session_.get_status().primary_term,
+          .isolation_level =
+              parse_isolation_level(settings.get_text(Setting::kDefaultTransactionIsolation)),
+          .is_read_only = settings.get_number(Setting::kDefaultTransactionReadOnly) != 0};
+}
+
+transaction::Transaction& TransactionBlock::get_transaction() {
+  if (!transaction_) {
+    transaction_ = session_.get_node().get_database().begin(get_options());
+    state_ = State::kImplicit;
+    apply_lock_timeout();
+    session_.get_status().transaction_start_time.store(session_.get_statement_start_time(),
+                                                       std::memory_order_relaxed);
+  }
+  return *transaction_;
+}
+
+void TransactionBlock::apply_lock_timeout() {
+  if (transaction_) {
+    transaction_->set_lock_timeout(session_.get_settings().get_duration(Setting::kLockTimeout));
+  }
+}
+
+void TransactionBlock::set_isolation_level(std::string_view level) {
+  const bool is_serializable = level == "serializable";
+  check_serializable_mode(is_serializable, is_read_only());
+  get_transaction().set_isolation_level(parse_isolation_level(level));
+  is_serializable_ = is_serializable;
+}
+
+void TransactionBlock::set_read_only(bool is_read_only) {
+  check_serializable_mode(is_serializable_, is_read_only);
+  if (!is_read_only && get_options().term == 0) {
+    throw Error(sql_state::kFeatureNotSupported,
+                "cannot set transaction read-write mode during recovery");
+  }
+  get_transaction().set_read_only(is_read_only);
+}
+
+std::string_view TransactionBlock::get_isolation_level() const {
+  if (get_options().isolation_level == IsolationLevel::kReadCommitted) {
+    return "read committed";
+  }
+  return is_serializable_ ? "serializable" : "repeatable read";
+}
+
+bool TransactionBlock::is_read_only() const {
+  const transaction::TransactionOptions options = get_options();
+  return options.is_read_only || options.term == 0;
+}
+
+void TransactionBlock::mark_multiple_statements() {
+  get_transaction();
+  has_multiple_statements_ = true;
+}
+
+void TransactionBlock::begin() {
+  get_transaction();
+  state_ = State::kExplicit;
+}
+
+void TransactionBlock::commit() {
+  if (state_ == State::kIdle) {
+    return;
+  }
+  bool is_committed = false;
+  const absl::Cleanup cleanup = [&] { end_transaction(is_committed); };
+  session_.get_statements().close_all_portals();
+  session_.get_status().is_committing.store(true, std::memory_order_relaxed);
+  transaction_->commit();
+  is_committed = true;
+}
+
+void TransactionBlock::rollback() {
+  if (state_ != State::kIdle) {
+    session_.get_statements().close_all_portals();
+    end_transaction(false);
+  }
+}
+
+void TransactionBlock::end_transaction(bool is_committed) {
+  transaction_.reset();
+  savepoints_.clear();
+  has_multiple_statements_ = false;
+  is_serializable_ = false;
+  state_ = State::kIdle;
+  SessionStatus& status = session_.get_status();
+  status.is_committing.store(false, std::memory_order_relaxed);
+  status.transaction_start_time.store(0, std::memory_order_relaxed);
+  session_.get_settings().end_transaction(is_committed);
+  session_.apply_settings();
+}
+
+void TransactionBlock::fail() {
+  if (state_ == State::kIdle || state_ == State::kFailed) {
+    return;
+  }
+  const absl::Cleanup cleanup = [this] {
+    if (state_ == State::kImplicit) {
+      end_transaction(false);
+    } else {
+      state_ = State::kFailed;
+    }
+  };
+  // As in PostgreSQL, the failed work releases its locks before the client sends ROLLBACK.
+  if (savepoints_.empty()) {
+    session_.get_statements().close_all_portals();
+    transaction_->rollback();
+  } else {
+    rollback_to_savepoint(savepoints_.back().name);
+  }
+  transaction_->wait_for_dependencies();
+}
+
+void TransactionBlock::create_savepoint(std::string name) {
+  savepoints_.push_back({std::move(name), get_transaction().create_savepoint(),
+                         session_.get_settings().get_overrides(),
+                         session_.get_statements().get_added_portal_count()});
+}
+
+size_t TransactionBlock::find_savepoint_index(std::string_view name) const {
+  for (size_t index = savepoints_.size(); index-- > 0;) {
+    if (savepoints_[index].name == name) {
+      return index;
+    }
+  }
+  throw Error(sql_state::kInvalidSavepointSpecification, "savepoint \"{}\" does not exist", name);
+}
+
+void TransactionBlock::release_savepoint(std::string_view name) {
+  savepoints_.resize(find_savepoint_index(name));
+}
+
+void TransactionBlock::rollback_to_savepoint(std::string_view name) {
+  savepoints_.resize(find_savepoint_index(name) + 1);
+  const NamedSavepoint& target = savepoints_.back();
+  session_.get_statements().close_portals_after(target.portal_count);
+  transaction_->rollback_to_savepoint(target.savepoint);
+  session_.get_settings().set_overrides(target.setting_overrides);
+  session_.apply_settings();
+  state_ = State::kExplicit;
+}
+
+}  // namespace walshift::server

@@ -1,0 +1,210 @@
+#include <fmt/format.h>
+
+#include "server/copy/format.h"
+#include "server/session.h"
+#include "server/utility/utility.h"
+#include "types/identifier.h"
+
+namespace walshift::server {
+namespace {
+
+using protocol::BackendType;
+using protocol::Format;
+using protocol::FrontendType;
+using protocol::MessageWriter;
+
+std::string join_identifiers(std::vector<std::string> names, std::string_view separator) {
+  std::erase(names, "");
+  std::ranges::transform(names, names.begin(), types::quote_identifier);
+  return fmt::to_string(fmt::join(names, separator));
+}
+
+std::string format_table_name(const sql::Node& statement) {
+  const sql::Node& relation = statement["relation"];
+  return join_identifiers({relation["catalogname"].get_string(),
+                           relation["schemaname"].get_string(), relation["relname"].get_string()},
+                          ".");
+}
+
+// Returns the query whose result has the columns that the statement copies.
+PreparedStatementPtr prepare_source_query(Session& session, const NodePtr& statement) {
+  if (const sql::Node& query = (*statement)["query"]) {
+    return prepare_nested_query(session, statement, query);
+  }
+  const std::string columns = join_identifiers((*statement)["attlist"].get_strings(), ", ");
+  const std::string text = fmt::format("SELECT {} FROM {}", columns.empty() ? "*" : columns,
+                                       format_table_name(*statement));
+  return std::make_shared<PreparedStatement>(session, sql::parse_sql(text).front());
+}
+
+std::vector<std::string> get_column_names(const ResultColumns& columns) {
+  std::vector<std::string> names(columns.size());
+  std::ranges::transform(columns, names.begin(), &sql::ResultColumn::name);
+  return names;
+}
+
+Format get_wire_format(const CopyOptions& options) {
+  return options.format == CopyFormat::kBinary ? Format::kBinary : Format::kText;
+}
+
+std::optional<std::string_view> read_copy_data(protocol::Connection& connection) {
+  while (true) {
+    runtime::yield_if_due();
+    const protocol::Message message = *connection.read_message();
+    switch (message.type) {
+      case FrontendType::kCopyData:
+        return message.body;
+      case FrontendType::kCopyDone:
+        runtime::check_interrupts();
+        return std::nullopt;
+      case FrontendType::kCopyFail:
+        throw Error(sql_state::kQueryCanceled, "COPY from stdin failed: {}",
+                    protocol::MessageReader(message.body).read_c_string());
+      case FrontendType::kFlush:
+      case FrontendType::kSync:
+        break;  // A client sends these after Execute, before it knows that the statement is COPY.
+      default:
+        throw Error(sql_state::kProtocolViolation,
+                    "unexpected message type {} during COPY from stdin",
+                    static_cast<int>(message.type))
+            .mark_fatal();
+    }
+  }
+}
+
+sql::PlanPtr prepare_insert(Session& session, const std::string& table_name,
+                            const ResultColumns& columns) {
+  std::vector<std::string> parameters;
+  std::vector<Oid> parameter_oids;
+  for (const sql::ResultColumn& column : columns) {
+    parameters.push_back(fmt::format("${}", parameters.size() + 1));
+    parameter_oids.push_back(column.type.oid);
+  }
+  const std::string text =
+      fmt::format("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE VALUES ({})", table_name,
+                  join_identifiers(get_column_names(columns), ", "), fmt::join(parameters, ", "));
+  return session.get_engine().prepare(sql::parse_sql(text).front(), parameter_oids, session);
+}
+
+uint64_t copy_from_client(Session& session, const std::string& table_name,
+                          const ResultColumns& columns, const CopyOptions& options) {
+  sql::PlanPtr plan = prepare_insert(session, table_name, columns);
+  protocol::Connection& connection = session.get_connection();
+  bool has_requested_data = false;
+  CopyReader reader(options, [&] {
+    // Requested only now, so that the client sends nothing if the table cannot be written.
+    if (!std::exchange(has_requested_data, true)) {
+      write_copy_response(connection.get_output(), BackendType::kCopyInResponse,
+                          get_wire_format(options), columns.size());
+      connection.flush();
+    }
+    return read_copy_data(connection);
+  });
+
+  size_t column_index = columns.size();  // Less while a field is converted.
+  const auto read_row = [&](std::span<types::Value> row) {
+    if (!reader.read_row()) {
+      return false;
+    }
+    for (column_index = 0; column_index < columns.size(); ++column_index) {
+      const CopyField& field = reader.get_fields()[column_index];
+      const types::Type type = columns[column_index].type;
+      if (field.is_null) {
+        row[column_index] = {};
+      } else if (options.format == CopyFormat::kBinary) {
+        row[column_index] = types::parse_binary(field.bytes, type);
+      } else {
+        row[column_index] = types::parse_text(field.bytes, type, session.get_format_options());
+      }
+    }
+    return true;
+  };
+  try {
+    return session.get_engine().insert_rows(plan, read_row, session);
+  } catch (Error& error) {
+    throw std::move(error).with_field(
+        ErrorField::kContext,
+        fmt::format("COPY {}, line {}{}", table_name, reader.get_line_number(),
+                    column_index < columns.size() ? ", column " + columns[column_index].name : ""));
+  }
+}
+
+void write_copy_header(std::string& output, const CopyOptions& options) {
+  const MessageWriter writer(output, BackendType::kCopyData);
+  for (const CopyColumn& column : options.columns) {
+    append_copy_field(output, column.name, options, false);
+    output += options.delimiter;
+  }
+  output.back() = '\n';
+}
+
+uint64_t copy_to_client(Session& session, PreparedStatement& query, const CopyOptions& options) {
+  const CursorPtr cursor = query.open_cursor(session);
+  const ResultColumns& columns = *query.find_result_columns();
+  const Formats formats{get_wire_format(options)};
+  std::string& output = session.get_connection().get_output();
+  write_copy_response(output, BackendType::kCopyOutResponse, formats[0], columns.size());
+  if (options.header != CopyHeader::kNone) {
+    write_copy_header(output, options);
+  }
+
+  // Drivers expect the binary header in the same message as the first row.
+  std::string_view binary_header = kBinaryCopyHeader;
+  std::string text;
+  const auto write_row = [&](std::span<const types::Value> row) {
+    MessageWriter writer(output, BackendType::kCopyData);
+    if (options.format == CopyFormat::kBinary) {
+      writer.write_bytes(std::exchange(binary_header, ""));
+      return write_row_fields(writer, row, columns, formats, session.get_format_options());
+    }
+    for (size_t index = 0; index < columns.size(); ++index) {
+      if (row[index].is_null()) {
+        output += options.null_text;
+      } else {
+        text.clear();
+        types::append_text(text, row[index], columns[index].type.oid, session.get_format_options());
+        append_copy_field(output, text, options, options.columns[index].forces_quote);
+      }
+      output += options.delimiter;
+    }
+    output.back() = '\n';
+  };
+  uint64_t row_count = 0;
+  for (; cursor->fetch_row(); ++row_count) {
+    write_row(cursor->get_row());
+    session.get_connection().flush_if_full();
+  }
+  if (options.format == CopyFormat::kBinary) {
+    MessageWriter writer(output, BackendType::kCopyData);
+    writer.write_bytes(binary_header);
+    writer.write_big_endian(kBinaryCopyTrailer);
+  }
+  write_empty_message(output, BackendType::kCopyDone);
+  return row_count;
+}
+
+}  // namespace
+
+CursorPtr execute_copy(Session& session, const NodePtr& statement) {
+  if ((*statement)["filename"]) {
+    throw Error(sql_state::kFeatureNotSupported,
+                "COPY with a server file or program is not supported")
+        .with_hint("Use STDIN or STDOUT, or psql's \\copy.");
+  }
+  if ((*statement)["whereClause"]) {
+    throw_unsupported("COPY FROM with WHERE");
+  }
+  const PreparedStatementPtr query = prepare_source_query(session, statement);
+  const ResultColumns* columns = query->find_result_columns();
+  if (columns == nullptr || columns->empty()) {
+    throw_unsupported("COPY without columns");
+  }
+  const CopyOptions options = parse_copy_options(*statement, get_column_names(*columns));
+  const uint64_t row_count =
+      (*statement)["is_from"].get_boolean()
+          ? copy_from_client(session, format_table_name(*statement), *columns, options)
+          : copy_to_client(session, *query, options);
+  return make_result(fmt::format("COPY {}", row_count));
+}
+
+}  // namespace walshift::server

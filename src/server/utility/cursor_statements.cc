@@ -1,0 +1,92 @@
+#include "server/session.h"
+#include "server/utility/utility.h"
+
+namespace walshift::server {
+namespace {
+
+// Bits of DeclareCursorStmt.options, from parsenodes.h.
+constexpr std::pair<int64_t, std::string_view> kUnsupportedOptions[] = {
+    {0x01, "DECLARE BINARY CURSOR"},
+    {0x02, "DECLARE SCROLL CURSOR"},
+    {0x20, "DECLARE CURSOR WITH HOLD"}};
+
+// Yields the next rows of another portal.
+class FetchCursor final : public sql::Cursor {
+ public:
+  FetchCursor(PortalPtr portal, int64_t max_row_count)
+      : portal_(std::move(portal)), max_row_count_(max_row_count) {}
+
+  bool fetch_row() override {
+    row_ = row_count_ < max_row_count_ ? portal_->fetch_row() : std::nullopt;
+    row_count_ += row_ ? 1 : 0;
+    return row_.has_value();
+  }
+  std::span<const types::Value> get_row() const override { return *row_; }
+  std::string get_command_tag() const override { return fmt::format("FETCH {}", row_count_); }
+
+ private:
+  PortalPtr portal_;
+  int64_t max_row_count_;
+  int64_t row_count_ = 0;
+  std::optional<std::span<const types::Value>> row_;
+};
+
+}  // namespace
+
+CursorPtr execute_declare(Session& session, const NodePtr& statement) {
+  for (const auto& [bit, construct] : kUnsupportedOptions) {
+    if (((*statement)["options"].get_integer() & bit) != 0) {
+      throw_unsupported(construct);
+    }
+  }
+  if (!session.get_transaction_block().is_in_block()) {
+    throw make_no_block_error("DECLARE CURSOR");
+  }
+  const auto portal =
+      std::make_shared<Portal>(prepare_nested_query(session, statement, (*statement)["query"]));
+  session.get_statements().add_portal((*statement)["portalname"].get_string(), portal);
+  portal->start(session);  // Fixes the cursor's snapshot.
+  return make_result("DECLARE CURSOR");
+}
+
+std::optional<ResultColumns> describe_fetch(Session& session, const sql::Node& statement) {
+  const std::string& name = statement["portalname"].get_string();
+  const PreparedStatement& source = session.get_statements().get_portal(name)->get_statement();
+  // A portal of a utility statement could be this FETCH itself.
+  if (source.is_utility() || source.find_result_columns() == nullptr) {
+    throw Error(sql_state::kInvalidCursorState, "cursor \"{}\" is not a query", name);
+  }
+  return statement["ismove"] ? std::nullopt : std::optional(*source.find_result_columns());
+}
+
+CursorPtr execute_fetch(Session& session, const NodePtr& statement) {
+  const int64_t max_row_count = (*statement)["howMany"].get_integer();
+  if ((*statement)["direction"].get_string() != "FETCH_FORWARD" || max_row_count <= 0) {
+    throw_unsupported("FETCH or MOVE other than FORWARD with a positive count");
+  }
+  PortalPtr portal = session.get_statements().get_portal((*statement)["portalname"].get_string());
+  session.wait_for_lease();
+  portal->start(session);
+  if (!(*statement)["ismove"]) {
+    return std::make_unique<FetchCursor>(std::move(portal), max_row_count);
+  }
+  int64_t row_count = 0;
+  while (row_count < max_row_count && portal->fetch_row()) {
+    ++row_count;
+  }
+  return make_result(fmt::format("MOVE {}", row_count));
+}
+
+CursorPtr execute_close(Session& session, const NodePtr& statement) {
+  StatementRegistry& statements = session.get_statements();
+  const std::string& name = (*statement)["portalname"].get_string();
+  if (name.empty()) {
+    statements.close_all_portals();
+    return make_result("CLOSE CURSOR ALL");
+  }
+  statements.get_portal(name);
+  statements.close_portal(name);
+  return make_result("CLOSE CURSOR");
+}
+
+}  // namespace walshift::server

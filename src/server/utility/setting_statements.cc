@@ -1,0 +1,107 @@
+#include <fmt/format.h>
+
+#include "server/session.h"
+#include "server/utility/utility.h"
+#include "transaction/database.h"
+#include "types/identifier.h"
+
+namespace walshift::server {
+namespace {
+
+void set_variable(Session& session, const sql::Node& statement) {
+  const Setting setting = resolve_setting(statement["name"].get_string());
+  const std::string& kind = statement["kind"].get_string();
+  std::optional<std::string> text;
+  if (kind == "VAR_SET_CURRENT") {
+    text = session.get_setting_value(setting).text;
+  } else if (kind == "VAR_SET_VALUE") {
+    std::vector<std::string> elements;
+    for (const sql::Node& argument : statement["args"]) {
+      const std::string element = format_constant(argument);
+      elements.push_back(setting == Setting::kSearchPath ? types::quote_identifier(element)
+                                                         : element);
+    }
+    text = fmt::to_string(fmt::join(elements, ", "));
+  }
+  session.assign_setting(setting, text, statement["is_local"].get_boolean());
+}
+
+void import_snapshot(Session& session, const std::string& name) {
+  transaction::Transaction& transaction = session.get_transaction();
+  if (transaction.get_options().isolation_level != transaction::IsolationLevel::kRepeatableRead) {
+    throw Error(sql_state::kFeatureNotSupported,
+                "a snapshot-importing transaction must have isolation level SERIALIZABLE or "
+                "REPEATABLE READ");
+  }
+  transaction.import_snapshot(transaction.get_database().find_exported_snapshot(name));
+}
+
+}  // namespace
+
+std::string format_constant(const sql::Node& constant) {
+  if (!constant.has_type("A_Const")) {
+    throw_unsupported("SET TIME ZONE INTERVAL");
+  }
+  if (const sql::Node& integer = constant["ival"]) {
+    return std::to_string(integer["ival"].get_integer());
+  }
+  return constant["fval"] ? constant["fval"]["fval"].get_string()
+                          : constant["sval"]["sval"].get_string();
+}
+
+void reset_all_settings(Session& session) {
+  session.get_settings().set_overrides({});
+  session.apply_settings();
+}
+
+CursorPtr execute_set(Session& session, const NodePtr& statement) {
+  const std::string& kind = (*statement)["kind"].get_string();
+  const std::string& name = (*statement)["name"].get_string();
+  const sql::Node& arguments = (*statement)["args"];
+  const bool is_local = (*statement)["is_local"].get_boolean();
+  if ((is_local || name.starts_with("TRANSACTION")) &&
+      !session.get_transaction_block().is_in_block()) {
+    session.send_notice(sql::NoticeSeverity::kWarning,
+                        make_no_block_error(is_local ? "SET LOCAL" : "SET TRANSACTION"));
+  }
+
+  if (kind == "VAR_RESET_ALL") {
+    reset_all_settings(session);
+  } else if (kind != "VAR_SET_MULTI") {
+    set_variable(session, *statement);
+  } else if (name == "TRANSACTION SNAPSHOT") {
+    import_snapshot(session, format_constant(arguments.at(0)));
+  } else {
+    apply_transaction_modes(session, arguments, name == "TRANSACTION" ? "" : "default_", is_local);
+  }
+  return make_result(kind.starts_with("VAR_RESET") ? "RESET" : "SET");
+}
+
+std::optional<ResultColumns> describe_show(Session& /*session*/, const sql::Node& statement) {
+  const std::string& name = statement["name"].get_string();
+  if (name == "all") {
+    return ResultColumns{
+        {"name", types::kText}, {"setting", types::kText}, {"description", types::kText}};
+  }
+  return ResultColumns{{std::string(get_definition(resolve_setting(name)).name), types::kText}};
+}
+
+CursorPtr execute_show(Session& session, const NodePtr& statement) {
+  using types::Value;
+  const auto get_value = [&session](std::string_view name) {
+    return Value::from_text(session.get_setting_value(resolve_setting(name)).text);
+  };
+  std::vector<types::Row> rows;
+  if (const std::string& name = (*statement)["name"].get_string(); name != "all") {
+    rows.push_back({get_value(name)});
+  } else {
+    for (const SettingDefinition& definition : get_setting_definitions()) {
+      rows.push_back({Value::from_text(definition.name), get_value(definition.name),
+                      Value::from_text(definition.description)});
+    }
+    std::ranges::sort(rows, {}, [](const types::Row& row) { return row[0].get_text(); });
+  }
+  return make_result("SHOW", std::move(rows));
+}
+
+}  // namespace walshift::server

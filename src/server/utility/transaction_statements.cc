@@ -1,0 +1,111 @@
+#include "server/session.h"
+#include "server/utility/utility.h"
+
+namespace walshift::server {
+namespace {
+
+std::string_view get_kind(const sql::Node& statement) {
+  constexpr std::string_view kPrefix = "TRANS_STMT_";
+  return std::string_view(statement["kind"].get_string()).substr(kPrefix.size());
+}
+
+void begin_block(Session& session, const sql::Node& modes) {
+  TransactionBlock& block = session.get_transaction_block();
+  if (block.is_explicit()) {
+    session.send_notice(
+        sql::NoticeSeverity::kWarning,
+        Error(sql_state::kActiveSqlTransaction, "there is already a transaction in progress"));
+  }
+  // An unsupported mode fails the block, so that the statements after it do not autocommit.
+  block.begin();
+  apply_transaction_modes(session, modes);
+}
+
+// Returns the command tag.
+std::string end_block(Session& session, std::string_view command, bool is_chained) {
+  TransactionBlock& block = session.get_transaction_block();
+  if (!block.is_explicit()) {
+    if (is_chained) {
+      throw make_no_block_error(fmt::format("{} AND CHAIN", command));
+    }
+    session.send_notice(
+        sql::NoticeSeverity::kWarning,
+        Error(sql_state::kNoActiveSqlTransaction, "there is no transaction in progress"));
+  }
+  const std::string_view isolation_level = block.get_isolation_level();
+  const bool is_read_only = block.is_read_only();
+  const bool is_commit =
+      command == "COMMIT" && block.get_state() != TransactionBlock::State::kFailed;
+  if (is_commit) {
+    block.commit();
+  } else {
+    block.rollback();
+  }
+  if (is_chained) {
+    block.begin();
+    block.set_read_only(is_read_only);
+    block.set_isolation_level(isolation_level);
+  }
+  return is_commit ? "COMMIT" : "ROLLBACK";
+}
+
+// Returns the command tag.
+std::string execute_savepoint_statement(TransactionBlock& block, std::string_view kind,
+                                        const std::string& name) {
+  if (!block.is_explicit()) {
+    throw make_no_block_error("savepoints");
+  }
+  if (kind == "SAVEPOINT") {
+    block.create_savepoint(name);
+  } else if (kind == "RELEASE") {
+    block.release_savepoint(name);
+  } else {
+    block.rollback_to_savepoint(name);
+    return "ROLLBACK";
+  }
+  return std::string(kind);
+}
+
+}  // namespace
+
+Error make_no_block_error(std::string_view command) {
+  return Error(sql_state::kNoActiveSqlTransaction, "{} can only be used in transaction blocks",
+               command);
+}
+
+void apply_transaction_modes(Session& session, const sql::Node& modes, std::string_view name_prefix,
+                             bool is_local) {
+  // The isolation level goes last, because SERIALIZABLE requires READ ONLY.
+  for (const bool is_isolation_pass : {false, true}) {
+    for (const sql::Node& mode : modes) {
+      const std::string& name = mode["defname"].get_string();
+      if ((name == "transaction_isolation") == is_isolation_pass) {
+        session.set_setting(std::string(name_prefix) + name, format_constant(mode["arg"]),
+                            is_local);
+      }
+    }
+  }
+}
+
+bool is_transaction_exit(const sql::Node& statement) {
+  return statement.has_type("TransactionStmt") &&
+         (get_kind(statement) == "COMMIT" || get_kind(statement).starts_with("ROLLBACK"));
+}
+
+CursorPtr execute_transaction_statement(Session& session, const NodePtr& statement) {
+  const std::string_view kind = get_kind(*statement);
+  if (kind == "BEGIN" || kind == "START") {
+    begin_block(session, (*statement)["options"]);
+    return make_result(kind == "BEGIN" ? "BEGIN" : "START TRANSACTION");
+  }
+  if (kind == "COMMIT" || kind == "ROLLBACK") {
+    return make_result(end_block(session, kind, (*statement)["chain"].get_boolean()));
+  }
+  if (const sql::Node& name = (*statement)["savepoint_name"]) {
+    return make_result(
+        execute_savepoint_statement(session.get_transaction_block(), kind, name.get_string()));
+  }
+  throw_unsupported("two-phase commit");
+}
+
+}  // namespace walshift::server

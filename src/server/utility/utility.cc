@@ -1,0 +1,68 @@
+#include "server/utility/utility.h"
+
+#include <algorithm>
+
+#include "node/node.h"
+#include "server/session.h"
+
+namespace walshift::server {
+namespace {
+
+CursorPtr execute_checkpoint(Session& session, const NodePtr& /*statement*/) {
+  session.get_node().checkpoint();
+  return make_result("CHECKPOINT");
+}
+
+CursorPtr execute_discard(Session& session, const NodePtr& statement) {
+  std::string command = (*statement)["target"].get_string();
+  std::ranges::replace(command, '_', ' ');
+  if (command == "DISCARD ALL") {
+    if (session.get_transaction_block().is_in_block()) {
+      throw Error(sql_state::kActiveSqlTransaction,
+                  "DISCARD ALL cannot run inside a transaction block");
+    }
+    session.get_statements().close_all_portals();
+    session.get_statements().remove_all_statements();
+    reset_all_settings(session);
+  }
+  if (command == "DISCARD ALL" || command == "DISCARD SEQUENCES") {
+    session.get_sequence_values() = {};
+  }
+  return make_result(std::move(command));
+}
+
+constexpr Utility kUtilities[] = {
+    {"CheckPointStmt", execute_checkpoint},
+    {"ClosePortalStmt", execute_close},
+    {"CopyStmt", execute_copy},
+    {"DeallocateStmt", execute_deallocate},
+    {"DeclareCursorStmt", execute_declare},
+    {"DiscardStmt", execute_discard},
+    {"ExecuteStmt", execute_prepared, describe_prepared},
+    {"FetchStmt", execute_fetch, describe_fetch},
+    {"PrepareStmt", execute_prepare},
+    {"TransactionStmt", execute_transaction_statement},
+    {"VariableSetStmt", execute_set},
+    {"VariableShowStmt", execute_show, describe_show},
+};
+
+}  // namespace
+
+const Utility* find_utility(const sql::Node& statement) {
+  const Utility* utility = std::ranges::find(kUtilities, statement.get_type(), &Utility::node_type);
+  return utility != std::end(kUtilities) ? utility : nullptr;
+}
+
+CursorPtr make_result(std::string command_tag, std::vector<types::Row> rows) {
+  return std::make_unique<sql::MaterializedCursor>(std::move(command_tag), std::move(rows));
+}
+
+PreparedStatementPtr prepare_nested_query(Session& session, const NodePtr& parent,
+                                          const sql::Node& query,
+                                          std::span<const Oid> parameter_oids) {
+  // The query has no text of its own, which keeps it out of the plan cache.
+  return std::make_shared<PreparedStatement>(session, sql::Statement{NodePtr(parent, &query)},
+                                             parameter_oids);
+}
+
+}  // namespace walshift::server

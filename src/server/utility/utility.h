@@ -1,0 +1,58 @@
+#pragma once
+
+#include "server/portal.h"
+
+// Statements that act on the session or the node, and that the SQL engine therefore does not plan.
+namespace walshift::server {
+
+using NodePtr = std::shared_ptr<const sql::Node>;
+
+struct Utility {
+  std::string_view node_type;
+  CursorPtr (*execute)(Session& session, const NodePtr& statement);
+  // Null, or returns nullopt, for a statement without result rows.
+  std::optional<ResultColumns> (*describe)(Session& session, const sql::Node& statement) = nullptr;
+};
+
+// Returns nullptr if `statement` is for the SQL engine.
+const Utility* find_utility(const sql::Node& statement);
+
+// Returns a cursor over a result that is already complete.
+CursorPtr make_result(std::string command_tag, std::vector<types::Row> rows = {});
+
+// Prepares `query`, which is a descendant of `parent`.
+PreparedStatementPtr prepare_nested_query(Session& session, const NodePtr& parent,
+                                          const sql::Node& query,
+                                          std::span<const Oid> parameter_oids = {});
+
+// transaction_statements.cc
+CursorPtr execute_transaction_statement(Session& session, const NodePtr& statement);
+bool is_transaction_exit(const sql::Node& statement);
+// Applies ISOLATION LEVEL, READ ONLY and DEFERRABLE to the settings with the given name prefix.
+void apply_transaction_modes(Session& session, const sql::Node& modes,
+                             std::string_view name_prefix = {}, bool is_local = false);
+Error make_no_block_error(std::string_view command);
+
+// setting_statements.cc
+CursorPtr execute_set(Session& session, const NodePtr& statement);
+CursorPtr execute_show(Session& session, const NodePtr& statement);
+std::optional<ResultColumns> describe_show(Session& session, const sql::Node& statement);
+std::string format_constant(const sql::Node& constant);
+void reset_all_settings(Session& session);
+
+// prepared_statements.cc
+CursorPtr execute_prepare(Session& session, const NodePtr& statement);
+CursorPtr execute_prepared(Session& session, const NodePtr& statement);
+std::optional<ResultColumns> describe_prepared(Session& session, const sql::Node& statement);
+CursorPtr execute_deallocate(Session& session, const NodePtr& statement);
+
+// copy_statement.cc
+CursorPtr execute_copy(Session& session, const NodePtr& statement);
+
+// cursor_statements.cc
+CursorPtr execute_declare(Session& session, const NodePtr& statement);
+CursorPtr execute_fetch(Session& session, const NodePtr& statement);
+std::optional<ResultColumns> describe_fetch(Session& session, const sql::Node& statement);
+CursorPtr execute_close(Session& session, const NodePtr& statement);
+
+}  // namespace walshift::server
