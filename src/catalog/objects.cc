@@ -34,6 +34,15 @@ void Table::decode_row(std::string_view encoded_row, types::Row& values) const {
   }
 }
 
+std::vector<std::string> Table::get_column_names(
+    const std::vector<AttributeNumber>& numbers) const {
+  std::vector<std::string> names;
+  for (const AttributeNumber number : numbers) {
+    names.push_back(get_column(number).name);
+  }
+  return names;
+}
+
 const Column* Table::find_column(std::string_view column_name) const {
   const auto match = std::ranges::find_if(columns, [&](const Column& column) {
     return !column.is_dropped && column.name == column_name;

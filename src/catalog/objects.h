@@ -55,6 +55,8 @@ struct Index {
   std::vector<AttributeNumber> columns;
   bool is_unique = false;
   Oid constraint_oid = kInvalidOid;  // Set for a PRIMARY KEY or UNIQUE constraint of this name.
+
+  bool is_primary_key() const { return storage_id == 0; }
 };
 
 struct CheckConstraint {
@@ -85,6 +87,7 @@ struct Table {
   void decode_row(std::string_view encoded_row, types::Row& values) const;
 
   const Column& get_column(AttributeNumber number) const { return columns[number - 1]; }
+  std::vector<std::string> get_column_names(const std::vector<AttributeNumber>& numbers) const;
 
   // The find functions return nullptr if there is no match. They skip dropped columns, and count
   // the primary key as an index.

@@ -8,6 +8,7 @@
 #include "sql/literal_extraction.h"
 #include "sql/plan_cache.h"
 #include "sql/session_context.h"
+#include "sql/system/system_catalog.h"
 #include "transaction/transaction.h"
 #include "types/format.h"
 
@@ -61,8 +62,9 @@ bool is_statement_error(const Error& error) {
 }  // namespace
 
 Engine::Engine()
-    : functions_(std::make_unique<FunctionRegistry>()),
-      plan_cache_(std::make_unique<PlanCache>()) {}
+    : functions_(std::make_unique<FunctionRegistry>()), plan_cache_(std::make_unique<PlanCache>()) {
+  add_system_catalog(virtual_tables_, *functions_);
+}
 
 Engine::~Engine() = default;
 

@@ -15,9 +15,6 @@ constexpr int32_t kMaxNumericPrecision = 1000;
 constexpr int32_t kMaxTimePrecision = 6;
 constexpr int32_t kAllIntervalFields = 0x7FFF;
 
-// A numeric typmod holds the precision in its high half and the scale in 11 signed bits.
-int get_precision(int32_t typmod) { return (typmod - kTypmodOffset) >> 16; }
-int get_scale(int32_t typmod) { return (((typmod - kTypmodOffset) & 0x7FF) ^ 0x400) - 0x400; }
 int get_time_precision(int32_t typmod) { return typmod & 0xFFFF; }
 
 Value apply_string_length(Value value, Type type, CastContext context) {
@@ -46,6 +43,12 @@ __int128 round_microseconds(__int128 microseconds, int32_t typmod) {
 }
 
 }  // namespace
+
+// A numeric typmod holds the precision in its high half and the scale in 11 signed bits.
+int get_numeric_precision(int32_t typmod) { return (typmod - kTypmodOffset) >> 16; }
+int get_numeric_scale(int32_t typmod) {
+  return (((typmod - kTypmodOffset) & 0x7FF) ^ 0x400) - 0x400;
+}
 
 int32_t make_typmod(Oid type, std::span<const int32_t> modifiers) {
   if (modifiers.empty()) {
@@ -89,7 +92,8 @@ int32_t make_typmod(Oid type, std::span<const int32_t> modifiers) {
 
 std::string format_typmod(Type type) {
   if (type.oid == kNumeric) {
-    return fmt::format("({},{})", get_precision(type.typmod), get_scale(type.typmod));
+    return fmt::format("({},{})", get_numeric_precision(type.typmod),
+                       get_numeric_scale(type.typmod));
   }
   return fmt::format("({})", is_string_type(type.oid) ? type.typmod - kTypmodOffset
                                                       : get_time_precision(type.typmod));
@@ -107,7 +111,8 @@ Value apply_typmod(Value value, Type type, CastContext context) {
     case kBpchar:
       return apply_string_length(std::move(value), type, context);
     case kNumeric:
-      return constrain_numeric(value, get_precision(type.typmod), get_scale(type.typmod));
+      return constrain_numeric(value, get_numeric_precision(type.typmod),
+                               get_numeric_scale(type.typmod));
     case kTime:
     case kTimestamp:
     case kTimestamptz:

@@ -11,6 +11,10 @@ namespace walshift::types {
 // Throws 22023 or 42601 if `modifiers` is invalid for `type`.
 int32_t make_typmod(Oid type, std::span<const int32_t> modifiers);
 
+// The parts of the typmod of numeric(precision, scale).
+int get_numeric_precision(int32_t typmod);
+int get_numeric_scale(int32_t typmod);
+
 // Returns the modifiers in parentheses, such as "(10,2)". Requires a typmod.
 std::string format_typmod(Type type);
 

@@ -66,6 +66,14 @@ void Context::check_database_name(const QualifiedName& name) const {
   }
 }
 
+void Context::lock_relation(Oid oid, LockMode mode, transaction::WaitPolicy policy) {
+  if (is_write_) {
+    get_transaction().lock_object(oid, mode, policy);
+  } else {
+    get_transaction().lock_table(oid, mode, policy);
+  }
+}
+
 catalog::Relation Context::open_relation(const QualifiedName& name, RelationKind kind,
                                          LockMode mode, bool is_missing_ok,
                                          transaction::WaitPolicy policy) {
@@ -85,7 +93,7 @@ catalog::Relation Context::open_relation(const QualifiedName& name, RelationKind
     if (oid == locked_oid) {
       return relation;
     }
-    get_transaction().lock_table(oid, mode, policy);
+    lock_relation(oid, mode, policy);
     locked_oid = oid;
   }
   const bool is_qualified = !name.schema_name.empty();

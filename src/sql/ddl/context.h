@@ -22,7 +22,8 @@ enum class RelationKind { kTable, kIndex, kSequence };
 // versions that it has returned alive, but pointers into them can be outdated.
 class Context {
  public:
-  Context(SessionContext& session, Engine& engine) : session_(session), engine_(engine) {}
+  Context(SessionContext& session, Engine& engine, bool is_write)
+      : session_(session), engine_(engine), is_write_(is_write) {}
 
   SessionContext& get_session() const { return session_; }
   transaction::Transaction& get_transaction() const { return session_.get_transaction(); }
@@ -41,6 +42,11 @@ class Context {
 
   // Throws 2BP01 unless `is_cascade`. The other arguments describe the two objects.
   void require_cascade(bool is_cascade, std::string_view object, std::string_view dependent);
+
+  // Under REPEATABLE READ, a statement that writes gets 40001 if any DDL has committed since the
+  // snapshot, because it would miss dependent objects.
+  void lock_relation(Oid oid, LockMode mode,
+                     transaction::WaitPolicy policy = transaction::WaitPolicy::kWait);
 
   // Locks the relation (for an index, its table) and returns its current definition. The result is
   // empty only if `is_missing_ok`.
@@ -74,6 +80,7 @@ class Context {
 
   SessionContext& session_;
   Engine& engine_;
+  const bool is_write_;
   std::vector<catalog::CatalogPtr> catalogs_;
 };
 

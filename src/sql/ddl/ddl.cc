@@ -95,7 +95,7 @@ std::string execute_ddl(const Node& statement, SessionContext& session, Engine& 
     transaction.check_writable(handler->write_command);
   }
   transaction.begin_statement(is_write);
-  Context context(session, engine);
+  Context context(session, engine, is_write);
   return handler->execute(statement, context);
 }
 

@@ -15,7 +15,7 @@ void drop_sequence(const catalog::Sequence& sequence, bool is_cascade, Context& 
     if (absl::c_none_of(unlocked_table->columns, is_dependent)) {
       continue;
     }
-    context.get_transaction().lock_table(oid, LockMode::kAccessExclusive);
+    context.lock_relation(oid, LockMode::kAccessExclusive);
     const catalog::Table* locked_table = context.get_catalog().find_table(oid);
     if (locked_table == nullptr) {
       continue;
@@ -79,7 +79,7 @@ void drop_schema(const std::string& name, bool is_missing_ok, bool is_cascade, C
       if (relation->schema_oid == schema->oid) {
         context.require_cascade(is_cascade, "schema " + name,
                                 fmt::format("{} {}.{}", kind, name, relation->name));
-        context.get_transaction().lock_table(oid, LockMode::kAccessExclusive);
+        context.lock_relation(oid, LockMode::kAccessExclusive);
         oids.push_back(oid);
       }
     }

@@ -83,9 +83,16 @@ void apply_options(catalog::Sequence& sequence, const Options& options, bool is_
   assign_option("start", sequence.start_value,
                 is_ascending ? sequence.minimum_value : sequence.maximum_value);
   assign_option("restart", sequence.first_value, sequence.start_value);
+  if (is_new || options.contains("restart")) {
+    sequence.counter_id = context.allocate_oid();
+  } else {
+    // first_value matters only if the counter was never used.
+    sequence.first_value =
+        std::max(sequence.minimum_value, std::min(sequence.first_value, sequence.maximum_value));
+  }
 }
 
-// Validates `sequence` and stores it with a new counter.
+// Validates `sequence` and stores it.
 void store_sequence(catalog::Sequence sequence, Context& context) {
   const auto check_range = [](std::string_view name, int64_t value, int64_t minimum,
                               int64_t maximum) {
@@ -104,18 +111,7 @@ void store_sequence(catalog::Sequence sequence, Context& context) {
   check_range("START value", sequence.start_value, sequence.minimum_value, sequence.maximum_value);
   check_range("RESTART value", sequence.first_value, sequence.minimum_value,
               sequence.maximum_value);
-  sequence.counter_id = context.allocate_oid();
   context.put_object(std::move(sequence));
-}
-
-// Makes the new counter of `altered` continue after the last value of `original`.
-void continue_counter(const catalog::Sequence& original, catalog::Sequence& altered,
-                      Context& context) {
-  const std::optional<int64_t> last_value = context.get_transaction().read_sequence(original);
-  if (last_value && __builtin_add_overflow(*last_value, altered.increment, &altered.first_value)) {
-    throw Error(sql_state::kSequenceGeneratorLimitExceeded, "sequence \"{}\" has no value after {}",
-                original.name, *last_value);
-  }
 }
 
 // Collects, for each nextval call on a constant in `node`, the text that names its sequence fully.
@@ -175,7 +171,7 @@ std::vector<catalog::Sequence> open_owned_sequences(Oid table_oid, catalog::Attr
   std::vector<catalog::Sequence> sequences;
   for (const auto& [oid, unlocked_sequence] : context.get_catalog().get_sequences()) {
     if (is_owned(unlocked_sequence.get())) {
-      context.get_transaction().lock_table(oid, LockMode::kAccessExclusive);
+      context.lock_relation(oid, LockMode::kAccessExclusive);
       if (const catalog::Sequence* sequence = context.get_catalog().find_sequence(oid);
           is_owned(sequence)) {
         sequences.push_back(*sequence);
@@ -188,7 +184,6 @@ std::vector<catalog::Sequence> open_owned_sequences(Oid table_oid, catalog::Attr
 void change_sequence_type(const catalog::Sequence& sequence, Oid type_oid, Context& context) {
   catalog::Sequence altered = sequence;
   set_type(altered, type_oid);
-  continue_counter(sequence, altered, context);
   store_sequence(std::move(altered), context);
 }
 
@@ -209,16 +204,12 @@ std::string execute_create_sequence(const Node& statement, Context& context) {
 }
 
 std::string execute_alter_sequence(const Node& statement, Context& context) {
-  // The lock conflicts with nextval, so no value is taken from the old counter after it is read.
   if (const catalog::Relation relation = context.open_relation(
           read_range_variable(statement["sequence"]), RelationKind::kSequence,
           LockMode::kShareRowExclusive, statement["missing_ok"].get_boolean())) {
     const Options options = read_options(statement["options"]);
     catalog::Sequence sequence = *relation.sequence;
     apply_options(sequence, options, false, context);
-    if (!options.contains("restart")) {
-      continue_counter(*relation.sequence, sequence, context);
-    }
     store_sequence(std::move(sequence), context);
   }
   return "ALTER SEQUENCE";

@@ -34,6 +34,9 @@ Oid CatalogNameResolver::resolve_object_name(Oid alias_type, std::string_view na
     }
     throw Error(sql_state::kUndefinedTable, "relation \"{}\" does not exist", name);
   }
+  if (alias_type == types::kRegproc && names.back() == "array_in") {
+    return kArrayInputFunctionOid;
+  }
   throw_unsupported(fmt::format("the {} name \"{}\"", types::format_type(alias_type), name));
 }
 

@@ -1,0 +1,192 @@
+// The functions that clients call on the rows of the system catalogs.
+#include <absl/strings/str_join.h>
+
+#include "sql/engine.h"
+#include "sql/functions/object_names.h"
+#include "sql/functions/registry.h"
+#include "sql/system/relation_builder.h"
+#include "types/identifier.h"
+
+namespace walshift::sql::system {
+namespace {
+
+using namespace types;
+
+constexpr int kUtf8EncodingId = 6;
+
+Oid get_oid_argument(const FunctionCall& call) { return static_cast<Oid>(call[0].get_integer()); }
+
+catalog::Relation find_relation_argument(const FunctionCall& call) {
+  return get_session_catalog(call.session).find_relation(get_oid_argument(call));
+}
+
+std::string format_index_columns(const catalog::Table& table, const catalog::Index& index) {
+  return absl::StrJoin(
+      table.get_column_names(index.columns), ", ",
+      [](std::string* output, const std::string& name) { *output += quote_identifier(name); });
+}
+
+Value get_index_definition(const FunctionCall& call) {
+  const auto [table, index, sequence] = find_relation_argument(call);
+  if (index == nullptr) {
+    return {};
+  }
+  const auto position = static_cast<size_t>(call[1].get_integer());
+  if (position == 0) {
+    return Value::from_text(
+        format_index_definition(get_session_catalog(call.session), *table, *index));
+  }
+  return Value::from_text(
+      position > index->columns.size()
+          ? ""
+          : quote_identifier(table->get_column(index->columns[position - 1]).name));
+}
+
+Value get_constraint_definition(const FunctionCall& call) {
+  for (const auto& [oid, table] : get_session_catalog(call.session).get_tables()) {
+    for (const catalog::Index* index : table->list_indexes()) {
+      if (index->constraint_oid != kInvalidOid && index->constraint_oid == get_oid_argument(call)) {
+        return Value::from_text(fmt::format("{} ({})",
+                                            index->is_primary_key() ? "PRIMARY KEY" : "UNIQUE",
+                                            format_index_columns(*table, *index)));
+      }
+    }
+    for (const catalog::CheckConstraint& check : table->checks) {
+      if (check.oid == get_oid_argument(call)) {
+        return Value::from_text(fmt::format("CHECK ({})", check.expression));
+      }
+    }
+  }
+  return {};
+}
+
+Value get_replica_identity_index(const FunctionCall& call) {
+  const catalog::Relation relation = find_relation_argument(call);
+  const catalog::Index* index =
+      relation.is_table() ? relation.table->find_replica_identity_index() : nullptr;
+  return index == nullptr ? Value() : Value::from_integer(index->oid);
+}
+
+Value get_serial_sequence(const FunctionCall& call) {
+  const Oid table_oid =
+      CatalogNameResolver(call.session).resolve_object_name(kRegclass, call[0].get_text());
+  const catalog::Catalog& catalog = get_session_catalog(call.session);
+  const catalog::Table* table = catalog.find_table(table_oid);
+  const catalog::Column* column =
+      table == nullptr ? nullptr : table->find_column(call[1].get_text());
+  if (column == nullptr) {
+    throw Error(sql_state::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
+                call[1].get_text(), call[0].get_text());
+  }
+  for (const auto& [oid, sequence] : catalog.get_sequences()) {
+    if (sequence->owner_table_oid == table_oid && sequence->owner_column == column->number) {
+      return Value::from_text(catalog.format_qualified_name(sequence->schema_oid, sequence->name));
+    }
+  }
+  return {};
+}
+
+// The text of a regclass is qualified exactly if the relation is not visible.
+Value is_table_visible(const FunctionCall& call) {
+  const auto name =
+      CatalogNameResolver(call.session).find_object_name(kRegclass, get_oid_argument(call));
+  return name ? Value::from_bool(split_identifiers(*name).size() == 1) : Value();
+}
+
+Value find_object_by_name(const FunctionCall& call) {
+  try {
+    return parse_text(call[0].get_text(), call.result_type, call.session.get_format_options());
+  } catch (const Error& error) {
+    for (const SqlState state :
+         {sql_state::kUndefinedTable, sql_state::kUndefinedObject, sql_state::kInvalidSchemaName}) {
+      if (error.get_state() == state) {
+        return {};
+      }
+    }
+    throw;
+  }
+}
+
+Value get_role_name(const FunctionCall& call) {
+  const Oid oid = get_oid_argument(call);
+  return Value::from_text(oid == kSuperuserOid ? call.session.get_user_name()
+                                               : fmt::format("unknown (OID={})", oid));
+}
+
+RowGenerator expand_array(const FunctionCall& call) {
+  std::vector<Row> rows;
+  for (const Value& element : call[0].get_array().elements) {
+    rows.push_back({element, Value::from_integer(std::ssize(rows) + 1)});
+  }
+  return make_row_generator(std::move(rows));
+}
+
+// Walshift has no comments, extended statistics, partitions or temporary schemas.
+void add_absent_object_functions(FunctionRegistry& registry) {
+  const auto return_null = [](const FunctionCall&) { return Value(); };
+  registry.add_scalar("obj_description", {kOid, {kName, "", Value::from_text("")}}, kText,
+                      return_null);
+  registry.add_scalar("shobj_description", {kOid, kName}, kText, return_null);
+  registry.add_scalar("col_description", {kOid, kInt4}, kText, return_null);
+  registry.add_scalar("pg_get_statisticsobjdef_columns", {kOid}, kText, return_null);
+  registry.add_scalar("pg_is_other_temp_schema", {kOid}, kBool,
+                      [](const FunctionCall&) { return Value::from_bool(false); });
+  for (const char* name : {"pg_partition_ancestors", "pg_partition_tree"}) {
+    registry.add_function({.name = name,
+                           .parameters = {kRegclass},
+                           .result_type = kRegclass,
+                           .output_columns = {{"relid", kRegclass}},
+                           .generate = [](const FunctionCall&) { return make_row_generator({}); }});
+  }
+}
+
+}  // namespace
+
+std::string format_index_definition(const catalog::Catalog& catalog, const catalog::Table& table,
+                                    const catalog::Index& index) {
+  return fmt::format("CREATE {}INDEX {} ON {} USING btree ({})", index.is_unique ? "UNIQUE " : "",
+                     quote_identifier(index.name),
+                     catalog.format_qualified_name(table.schema_oid, table.name),
+                     format_index_columns(table, index));
+}
+
+void add_catalog_functions(FunctionRegistry& registry) {
+  const auto add_stable = [&](const char* name, std::vector<FunctionParameter> parameters,
+                              Oid result_type, Value (*evaluate)(const FunctionCall&)) {
+    registry.add_scalar(name, std::move(parameters), result_type, evaluate, Volatility::kStable);
+  };
+  const FunctionParameter is_pretty(kBool, "", Value::from_bool(false));
+  // A pg_node_tree value is already SQL text.
+  add_stable("pg_get_expr", {kPgNodeTree, kOid, is_pretty}, kText,
+             [](const FunctionCall& call) { return call[0]; });
+  add_stable("pg_get_indexdef", {kOid, {kInt4, "", Value::from_integer(0)}, is_pretty}, kText,
+             get_index_definition);
+  add_stable("pg_get_constraintdef", {kOid, is_pretty}, kText, get_constraint_definition);
+  add_stable("pg_get_replica_identity_index", {kRegclass}, kRegclass, get_replica_identity_index);
+  add_stable("pg_get_serial_sequence", {kText, kText}, kText, get_serial_sequence);
+  add_stable("pg_get_userbyid", {kOid}, kName, get_role_name);
+  add_stable("pg_table_is_visible", {kOid}, kBool, is_table_visible);
+  add_stable("to_regclass", {kText}, kRegclass, find_object_by_name);
+  add_stable("to_regtype", {kText}, kRegtype, find_object_by_name);
+  add_stable("to_regnamespace", {kText}, kRegnamespace, find_object_by_name);
+  add_stable("pg_type_is_visible", {kOid}, kBool, [](const FunctionCall& call) {
+    return make_nullable(find_type(get_oid_argument(call)) != nullptr, true);
+  });
+  add_stable("pg_relation_is_publishable", {kRegclass}, kBool, [](const FunctionCall& call) {
+    return Value::from_bool(find_relation_argument(call).is_table());
+  });
+  add_stable("pg_encoding_to_char", {kInt4}, kName, [](const FunctionCall& call) {
+    return Value::from_text(call[0].get_integer() == kUtf8EncodingId ? "UTF8" : "");
+  });
+  // The only role is a superuser, which is a member of every role.
+  add_stable("pg_has_role", {kName, kOid, kText}, kBool, [](const FunctionCall& call) {
+    return Value::from_bool(call[0].get_text() == call.session.get_user_name());
+  });
+  registry.add_function({.name = "_pg_expandarray",
+                         .parameters = {kAnyArray},
+                         .output_columns = {{"x", kAnyElement}, {"n", kInt4}},
+                         .generate = expand_array});
+  add_absent_object_functions(registry);
+}
+
+}  // namespace walshift::sql::system

@@ -1,0 +1,108 @@
+// The catalogs whose contents no DDL changes.
+#include "sql/functions/object_names.h"
+#include "sql/system/relation_builder.h"
+
+namespace walshift::sql::system {
+namespace {
+
+using catalog::Catalog;
+
+constexpr Oid kDefaultCollationOid = 100;
+
+void add_type_rows(const Catalog&, RowBuilder& rows) {
+  for (const types::TypeInfo& type : types::get_all_types()) {
+    const bool is_pseudo =
+        type.category == types::Category::kPseudo || type.category == types::Category::kUnknown;
+    rows.add_row({{"oid", type.oid},
+                  {"typname", type.name},
+                  {"typlen", type.length},
+                  {"typbyval", type.length > 0 && type.length <= 8},
+                  {"typtype", is_pseudo ? 'p' : 'b'},
+                  {"typcategory", type.category},
+                  {"typispreferred", type.is_preferred},
+                  {"typelem", type.element_type},
+                  {"typarray", type.array_type},
+                  {"typinput", type.name.starts_with('_') ? kArrayInputFunctionOid : kInvalidOid},
+                  {"typstorage", get_type_storage(type)},
+                  {"typcollation", get_type_collation(type)}});
+  }
+}
+
+void add_access_method_rows(const Catalog&, RowBuilder& rows) {
+  rows.add_row({{"oid", kHeapMethodOid}, {"amname", "heap"}, {"amtype", 't'}});
+  rows.add_row({{"oid", kBtreeMethodOid}, {"amname", "btree"}, {"amtype", 'i'}});
+}
+
+void add_collation_rows(const Catalog&, RowBuilder& rows) {
+  rows.add_row({{"oid", kDefaultCollationOid}, {"collname", "default"}});
+}
+
+void add_database_rows(const Catalog&, RowBuilder& rows) {
+  rows.add_row({{"oid", kDatabaseOid}, {"datname", rows.get_session().get_database_name()}});
+}
+
+void add_role_rows(const Catalog&, RowBuilder& rows) {
+  rows.add_row({{"oid", kSuperuserOid}, {"rolname", rows.get_session().get_user_name()}});
+}
+
+}  // namespace
+
+char get_type_storage(const types::TypeInfo& type) { return type.length == -1 ? 'x' : 'p'; }
+
+Oid get_type_collation(const types::TypeInfo& type) {
+  return types::is_string_type(type.oid) || types::is_string_type(type.element_type)
+             ? kDefaultCollationOid
+             : kInvalidOid;
+}
+
+void add_global_catalogs(VirtualTableRegistry& registry) {
+  add_relations(
+      registry, "pg_catalog",
+      {
+          {"pg_type", 1247,
+           "oid:oid typname:name typnamespace:oid=11 typowner:oid=10 typlen:int2 typbyval:bool "
+           "typtype:char typcategory:char typispreferred:bool typisdefined:bool=t typdelim:char=, "
+           "typrelid:oid=0 typelem:oid typarray:oid typinput:regproc typstorage:char "
+           "typnotnull:bool=f typbasetype:oid=0 typtypmod:int4=-1 typndims:int4=0 typcollation:oid "
+           "typdefault:text typacl:_text",
+           add_type_rows},
+          {"pg_am", 2601, "oid:oid amname:name amtype:char", add_access_method_rows},
+          {"pg_collation", 3456,
+           "oid:oid collname:name collnamespace:oid=11 collowner:oid=10 collprovider:char=d "
+           "collisdeterministic:bool=t collencoding:int4=-1",
+           add_collation_rows},
+          // psql 15 reads daticulocale, which PostgreSQL 17 renamed to datlocale.
+          {"pg_database", 1262,
+           "oid:oid datname:name datdba:oid=10 encoding:int4=6 datlocprovider:char=c "
+           "datistemplate:bool=f datallowconn:bool=t datconnlimit:int4=-1 datcollate:text=C "
+           "datctype:text=C datlocale:text daticulocale:text daticurules:text datacl:_text",
+           add_database_rows},
+          {"pg_roles", kInvalidOid,
+           "rolname:name rolsuper:bool=t rolinherit:bool=t rolcreaterole:bool=t rolcreatedb:bool=t "
+           "rolcanlogin:bool=t rolreplication:bool=t rolconnlimit:int4=-1 "
+           "rolpassword:text=******** rolvaliduntil:timestamptz rolbypassrls:bool=t "
+           "rolconfig:_text oid:oid",
+           add_role_rows},
+          {"pg_auth_members", 1261, "oid:oid roleid:oid member:oid grantor:oid admin_option:bool"},
+          {"pg_description", 2609, "objoid:oid classoid:oid objsubid:int4 description:text"},
+          {"pg_enum", 3501, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"},
+          {"pg_extension", 3079,
+           "oid:oid extname:name extowner:oid extnamespace:oid extversion:text"},
+          {"pg_inherits", 2611, "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
+          {"pg_partitioned_table", 3350,
+           "partrelid:oid partstrat:char partnatts:int2 partattrs:int2vector"},
+          {"pg_policy", 3256,
+           "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
+           "polqual:pg_node_tree polwithcheck:pg_node_tree"},
+          {"pg_range", 3541, "rngtypid:oid rngsubtype:oid rngmultitypid:oid rngcollation:oid"},
+          {"pg_statistic_ext", 3381,
+           "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxkeys:int2vector "
+           "stxstattarget:int2 stxkind:_char stxexprs:pg_node_tree"},
+          {"pg_subscription_rel", 6102, "srsubid:oid srrelid:oid srsubstate:char srsublsn:pg_lsn"},
+          {"pg_trigger", 2620,
+           "oid:oid tgrelid:oid tgparentid:oid tgname:name tgenabled:char tgisinternal:bool "
+           "tgconstraint:oid"},
+      });
+}
+
+}  // namespace walshift::sql::system

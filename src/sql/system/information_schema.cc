@@ -1,0 +1,137 @@
+#include "sql/system/relation_builder.h"
+#include "types/typmod.h"
+
+namespace walshift::sql::system {
+namespace {
+
+using catalog::Catalog;
+
+void add_table_row(const Catalog& catalog, const catalog::Table& table, RowBuilder& rows) {
+  rows.add_row({{"table_catalog", rows.get_session().get_database_name()},
+                {"table_schema", catalog.find_schema(table.schema_oid)->name},
+                {"table_name", table.name}});
+}
+
+void add_constraint_row(const Catalog& catalog, const catalog::Table& table, std::string_view name,
+                        RowBuilder& rows) {
+  add_table_row(catalog, table, rows);
+  rows.update_last_row({{"constraint_catalog", rows.get_session().get_database_name()},
+                        {"constraint_schema", catalog.find_schema(table.schema_oid)->name},
+                        {"constraint_name", name}});
+}
+
+void add_schema_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, schema] : catalog.get_schemas()) {
+    rows.add_row({{"catalog_name", rows.get_session().get_database_name()},
+                  {"schema_name", schema->name},
+                  {"schema_owner", rows.get_session().get_user_name()}});
+  }
+}
+
+void add_table_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, table] : catalog.get_tables()) {
+    add_table_row(catalog, *table, rows);
+    rows.update_last_row({{"table_type", "BASE TABLE"}});
+  }
+}
+
+void assign_type_limits(types::Type type, RowBuilder& rows) {
+  const auto assign_precision = [&](int precision, int radix, const Cell& scale) {
+    rows.update_last_row({{"numeric_precision", precision},
+                          {"numeric_precision_radix", radix},
+                          {"numeric_scale", scale}});
+  };
+  if (types::is_integer_type(type.oid)) {
+    assign_precision(8 * types::get_type_info(type.oid).length, 2, 0);
+  } else if (types::is_float_type(type.oid)) {
+    assign_precision(type.oid == types::kFloat4 ? 24 : 53, 2, types::Value());
+  } else if (type.typmod != types::kNoTypmod && type.oid == types::kNumeric) {
+    assign_precision(types::get_numeric_precision(type.typmod), 10,
+                     types::get_numeric_scale(type.typmod));
+  } else if (type.typmod != types::kNoTypmod && types::is_string_type(type.oid)) {
+    rows.update_last_row({{"character_maximum_length", type.typmod - types::kTypmodOffset}});
+  }
+}
+
+void add_column_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, table] : catalog.get_tables()) {
+    for (const catalog::Column& column : table->columns) {
+      if (column.is_dropped) {
+        continue;
+      }
+      const types::TypeInfo& type = types::get_type_info(column.type.oid);
+      add_table_row(catalog, *table, rows);
+      rows.update_last_row(
+          {{"column_name", column.name},
+           {"ordinal_position", column.number},
+           {"column_default",
+            make_nullable(has_visible_default(column), column.default_expression)},
+           {"is_nullable", column.is_not_null ? "NO" : "YES"},
+           {"data_type", type.element_type != kInvalidOid ? "ARRAY" : type.sql_name},
+           {"udt_name", type.name},
+           {"is_identity", column.identity == catalog::Identity::kNone ? "NO" : "YES"}});
+      assign_type_limits(column.type, rows);
+    }
+  }
+}
+
+void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, table] : catalog.get_tables()) {
+    for (const catalog::Index* index : table->list_indexes()) {
+      if (index->constraint_oid != kInvalidOid) {
+        add_constraint_row(catalog, *table, index->name, rows);
+        rows.update_last_row(
+            {{"constraint_type", index->is_primary_key() ? "PRIMARY KEY" : "UNIQUE"}});
+      }
+    }
+    for (const catalog::CheckConstraint& check : table->checks) {
+      add_constraint_row(catalog, *table, check.name, rows);
+    }
+  }
+}
+
+void add_key_column_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, table] : catalog.get_tables()) {
+    for (const catalog::Index* index : table->list_indexes()) {
+      if (index->constraint_oid == kInvalidOid) {
+        continue;
+      }
+      for (int position = 0; const std::string& name : table->get_column_names(index->columns)) {
+        add_constraint_row(catalog, *table, index->name, rows);
+        rows.update_last_row({{"column_name", name}, {"ordinal_position", ++position}});
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void add_information_schema(VirtualTableRegistry& registry) {
+  add_relations(
+      registry, "information_schema",
+      {
+          {"schemata", kInvalidOid, "catalog_name:name schema_name:name schema_owner:name",
+           add_schema_rows},
+          {"tables", kInvalidOid,
+           "table_catalog:name table_schema:name table_name:name table_type:varchar",
+           add_table_rows},
+          {"columns", kInvalidOid,
+           "table_catalog:name table_schema:name table_name:name column_name:name "
+           "ordinal_position:int4 column_default:varchar is_nullable:varchar data_type:varchar "
+           "character_maximum_length:int4 numeric_precision:int4 numeric_precision_radix:int4 "
+           "numeric_scale:int4 udt_schema:name=pg_catalog udt_name:name is_identity:varchar "
+           "is_generated:varchar=NEVER",
+           add_column_rows},
+          {"table_constraints", kInvalidOid,
+           "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name "
+           "table_schema:name table_name:name constraint_type:varchar=CHECK "
+           "is_deferrable:varchar=NO initially_deferred:varchar=NO",
+           add_constraint_rows},
+          {"key_column_usage", kInvalidOid,
+           "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name "
+           "table_schema:name table_name:name column_name:name ordinal_position:int4",
+           add_key_column_rows},
+      });
+}
+
+}  // namespace walshift::sql::system

@@ -1,0 +1,133 @@
+// The catalogs and functions that describe publications.
+#include "sql/functions/registry.h"
+#include "sql/system/relation_builder.h"
+
+namespace walshift::sql::system {
+namespace {
+
+using catalog::Catalog;
+
+struct PublishedTable {
+  const catalog::Table* table;
+  std::vector<catalog::AttributeNumber> columns;
+  types::Value row_filter;
+};
+
+types::Value get_row_filter(const catalog::PublicationTable& entry) {
+  return make_nullable(!entry.row_filter.empty(), entry.row_filter);
+}
+
+std::vector<PublishedTable> list_published_tables(const Catalog& catalog,
+                                                  const catalog::Publication& publication) {
+  std::vector<PublishedTable> tables;
+  for (const auto& [oid, table] : catalog.get_tables()) {
+    if (publication.includes_schema(table->schema_oid)) {
+      tables.push_back({table.get()});
+    } else if (const catalog::PublicationTable* entry = publication.find_table(oid)) {
+      tables.push_back({table.get(), entry->columns, get_row_filter(*entry)});
+    }
+  }
+  for (auto& [table, columns, row_filter] : tables) {
+    const bool has_all_columns = columns.empty();
+    for (const catalog::Column& column : table->columns) {
+      if (has_all_columns && !column.is_dropped) {
+        columns.push_back(column.number);
+      }
+    }
+  }
+  return tables;
+}
+
+void add_publication_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, publication] : catalog.get_publications()) {
+    const catalog::PublishedActions& actions = publication->actions;
+    rows.add_row({{"oid", oid},
+                  {"pubname", publication->name},
+                  {"puballtables", publication->has_all_tables},
+                  {"pubinsert", actions.has_insert},
+                  {"pubupdate", actions.has_update},
+                  {"pubdelete", actions.has_delete},
+                  {"pubtruncate", actions.has_truncate},
+                  {"pubviaroot", publication->is_via_partition_root}});
+  }
+}
+
+void add_member_table_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, publication] : catalog.get_publications()) {
+    for (const catalog::PublicationTable& entry : publication->tables) {
+      rows.add_row({{"oid", entry.oid},
+                    {"prpubid", oid},
+                    {"prrelid", entry.table_oid},
+                    {"prqual", get_row_filter(entry)},
+                    {"prattrs", make_nullable(!entry.columns.empty(), Cell(entry.columns, 0))}});
+    }
+  }
+}
+
+void add_member_schema_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, publication] : catalog.get_publications()) {
+    for (const Oid schema_oid : publication->schema_oids) {
+      rows.add_row({{"pnpubid", oid}, {"pnnspid", schema_oid}});
+    }
+  }
+}
+
+void add_published_table_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, publication] : catalog.get_publications()) {
+    for (const auto& [table, columns, row_filter] : list_published_tables(catalog, *publication)) {
+      rows.add_row({{"pubname", publication->name},
+                    {"schemaname", catalog.find_schema(table->schema_oid)->name},
+                    {"tablename", table->name},
+                    {"attnames", table->get_column_names(columns)},
+                    {"rowfilter", row_filter}});
+    }
+  }
+}
+
+RowGenerator generate_published_tables(const FunctionCall& call) {
+  const Catalog& catalog = get_session_catalog(call.session);
+  std::vector<types::Row> rows;
+  for (const types::Value& name : call.arguments) {
+    const std::string_view text = name.is_null() ? "" : name.get_text();
+    const catalog::Publication* publication = catalog.find_publication(text);
+    if (publication == nullptr) {
+      throw Error(sql_state::kUndefinedObject, "publication \"{}\" does not exist", text);
+    }
+    for (const auto& [table, columns, row_filter] : list_published_tables(catalog, *publication)) {
+      rows.push_back({Cell(publication->oid).value, Cell(table->oid).value, Cell(columns, 0).value,
+                      row_filter});
+    }
+  }
+  return make_row_generator(std::move(rows));
+}
+
+}  // namespace
+
+void add_publication_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions) {
+  add_relations(
+      tables, "pg_catalog",
+      {
+          {"pg_publication", 6104,
+           "oid:oid pubname:name pubowner:oid=10 puballtables:bool pubinsert:bool pubupdate:bool "
+           "pubdelete:bool pubtruncate:bool pubviaroot:bool pubgencols:char=n",
+           add_publication_rows},
+          {"pg_publication_rel", 6106,
+           "oid:oid prpubid:oid prrelid:oid prqual:pg_node_tree prattrs:int2vector",
+           add_member_table_rows},
+          {"pg_publication_namespace", 6237, "pnpubid:oid pnnspid:oid", add_member_schema_rows},
+          {"pg_publication_tables", kInvalidOid,
+           "pubname:name schemaname:name tablename:name attnames:_name rowfilter:text",
+           add_published_table_rows},
+      });
+  functions.add_function({.name = "pg_get_publication_tables",
+                          .parameters = {types::kText},
+                          .output_columns = {{"pubid", types::kOid},
+                                             {"relid", types::kOid},
+                                             {"attrs", types::kInt2Vector},
+                                             {"qual", types::kPgNodeTree}},
+                          .volatility = Volatility::kStable,
+                          .is_variadic = true,
+                          .generate = generate_published_tables});
+}
+
+}  // namespace walshift::sql::system

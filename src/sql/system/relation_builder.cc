@@ -1,0 +1,58 @@
+#include "sql/system/relation_builder.h"
+
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "sql/engine.h"
+#include "transaction/transaction.h"
+#include "types/format.h"
+
+namespace walshift::sql::system {
+
+const VirtualTableRegistry::Tables& RowBuilder::get_virtual_tables() const {
+  return session_.get_engine().get_virtual_tables().get_tables();
+}
+
+void RowBuilder::add_row(std::initializer_list<Assignment> assignments) {
+  rows_.push_back(defaults_);
+  update_last_row(assignments);
+}
+
+void RowBuilder::update_last_row(std::initializer_list<Assignment> assignments) {
+  for (const auto& [column_name, cell] : assignments) {
+    const auto column = std::ranges::find(columns_, column_name, &VirtualColumn::name);
+    WALSHIFT_CHECK(column != columns_.end());
+    rows_.back()[column - columns_.begin()] = cell.value;
+  }
+}
+
+void add_relations(VirtualTableRegistry& registry, std::string_view schema_name,
+                   std::initializer_list<RelationDefinition> definitions) {
+  for (const RelationDefinition& definition : definitions) {
+    VirtualTable table{std::string(schema_name), std::string(definition.name), definition.oid};
+    types::Row defaults;
+    for (const auto column : absl::StrSplit(std::string(definition.columns), ' ')) {
+      const std::vector<std::string> parts = absl::StrSplit(column, absl::ByAnyChar(":="));
+      const types::Type type = types::resolve_type(parts.at(1));
+      table.columns.push_back({parts[0], type});
+      defaults.push_back(parts.size() > 2 ? types::parse_text(parts[2], type) : types::Value());
+    }
+    table.read_rows = [columns = table.columns, defaults,
+                       add_rows = definition.add_rows](SessionContext& session) {
+      RowBuilder builder(columns, defaults, session);
+      if (add_rows != nullptr) {
+        add_rows(get_session_catalog(session), builder);
+      }
+      return builder.release_rows();
+    };
+    registry.add_table(std::move(table));
+  }
+}
+
+const catalog::Catalog& get_session_catalog(SessionContext& session) {
+  return *session.get_transaction().get_catalog();
+}
+
+}  // namespace walshift::sql::system

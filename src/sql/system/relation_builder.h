@@ -1,0 +1,106 @@
+#pragma once
+
+#include <concepts>
+#include <functional>
+#include <initializer_list>
+#include <span>
+
+#include "catalog/catalog.h"
+#include "sql/session_context.h"
+#include "sql/system/system_catalog.h"
+#include "sql/virtual_table.h"
+
+// A compact notation for system relations, most of whose columns are constant.
+namespace walshift::sql::system {
+
+// Converts C++ values to SQL values implicitly.
+struct Cell {
+  Cell(types::Value value) : value(std::move(value)) {}
+  Cell(FixedWidth auto number) : value(types::Value::from_integer(static_cast<int64_t>(number))) {}
+  Cell(const std::convertible_to<std::string_view> auto& text)
+      : value(types::Value::from_text(text)) {}
+
+  template <typename Element>
+  Cell(const std::vector<Element>& elements, int32_t lower_bound = 1) {
+    std::vector<types::Value> values;
+    for (const Element& element : elements) {
+      values.push_back(Cell(element).value);
+    }
+    value = types::Value::from_array(std::move(values), lower_bound);
+  }
+
+  types::Value value;
+};
+
+// Returns `cell` if `condition` holds, otherwise NULL.
+inline types::Value make_nullable(bool condition, const Cell& cell) {
+  return condition ? cell.value : types::Value();
+}
+
+// Collects the rows of one read of a relation.
+class RowBuilder {
+ public:
+  struct Assignment {
+    std::string_view column_name;
+    Cell cell;
+  };
+
+  RowBuilder(std::span<const VirtualColumn> columns, const types::Row& defaults,
+             SessionContext& session)
+      : columns_(columns), defaults_(defaults), session_(session) {}
+
+  SessionContext& get_session() const { return session_; }
+  const VirtualTableRegistry::Tables& get_virtual_tables() const;
+
+  // Columns that are not assigned have their defaults.
+  void add_row(std::initializer_list<Assignment> assignments);
+  void update_last_row(std::initializer_list<Assignment> assignments);
+
+  VirtualRows release_rows() { return std::move(rows_); }
+
+ private:
+  std::span<const VirtualColumn> columns_;
+  const types::Row& defaults_;
+  SessionContext& session_;
+  VirtualRows rows_;
+};
+
+struct RelationDefinition {
+  std::string_view name;
+  Oid oid;  // kInvalidOid where PostgreSQL has no fixed one.
+  // Separated by spaces, each as name:type or name:type=default. The implicit default is NULL.
+  std::string_view columns;
+  // Null for a kind of object that Walshift does not have.
+  void (*add_rows)(const catalog::Catalog&, RowBuilder&) = nullptr;
+};
+
+void add_relations(VirtualTableRegistry& registry, std::string_view schema_name,
+                   std::initializer_list<RelationDefinition> definitions);
+
+// Returns the catalog of the session's transaction, valid until the session next waits.
+const catalog::Catalog& get_session_catalog(SessionContext& session);
+
+// The parts of add_system_catalog, one per file.
+void add_table_catalogs(VirtualTableRegistry& registry);
+void add_global_catalogs(VirtualTableRegistry& registry);
+void add_publication_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
+void add_information_schema(VirtualTableRegistry& registry);
+void add_catalog_functions(FunctionRegistry& registry);
+
+inline constexpr Oid kHeapMethodOid = 2;
+inline constexpr Oid kBtreeMethodOid = 403;
+
+// The values of pg_type.typstorage and pg_type.typcollation.
+char get_type_storage(const types::TypeInfo& type);
+Oid get_type_collation(const types::TypeInfo& type);
+
+// PostgreSQL does not report the sequence of an identity column as a default.
+inline bool has_visible_default(const catalog::Column& column) {
+  return !column.default_expression.empty() && column.identity == catalog::Identity::kNone;
+}
+
+// Returns the result of pg_get_indexdef.
+std::string format_index_definition(const catalog::Catalog& catalog, const catalog::Table& table,
+                                    const catalog::Index& index);
+
+}  // namespace walshift::sql::system

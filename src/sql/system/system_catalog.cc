@@ -1,0 +1,15 @@
+#include "sql/system/system_catalog.h"
+
+#include "sql/system/relation_builder.h"
+
+namespace walshift::sql {
+
+void add_system_catalog(VirtualTableRegistry& tables, FunctionRegistry& functions) {
+  system::add_table_catalogs(tables);
+  system::add_global_catalogs(tables);
+  system::add_publication_catalogs(tables, functions);
+  system::add_information_schema(tables);
+  system::add_catalog_functions(functions);
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,218 @@
+// The catalogs that describe schemas, tables, indexes and sequences.
+#include "sql/system/relation_builder.h"
+
+namespace walshift::sql::system {
+namespace {
+
+using catalog::Catalog;
+
+void add_namespace_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, schema] : catalog.get_schemas()) {
+    rows.add_row({{"oid", oid}, {"nspname", schema->name}});
+  }
+}
+
+void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
+  const auto add_class = [&](const auto& relation, Oid schema_oid, char kind, size_t column_count) {
+    rows.add_row({{"oid", relation.oid},
+                  {"relname", relation.name},
+                  {"relnamespace", schema_oid},
+                  {"relkind", kind},
+                  {"relnatts", column_count}});
+  };
+  for (const auto& [key, table] : rows.get_virtual_tables()) {
+    add_class(table, catalog.find_schema(table.schema_name)->oid, 'v', table.columns.size());
+  }
+  for (const auto& [oid, table] : catalog.get_tables()) {
+    const auto indexes = table->list_indexes();
+    add_class(*table, table->schema_oid, 'r', table->columns.size());
+    rows.update_last_row({{"relam", kHeapMethodOid},
+                          {"relfilenode", table->storage_id},
+                          {"relhasindex", !indexes.empty()},
+                          {"relchecks", table->checks.size()},
+                          {"relreplident", table->replica_identity}});
+    for (const catalog::Index* index : indexes) {
+      add_class(*index, table->schema_oid, 'i', index->columns.size());
+      rows.update_last_row({{"relam", kBtreeMethodOid}, {"relfilenode", index->storage_id}});
+    }
+  }
+  for (const auto& [oid, sequence] : catalog.get_sequences()) {
+    add_class(*sequence, sequence->schema_oid, 'S', 0);
+  }
+}
+
+void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
+  const auto add_attribute = [&](Oid relation_oid, int number, const auto& column) {
+    const types::TypeInfo& type = types::get_type_info(column.type.oid);
+    rows.add_row({{"attrelid", relation_oid},
+                  {"attname", column.name},
+                  {"atttypid", type.oid},
+                  {"attlen", type.length},
+                  {"attnum", number},
+                  {"atttypmod", column.type.typmod},
+                  {"attndims", type.element_type != kInvalidOid},
+                  {"attstorage", get_type_storage(type)},
+                  {"attcollation", get_type_collation(type)}});
+  };
+  for (const auto& [key, table] : rows.get_virtual_tables()) {
+    for (int number = 0; const VirtualColumn& column : table.columns) {
+      add_attribute(table.oid, ++number, column);
+    }
+  }
+  for (const auto& [oid, table] : catalog.get_tables()) {
+    for (const catalog::Column& column : table->columns) {
+      add_attribute(oid, column.number, column);
+      rows.update_last_row({{"attnotnull", column.is_not_null},
+                            {"atthasdef", has_visible_default(column)},
+                            {"attidentity", column.identity},
+                            {"attisdropped", column.is_dropped},
+                            {"atttypid", column.is_dropped ? kInvalidOid : column.type.oid}});
+    }
+    for (const catalog::Index* index : table->list_indexes()) {
+      for (int number = 0; const catalog::AttributeNumber column : index->columns) {
+        add_attribute(index->oid, ++number, table->get_column(column));
+      }
+    }
+  }
+}
+
+void add_default_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, table] : catalog.get_tables()) {
+    for (const catalog::Column& column : table->columns) {
+      if (has_visible_default(column)) {
+        rows.add_row(
+            {{"adrelid", oid}, {"adnum", column.number}, {"adbin", column.default_expression}});
+      }
+    }
+  }
+}
+
+void add_index_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, table] : catalog.get_tables()) {
+    for (const catalog::Index* index : table->list_indexes()) {
+      const size_t column_count = index->columns.size();
+      const Cell zeros(std::vector<int>(column_count), 0);
+      rows.add_row({{"indexrelid", index->oid},
+                    {"indrelid", oid},
+                    {"indnatts", column_count},
+                    {"indnkeyatts", column_count},
+                    {"indisunique", index->is_unique},
+                    {"indisprimary", index->is_primary_key()},
+                    {"indisreplident", index->oid == table->replica_identity_index_oid},
+                    {"indkey", Cell(index->columns, 0)},
+                    {"indcollation", zeros},
+                    {"indclass", zeros},
+                    {"indoption", zeros}});
+    }
+  }
+}
+
+void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
+  const auto add_constraint = [&](const catalog::Table& table, Oid oid, const auto& constraint,
+                                  char type) {
+    rows.add_row({{"oid", oid},
+                  {"conname", constraint.name},
+                  {"connamespace", table.schema_oid},
+                  {"contype", type},
+                  {"conrelid", table.oid},
+                  {"conkey", constraint.columns},
+                  {"connoinherit", type != 'c'}});
+  };
+  for (const auto& [oid, table] : catalog.get_tables()) {
+    for (const catalog::Index* index : table->list_indexes()) {
+      if (index->constraint_oid != kInvalidOid) {
+        add_constraint(*table, index->constraint_oid, *index, index->is_primary_key() ? 'p' : 'u');
+        rows.update_last_row({{"conindid", index->oid}});
+      }
+    }
+    for (const catalog::CheckConstraint& check : table->checks) {
+      add_constraint(*table, check.oid, check, 'c');
+    }
+  }
+}
+
+void add_sequence_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, sequence] : catalog.get_sequences()) {
+    rows.add_row({{"seqrelid", oid},
+                  {"seqtypid", sequence->type_oid},
+                  {"seqstart", sequence->start_value},
+                  {"seqincrement", sequence->increment},
+                  {"seqmax", sequence->maximum_value},
+                  {"seqmin", sequence->minimum_value}});
+  }
+}
+
+void add_table_view_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, table] : catalog.get_tables()) {
+    rows.add_row({{"schemaname", catalog.find_schema(table->schema_oid)->name},
+                  {"tablename", table->name},
+                  {"tableowner", rows.get_session().get_user_name()},
+                  {"hasindexes", !table->list_indexes().empty()}});
+  }
+}
+
+void add_index_view_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, table] : catalog.get_tables()) {
+    for (const catalog::Index* index : table->list_indexes()) {
+      rows.add_row({{"schemaname", catalog.find_schema(table->schema_oid)->name},
+                    {"tablename", table->name},
+                    {"indexname", index->name},
+                    {"indexdef", format_index_definition(catalog, *table, *index)}});
+    }
+  }
+}
+
+}  // namespace
+
+void add_table_catalogs(VirtualTableRegistry& registry) {
+  add_relations(
+      registry, "pg_catalog",
+      {
+          {"pg_namespace", 2615, "oid:oid nspname:name nspowner:oid=10 nspacl:_text",
+           add_namespace_rows},
+          {"pg_class", 1259,
+           "oid:oid relname:name relnamespace:oid reltype:oid=0 reloftype:oid=0 relowner:oid=10 "
+           "relam:oid=0 relfilenode:oid=0 reltablespace:oid=0 relpages:int4=0 reltuples:float4=-1 "
+           "reltoastrelid:oid=0 relhasindex:bool=f relisshared:bool=f relpersistence:char=p "
+           "relkind:char relnatts:int2 relchecks:int2=0 relhasrules:bool=f relhastriggers:bool=f "
+           "relhassubclass:bool=f relrowsecurity:bool=f relforcerowsecurity:bool=f "
+           "relispopulated:bool=t relreplident:char=n relispartition:bool=f relacl:_text "
+           "reloptions:_text relpartbound:pg_node_tree",
+           add_class_rows},
+          {"pg_attribute", 1249,
+           "attrelid:oid attname:name atttypid:oid attlen:int2 attnum:int2 atttypmod:int4 "
+           "attndims:int2 attstorage:char attcompression:char= attnotnull:bool=f atthasdef:bool=f "
+           "attidentity:char= attgenerated:char= attisdropped:bool=f attislocal:bool=t "
+           "attinhcount:int2=0 attcollation:oid attstattarget:int2 attacl:_text attoptions:_text "
+           "attfdwoptions:_text",
+           add_attribute_rows},
+          {"pg_attrdef", 2604, "adrelid:oid adnum:int2 adbin:pg_node_tree", add_default_rows},
+          {"pg_index", 2610,
+           "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool "
+           "indnullsnotdistinct:bool=f indisprimary:bool indisexclusion:bool=f indimmediate:bool=t "
+           "indisclustered:bool=f indisvalid:bool=t indcheckxmin:bool=f indisready:bool=t "
+           "indislive:bool=t indisreplident:bool indkey:int2vector indcollation:oidvector "
+           "indclass:oidvector indoption:int2vector indexprs:pg_node_tree indpred:pg_node_tree",
+           add_index_rows},
+          {"pg_constraint", 2606,
+           "oid:oid conname:name connamespace:oid contype:char condeferrable:bool=f "
+           "condeferred:bool=f conenforced:bool=t convalidated:bool=t conrelid:oid contypid:oid=0 "
+           "conindid:oid=0 conparentid:oid=0 confrelid:oid=0 confupdtype:char confdeltype:char "
+           "confmatchtype:char conislocal:bool=t coninhcount:int2=0 connoinherit:bool "
+           "conperiod:bool=f conkey:_int2 confkey:_int2",
+           add_constraint_rows},
+          {"pg_sequence", 2224,
+           "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 "
+           "seqcache:int8=1 seqcycle:bool=f",
+           add_sequence_rows},
+          {"pg_tables", kInvalidOid,
+           "schemaname:name tablename:name tableowner:name tablespace:name hasindexes:bool "
+           "hasrules:bool=f hastriggers:bool=f rowsecurity:bool=f",
+           add_table_view_rows},
+          {"pg_indexes", kInvalidOid,
+           "schemaname:name tablename:name indexname:name tablespace:name indexdef:text",
+           add_index_view_rows},
+      });
+}
+
+}  // namespace walshift::sql::system
