@@ -329,6 +329,7 @@ Expression bind_expression(const Node& node, Scope& scope) {
       {"SubLink", bind_subquery_expression},
       {"TypeCast", bind_cast},
   };
+  scope.check_stack_depth();
   const auto entry = kBinders.find(node.get_type());
   const auto bind = entry == kBinders.end() ? reject_expression : entry->second;
   return bind_with_position(node, [&] { return bind(node, scope); });

@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/column_name.h"
+#include "sql/stack_guard.h"
 #include "types/identifier.h"
 
 namespace walshift::sql {
@@ -50,6 +51,7 @@ class ExpressionFormatter {
     if (!node) {
       return {};
     }
+    stack_guard_.check_depth();
     const auto entry = kFormatters.find(node.get_type());
     if (entry == kFormatters.end()) {
       throw_unsupported(fmt::format("{} in a stored expression",
@@ -107,6 +109,8 @@ class ExpressionFormatter {
     }
     if (kind == "AEXPR_OP_ANY" || kind == "AEXPR_OP_ALL") {
       right = fmt::format("{} ({})", kind.substr(kind.size() - 3), right);
+    } else if (kind == "AEXPR_IN") {
+      name = name == "=" ? "IN" : "NOT IN";
     } else if (kind.ends_with("DISTINCT")) {
       name = kind == "AEXPR_DISTINCT" ? "IS DISTINCT FROM" : "IS NOT DISTINCT FROM";
     }
@@ -185,13 +189,17 @@ class ExpressionFormatter {
   std::string format_cast(const Node& node) const {
     const types::Type type = resolve_type_name(node["typeName"]);
     const std::string operand = format_node(node["arg"]);
-    // "character" without a length would be read back as character(1).
-    return fmt::format("{}::{}", node["arg"]["sval"] ? operand : "(" + operand + ")",
-                       type == types::kBpchar ? "bpchar" : format_type(type));
+    std::string type_name = format_type(type);
+    // Without a length, these would be read back as character(1).
+    if (type_name == "character" || type_name == "character[]") {
+      absl::StrReplaceAll({{"character", "bpchar"}}, &type_name);
+    }
+    return (node["arg"]["sval"] ? operand : "(" + operand + ")") + "::" + type_name;
   }
 
   std::string_view old_column_name_;
   std::string_view new_column_name_;
+  StackGuard stack_guard_;
 };
 
 }  // namespace

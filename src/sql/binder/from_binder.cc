@@ -278,6 +278,7 @@ FromItem bind_from_item(const Node& node, Scope& scope) {
       {"RangeSubselect", bind_subquery_item},
       {"RangeVar", bind_named_relation},
   };
+  scope.check_stack_depth();
   const auto entry = kBinders.find(node.get_type());
   if (entry == kBinders.end()) {
     throw_unsupported(node.has_type("RangeTableSample") ? "TABLESAMPLE" : "XMLTABLE");

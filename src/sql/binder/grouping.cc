@@ -40,6 +40,7 @@ std::string describe_column(VariableIndex variable, const Scope& scope) {
 }
 
 void replace_group_keys(Expression& expression, Scope& scope) {
+  scope.check_stack_depth();
   Query& query = *scope.query;
   // A constant or a parameter has the same value before and after the grouping.
   if (expression.kind == ExpressionKind::kConstant ||

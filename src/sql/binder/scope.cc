@@ -6,6 +6,7 @@ namespace walshift::sql {
 namespace {
 
 constexpr size_t kMaximumJoinCount = 250;
+constexpr intptr_t kMaximumStackSize = 512 << 10;
 
 [[noreturn]] void throw_ambiguous_column(std::string_view name) {
   throw Error(sql_state::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name);
@@ -36,6 +37,7 @@ const OutputColumn* find_column_by_name(std::span<const OutputColumn> columns,
 }
 
 Scope Scope::make_child() {
+  check_stack_depth();
   Scope child(state);
   child.parent = this;
   child.level = level + 1;
@@ -126,6 +128,8 @@ const OutputColumn* Scope::find_column(std::string_view name) const {
   }
   return match;
 }
+
+void Scope::check_stack_depth() const { state.stack_guard.check_depth(kMaximumStackSize); }
 
 void Scope::count_join() const {
   if (++state.join_count > kMaximumJoinCount) {

@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "sql/binder/binder.h"
+#include "sql/stack_guard.h"
 
 // Name resolution. Internal to the binder, and not thread-safe.
 namespace walshift::sql {
@@ -18,6 +19,7 @@ struct BindState {
   std::vector<size_t> variable_levels;
   std::vector<catalog::TablePtr> tables;
   size_t join_count = 0;  // Includes WITH queries.
+  StackGuard stack_guard;
 };
 
 // The part of a statement that is being bound, and what it may contain.
@@ -72,6 +74,8 @@ struct Scope {
 
   // Counts a join or WITH query, which can deepen the plan without deepening the parse tree.
   void count_join() const;
+  // Throws 54001 if the binder has used half of a session's stack.
+  void check_stack_depth() const;
 
   BindState& state;
   Scope* parent = nullptr;

@@ -7,8 +7,8 @@
 #include <span>
 
 #include "sql/executor/operator.h"
-#include "sql/executor/stack_guard.h"
 #include "sql/session_context.h"
+#include "sql/stack_guard.h"
 #include "transaction/transaction.h"
 
 namespace walshift::sql {

@@ -61,7 +61,11 @@ simdjson::padded_string parse_to_json(std::string_view text) {
   if (result.error == nullptr) {
     return simdjson::padded_string(std::string_view(result.parse_tree));
   }
-  Error error(sql_state::kSyntaxError, "{}", result.error->message);
+  // libpg_query reports no SQLSTATE. An escape such as E'\xff' fails in this function of it.
+  const bool is_encoding_error =
+      std::string_view(result.error->funcname) == "report_invalid_encoding";
+  Error error(is_encoding_error ? sql_state::kCharacterNotInRepertoire : sql_state::kSyntaxError,
+              "{}", result.error->message);
   if (result.error->cursorpos > 0) {
     throw std::move(error).with_field(ErrorField::kPosition,
                                       std::to_string(result.error->cursorpos));
@@ -181,12 +185,13 @@ std::vector<Statement> parse_sql(std::string_view text) {
                 simdjson::error_message(error));
   }
 
-  Node entries;
-  TreeBuilder(text).build_node(document["stmts"].value(), 0, entries);
-  const auto owner = std::make_shared<const Node>(std::move(entries));
+  const TreeBuilder builder(text);
+  const simdjson::dom::array entries = document["stmts"].get_array().value();
   std::vector<Statement> statements;
-  statements.reserve(owner->size());
-  for (const Node& entry : *owner) {
+  for (const simdjson::dom::element element : entries) {
+    const auto owner = std::make_shared<Node>();
+    builder.build_node(element, 0, *owner);
+    const Node& entry = *owner;
     const size_t offset = entry["stmt_location"].get_integer();
     const size_t length = entry["stmt_len"] ? entry["stmt_len"].get_integer() : text.size();
     statements.push_back(

@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "sql/binder/statement.h"
-#include "sql/executor/stack_guard.h"
+#include "sql/stack_guard.h"
 
 namespace walshift::sql {
 

@@ -9,9 +9,9 @@ namespace walshift::sql {
 // Bounds recursion that the parser's nesting limit does not, such as a chain of WITH queries.
 class StackGuard {
  public:
-  // Throws 54001 if the stack has grown by more than kMaxStackSize since construction.
-  void check_depth() const {
-    if (base_address_ - get_stack_address() > kMaxStackSize) [[unlikely]] {
+  // Throws 54001 if the stack has grown by more than `maximum_size` since construction.
+  void check_depth(intptr_t maximum_size = kMaxStackSize) const {
+    if (base_address_ - get_stack_address() > maximum_size) [[unlikely]] {
       throw Error(sql_state::kStatementTooComplex, "stack depth limit exceeded");
     }
   }
