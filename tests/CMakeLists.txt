@@ -6,6 +6,7 @@ function(add_test_program name directory)
   add_executable(${name} ${sources})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock_main library::rapidcheck)
+  target_precompile_headers(${name} REUSE_FROM common)
   add_test(NAME ${name} COMMAND ${name} --gtest_brief=1)
 endfunction()
 
