@@ -10,6 +10,39 @@
 namespace walshift::types {
 namespace {
 
+// Returns true if `text` is closer to `value` than to any other Float.
+template <typename Float>
+bool identifies_value(const std::string& text, Float value) {
+  Float parsed = 0;
+  std::from_chars(text.data(), text.data() + text.size(), parsed);
+  // A long double holds a midpoint exactly. The digit count excludes text that only rounds to one.
+  const long double number = std::strtold(text.c_str(), nullptr);
+  const Float neighbor = std::nexttoward(value, number);
+  const bool is_midpoint = neighbor != value && number - value == neighbor - number &&
+                           std::to_string(std::abs(number)).find_last_not_of("0.") <
+                               std::numeric_limits<Float>::max_digits10;
+  return parsed == value && !is_midpoint;
+}
+
+template <typename Float>
+std::string format_shortest(Float value) {
+  const bool is_small = value != 0 && std::abs(value) < static_cast<Float>(1e-4);
+  const bool is_large = std::abs(value) >= std::pow(10.0, std::numeric_limits<Float>::digits10);
+  const auto format_digits = [&](auto... precision) {
+    char buffer[32];
+    const auto notation =
+        is_small || is_large ? std::chars_format::scientific : std::chars_format::fixed;
+    return std::string(buffer,
+                       std::to_chars(buffer, std::end(buffer), value, notation, precision...).ptr);
+  };
+  // Unlike PostgreSQL, to_chars may print the midpoint between two large values, such as 1e+23.
+  std::string text = format_digits();
+  for (int precision = 1; is_large && !identifies_value(text, value); ++precision) {
+    text = format_digits(precision);
+  }
+  return text;
+}
+
 template <typename Float>
 void append_float(std::string& output, Float value, int extra_digits) {
   constexpr int kDigits = std::numeric_limits<Float>::digits10;
@@ -18,13 +51,7 @@ void append_float(std::string& output, Float value, int extra_digits) {
   } else if (extra_digits <= 0) {
     output += fmt::format("{:.{}g}", value, std::max(kDigits + extra_digits, 1));
   } else {
-    const bool is_fixed = value == 0 || (std::abs(value) >= static_cast<Float>(1e-4) &&
-                                         std::abs(value) < std::pow(10.0, kDigits));
-    char buffer[32];
-    output.append(buffer,
-                  std::to_chars(buffer, std::end(buffer), value,
-                                is_fixed ? std::chars_format::fixed : std::chars_format::scientific)
-                      .ptr);
+    output += format_shortest(value);
   }
 }
 

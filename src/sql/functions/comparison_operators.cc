@@ -31,7 +31,12 @@ void add_comparison(FunctionRegistry& registry, const std::string& name) {
     add_family({type}, compare_arguments);
   }
   if (name == "=" || name == "<>") {
-    add_family({kXid}, compare_integers);
+    for (const Oid type : {kXid, kInt4}) {
+      registry.add_scalar(name, {kXid, type}, kBool, [](const FunctionCall& call) {
+        return Value::from_bool(
+            Predicate()(call[0].get_integer(), static_cast<uint32_t>(call[1].get_integer())));
+      });
+    }
   }
 }
 

@@ -246,6 +246,8 @@ Value offset_lsn(const Value& lsn, const Value& byte_count) {
 void add_lsn_functions(FunctionRegistry& registry) {
   registry.add_scalar("-", {kPgLsn, kPgLsn}, kNumeric, subtract_lsns);
   registry.add_scalar("pg_wal_lsn_diff", {kPgLsn, kPgLsn}, kNumeric, subtract_lsns);
+  registry.add_scalar("+", {kNumeric, kPgLsn}, kPgLsn,
+                      [](const FunctionCall& call) { return offset_lsn(call[1], call[0]); });
   registry.add_scalar("+", {kPgLsn, kNumeric}, kPgLsn,
                       [](const FunctionCall& call) { return offset_lsn(call[0], call[1]); });
   registry.add_scalar("-", {kPgLsn, kNumeric}, kPgLsn, [](const FunctionCall& call) {

@@ -15,7 +15,8 @@ struct Candidate {
   const Function* function;
   std::vector<int> argument_sources;
   std::vector<Oid> parameter_types;  // In the order of the call's arguments.
-  // The bindings of anyelement and anycompatible.
+  // The bindings of anyarray, anyelement and anycompatible.
+  Oid array_type = kUnknown;
   Oid element_type = kUnknown;
   Oid compatible_type = kUnknown;
 };
@@ -81,6 +82,9 @@ bool bind_types(Candidate& candidate, std::span<const Type> inputs) {
         return false;
       }
       candidate.element_type = element;
+      if (parameter == kAnyArray) {
+        candidate.array_type = input;
+      }
     } else if (!can_cast(input, parameter, CastContext::kImplicit)) {
       return false;
     }
@@ -188,7 +192,9 @@ Oid substitute_type(const Candidate& candidate, Oid type) {
       }
       return candidate.element_type;
     case kAnyArray:
-      return get_array_type(substitute_type(candidate, kAnyElement));
+      return candidate.array_type != kUnknown
+                 ? candidate.array_type
+                 : get_array_type(substitute_type(candidate, kAnyElement));
     case kAnyCompatible:
       return candidate.compatible_type;
     case kAnyCompatibleArray:
@@ -206,8 +212,7 @@ ResolvedFunction instantiate_candidate(const Candidate& candidate, std::span<con
   for (const int source : candidate.argument_sources) {
     const Oid parameter = get_parameter(function, resolved.argument_types.size()).type;
     const Oid input = source == ResolvedFunction::kDefaultArgument ? kUnknown : inputs[source].oid;
-    const bool keeps_input_type =
-        input != kUnknown && (parameter == kAny || parameter == kAnyArray);
+    const bool keeps_input_type = input != kUnknown && parameter == kAny;
     resolved.argument_types.emplace_back(keeps_input_type ? input
                                                           : substitute_type(candidate, parameter));
   }
