@@ -1,0 +1,141 @@
+#include "storage/store.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "storage/batch.h"
+#include "tests/unit/common/test_support.h"
+
+namespace walshift::storage {
+namespace {
+
+using testing::ElementsAre;
+
+void append_suffix(std::string_view value, std::string_view patch, std::string& output) {
+  output.append(value).append(patch);
+}
+
+class StoreTest : public testing::Test {
+ protected:
+  StoreTest() { reopen_store(); }
+
+  void reopen_store(const std::string& name = "store") {
+    store.reset();
+    store.emplace(
+        StoreOptions{.directory = directory.get_path() / name, .apply_patch = append_suffix});
+  }
+
+  void write_key(MutationType type, std::string_view key, std::string_view value = "") {
+    batch.add_mutation({type, ++lsn, key, value});
+    store->write_batch(batch, lsn);
+  }
+
+  std::optional<std::string> read_key(std::string_view key, const SnapshotPtr& snapshot = nullptr) {
+    std::string value;
+    return store->read_value(snapshot, key, value) ? std::optional(value) : std::nullopt;
+  }
+
+  std::vector<std::string> scan_values(KeyRange range, Direction direction = Direction::kForward) {
+    std::vector<std::string> values;
+    for (auto iterator = store->create_iterator(nullptr, range, direction); iterator->is_valid();
+         iterator->advance()) {
+      values.emplace_back(iterator->get_value().bytes);
+    }
+    return values;
+  }
+
+  TemporaryDirectory directory;
+  std::optional<Store> store;
+  Batch batch;
+  Lsn lsn = 0;
+};
+
+TEST(PrefixEndTest, CarriesPastMaximumBytes) {
+  EXPECT_EQ(get_prefix_end("ab"), "ac");
+  EXPECT_EQ(get_prefix_end("a\xFF\xFF"), "b");
+}
+
+TEST_F(StoreTest, FoldsTheMutationsOfOneKeyInOrder) {
+  for (const Mutation& mutation :
+       std::initializer_list<Mutation>{{MutationType::kPut, 1, "b", "1"},
+                                       {MutationType::kPut, 1, "a", "x"},
+                                       {MutationType::kErase, 1, "b"},
+                                       {MutationType::kPut, 1, "b", "2"},
+                                       {MutationType::kPatch, 2, "b", "3"},
+                                       {MutationType::kErase, 3, "a"}}) {
+    batch.add_mutation(mutation);
+  }
+  store->write_batch(batch, 3);
+  std::string value;
+  EXPECT_EQ(store->read_value(nullptr, "b", value), 2);
+  EXPECT_EQ(value, "23");
+  EXPECT_EQ(read_key("a"), std::nullopt);
+}
+
+TEST_F(StoreTest, SnapshotIsUnaffectedByPatchesAndRangeErasure) {
+  write_key(MutationType::kPut, "key", "x");
+  const SnapshotPtr snapshot = store->create_snapshot();
+  for (size_t size = 2; size < 40; ++size) {
+    write_key(MutationType::kPatch, "key", "x");
+    EXPECT_EQ(read_key("key", store->create_snapshot()), std::string(size, 'x'));
+    if (size > 20) {
+      EXPECT_EQ(read_key("key"), std::string(size, 'x'));
+    }
+  }
+  batch.erase_range(make_prefix_range("k"));
+  write_key(MutationType::kPatch, "key", "x");
+  store->flush();
+  EXPECT_EQ(read_key("key"), std::nullopt);
+  EXPECT_EQ(read_key("key", snapshot), "x");
+}
+
+TEST_F(StoreTest, ScansWithinBounds) {
+  for (const char* key : {"a", "b", "c", "d"}) {
+    write_key(MutationType::kPut, key, key);
+  }
+  EXPECT_THAT(scan_values({"b", "d"}), ElementsAre("b", "c"));
+  EXPECT_THAT(scan_values({"b", "d"}, Direction::kBackward), ElementsAre("c", "b"));
+  EXPECT_THAT(scan_values({"d", "b"}), ElementsAre());
+}
+
+TEST_F(StoreTest, ReadsThroughCacheMisses) {
+  constexpr int kKeyCount = 20000;
+  const auto make_key = [](int index) { return fmt::format("k{:06}", index); };
+  std::vector<std::string> expected;
+  for (int index = 0; index < kKeyCount; ++index) {
+    batch.add_mutation({MutationType::kPut, 1, make_key(index),
+                        expected.emplace_back(fmt::format("{:100}", index))});
+  }
+  store->write_batch(batch, ++lsn);
+  for (const Direction direction : {Direction::kForward, Direction::kBackward}) {
+    store->flush();
+    reopen_store();
+    for (int index = 5; index < kKeyCount; index += 97) {
+      write_key(MutationType::kPatch, make_key(index), "+");
+      expected[index] += "+";
+    }
+    // Caches the first block of each direction, so that the scan misses after it has begun.
+    for (const int index : {0, 5 + 97 * 100, kKeyCount - 1}) {
+      EXPECT_EQ(read_key(make_key(index)), expected[index]);
+    }
+    std::vector<std::string> values = scan_values(make_prefix_range("k"), direction);
+    if (direction == Direction::kBackward) {
+      std::ranges::reverse(values);
+    }
+    EXPECT_EQ(values, expected);
+  }
+}
+
+TEST_F(StoreTest, ExportedCheckpointHasItsAppliedLsn) {
+  EXPECT_EQ(store->get_applied_lsn(), kInvalidLsn);
+  write_key(MutationType::kPut, "key", "exported");
+  store->export_checkpoint(directory.get_path() / "copy");
+  write_key(MutationType::kPut, "key", "later");
+  reopen_store("copy");
+  EXPECT_EQ(store->get_applied_lsn(), 1);
+  EXPECT_EQ(read_key("key"), "exported");
+}
+
+}  // namespace
+}  // namespace walshift::storage

@@ -1,0 +1,202 @@
+#include "runtime/event_loop.h"
+#include "tests/unit/transaction/database_fixture.h"
+
+namespace walshift::transaction {
+namespace {
+
+class ConcurrencyTest : public DatabaseFixture {
+ protected:
+  ConcurrencyTest() {
+    commit_items({{1, 1, 0}, {2, 2, 0}});
+    first = begin_transaction();
+    second = begin_transaction();
+  }
+
+  std::unique_ptr<Transaction> first;
+  std::unique_ptr<Transaction> second;
+};
+
+TEST_F(ConcurrencyTest, WriterBuildsOnPendingVersionButReadsOnlyAfterItsCommit) {
+  is_apply_paused = true;
+  add_amount(*first, 1, 10);
+  add_amount(*first, 2, 10);
+  auto commit = start_commit(*first);
+  add_amount(*second, 1, 5);
+  EXPECT_EQ(scan_committed_items(), (Items{{1, 1, 0}, {2, 2, 0}}));
+  auto read = start_task([&] { EXPECT_EQ(scan_items(*second), (Items{{1, 1, 15}, {2, 2, 10}})); });
+  EXPECT_TRUE(is_blocked(read));
+  is_apply_paused = false;
+  EXPECT_EQ(commit.get(), "00000");
+  EXPECT_EQ(read.get(), "00000");
+}
+
+TEST_F(ConcurrencyTest, TermChangeFailsOnlyTruncatedCommitsAndTheirDependents) {
+  is_apply_paused = true;
+  add_amount(*first, 1, 10);
+  auto surviving_commit = start_commit(*first);
+  const Lsn truncation_lsn = wal.get_insert_watermark().get_lsn();
+  add_amount(*second, 1, 5);
+  auto lost_commit = start_commit(*second);
+  auto dependent = begin_transaction();
+  EXPECT_TRUE(dependent->lock_row(table, make_key(1)));
+  auto unappended = begin_transaction();
+  add_amount(*unappended, 2, 1);
+  wal.end_term();
+  wal.truncate(truncation_lsn);
+  start_next_term();
+  EXPECT_EQ(surviving_commit.get(), "00000");
+  EXPECT_EQ(lost_commit.get(), "40001");
+  EXPECT_EQ(capture_sql_state([&] { dependent->commit(); }), "40001");
+  EXPECT_EQ(capture_sql_state([&] { unappended->commit(); }), "40001");
+  EXPECT_EQ(scan_committed_items(), (Items{{1, 1, 10}, {2, 2, 0}}));
+}
+
+TEST_F(ConcurrencyTest, PendingVersionOutlivesTerminatedSession) {
+  is_apply_paused = true;
+  add_amount(*first, 1, 10);
+  const Lsn lsn = wal.get_insert_watermark().get_lsn();
+  runtime::EventLoop loop("test");
+  loop.spawn([&] { EXPECT_EQ(capture_sql_state([&] { first->commit(); }), "08007"); });
+  wal.get_insert_watermark().wait_for(lsn + 1);
+  loop.stop();
+  first.reset();
+  add_amount(*second, 1, 5);
+  is_apply_paused = false;
+  second->commit();
+  EXPECT_EQ(scan_committed_items()[0], (Item{1, 1, 15}));
+  begin_transaction()->lock_table(table.oid, LockMode::kAccessExclusive);
+}
+
+TEST_F(ConcurrencyTest, UnwrittenRowStaysLockedUntilTheCommitIsVisible) {
+  is_apply_paused = true;
+  first->lock_row(table, make_key(1));
+  add_amount(*first, 2, 10);
+  auto commit = start_commit(*first);
+  auto lock = start_task([&] { second->lock_row(table, make_key(1)); });
+  EXPECT_TRUE(is_blocked(lock));
+  is_apply_paused = false;
+  EXPECT_EQ(lock.get(), "00000");
+  EXPECT_EQ(scan_items(*second)[1], (Item{2, 2, 10}));
+}
+
+TEST_F(ConcurrencyTest, UncommittedInsertBlocksOnlyInserts) {
+  first->insert_row(table, make_row({3, 3, 0}));
+  EXPECT_FALSE(second->lock_row(table, make_key(3)));
+  auto insert = start_task([&] { second->insert_row(table, make_row({4, 3, 0})); });
+  EXPECT_TRUE(is_blocked(insert));
+  first->commit();
+  EXPECT_EQ(insert.get(), "23505");
+}
+
+TEST_F(ConcurrencyTest, WaitPoliciesAndLockTimeout) {
+  add_amount(*first, 1, 1);
+  EXPECT_FALSE(second->lock_row(table, make_key(1), WaitPolicy::kSkip));
+  EXPECT_EQ(capture_sql_state([&] { second->lock_row(table, make_key(1), WaitPolicy::kError); }),
+            "55P03");
+  second->set_lock_timeout(10ms);
+  EXPECT_EQ(capture_sql_state([&] { second->lock_table(table.oid, LockMode::kShare); }), "55P03");
+}
+
+TEST_F(ConcurrencyTest, ScannedRowIsFollowedAcrossKeyUpdates) {
+  for (const int64_t id : {1, 11}) {
+    auto transaction = begin_transaction();
+    transaction->update_row(table, *transaction->lock_row(table, make_key(id)),
+                            make_row({id + 10, 1, 0}));
+    transaction->commit();
+  }
+  commit_items({{1, 9, 9}});
+  const LockedRow row = second->lock_scanned_row(table, make_key(1)).value();
+  EXPECT_EQ(make_item(row.values), (Item{21, 1, 0}));
+  EXPECT_TRUE(row.is_newer_than_snapshot);
+}
+
+TEST_F(ConcurrencyTest, RepeatableReadRejectsEvenAnUpdateWithoutEffect) {
+  auto reader = begin_transaction(IsolationLevel::kRepeatableRead);
+  add_amount(*first, 1, 0);
+  first->delete_row(table, *first->lock_row(table, make_key(2)));
+  first->insert_row(table, make_row({3, 3, 0}));
+  first->commit();
+  EXPECT_EQ(scan_items(*reader), (Items{{1, 1, 0}, {2, 2, 0}}));
+  EXPECT_FALSE(reader->lock_row(table, make_key(3)));
+  EXPECT_EQ(capture_sql_state([&] { reader->lock_row(table, make_key(1)); }), "40001");
+  EXPECT_EQ(capture_sql_state([&] { reader->lock_row(table, make_key(2)); }), "40001");
+}
+
+TEST_F(ConcurrencyTest, UpsertDoesNotDeadlockWithDelete) {
+  const LockedRow row = first->lock_row(table, make_key(1)).value();
+  auto upsert = start_task([&] {
+    EXPECT_FALSE(second->lock_conflicting_row(table, table.indexes[0], make_row({5, 1, 0})));
+  });
+  EXPECT_TRUE(is_blocked(upsert));
+  first->delete_row(table, row);
+  first->commit();
+  EXPECT_EQ(upsert.get(), "00000");
+}
+
+TEST_F(ConcurrencyTest, DeadlockAbortsExactlyOneTransaction) {
+  add_amount(*first, 1, 1);
+  add_amount(*second, 2, 1);
+  auto first_task = start_task([&] { add_amount(*std::exchange(first, nullptr), 2, 1); });
+  auto second_task = start_task([&] { add_amount(*std::exchange(second, nullptr), 1, 1); });
+  EXPECT_THAT((std::array{first_task.get(), second_task.get()}),
+              testing::UnorderedElementsAre("00000", "40P01"));
+}
+
+TEST_F(ConcurrencyTest, CycleThroughQueueOrderAbortsNothing) {
+  first->lock_object(1, LockMode::kAccessShare);
+  second->lock_object(2, LockMode::kAccessExclusive);
+  auto exclusive_task =
+      start_task([&] { begin_transaction()->lock_object(1, LockMode::kAccessExclusive); });
+  EXPECT_TRUE(is_blocked(exclusive_task));
+  auto first_task =
+      start_task([&] { std::exchange(first, nullptr)->lock_object(2, LockMode::kAccessShare); });
+  std::exchange(second, nullptr)->lock_object(1, LockMode::kAccessShare);
+  EXPECT_EQ(first_task.get(), "00000");
+  EXPECT_EQ(exclusive_task.get(), "00000");
+}
+
+TEST_F(ConcurrencyTest, IndexBuildIncludesAnAppendedCommit) {
+  is_apply_paused = true;
+  add_amount(*first, 1, 10);
+  auto commit = start_commit(*first);
+  const catalog::Index index{107, "items_amount_key", 108, {3}, true};
+  auto build = start_task([&] {
+    second->lock_table(table.oid, LockMode::kShare);
+    second->build_index(table, index);
+  });
+  EXPECT_TRUE(is_blocked(build));
+  is_apply_paused = false;
+  EXPECT_EQ(build.get(), "00000");
+  EXPECT_EQ(scan_items(*second, {&index}), (Items{{2, 2, 0}, {1, 1, 10}}));
+}
+
+TEST_F(ConcurrencyTest, ContendedTransfersLoseNoUpdate) {
+  constexpr int kSessionCount = 40;
+  constexpr int kTransferCount = 100;
+  std::array loops{runtime::EventLoop("test0"), runtime::EventLoop("test1")};
+  std::array<std::promise<void>, kSessionCount> completions;
+  for (int session = 0; session < kSessionCount; ++session) {
+    loops[session % loops.size()].spawn([&, session] {
+      for (int index = 0; index < kTransferCount; ++index) {
+        auto transaction = begin_transaction();
+        add_amount(*transaction, 1, 1);
+        add_amount(*transaction, 2, -1);
+        index % 2 == 0 ? static_cast<void>(transaction->commit()) : transaction->rollback();
+        const Items items = scan_committed_items();
+        EXPECT_EQ(items[0][2], -items[1][2]);
+      }
+      completions[session].set_value();
+    });
+  }
+  for (auto& completion : completions) {
+    completion.get_future().wait();
+  }
+  for (auto& loop : loops) {
+    loop.stop();
+  }
+  constexpr int64_t kTotal = kSessionCount * kTransferCount / 2;
+  EXPECT_EQ(scan_items(*first, {&table.indexes[1]}), (Items{{2, 2, -kTotal}, {1, 1, kTotal}}));
+}
+
+}  // namespace
+}  // namespace walshift::transaction
