@@ -1,0 +1,1 @@
+"""Cluster control, workload, checkers, demonstration and benchmarks."""

@@ -1,0 +1,183 @@
+"""A local Walshift cluster, driven through the `walshift cluster` commands."""
+
+import json
+import re
+import signal
+import subprocess
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+from bench.server import BaseCluster, Server
+from bench.system import is_process_running, run_command, send_signal, wait_until
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+RELEASE_BINARY = REPOSITORY / "build/release/walshift"
+ABORT_PATTERN = re.compile(r"^(?:\S+ critical: |terminate called|SUMMARY: \w+Sanitizer).*", re.M)
+
+NodeStatus = dict[str, Any]
+
+
+class Node(Server):
+    """One node. `pid` is None unless its process is expected to be running."""
+
+    def __init__(self, cluster: "Cluster", status: NodeStatus) -> None:
+        super().__init__(status["name"], status["dsn"])
+        self.cluster = cluster
+        self.directory = Path(status["directory"])
+        self.log_path = self.directory.with_suffix(".log")
+        self.http_address: str = status["http_address"]
+        self.port = int(status["listen_address"].rpartition(":")[2])
+        self.password = (self.directory.parent / "password").read_text().strip()
+        self.pid: int | None = status["pid"]
+
+    def get_status(self) -> NodeStatus:
+        return self.cluster.get_status()[self.name]
+
+    def get_wal_level(self) -> str:
+        return str(self.fetch_value("SHOW effective_wal_level"))
+
+    def read_log(self) -> str:
+        return self.log_path.read_text(errors="replace") if self.log_path.exists() else ""
+
+    def start(self, settings: Mapping[str, object] | None = None) -> None:
+        self.cluster.start(self, settings)
+
+    def stop(self) -> None:
+        self.cluster.stop(self)
+
+    def restart(self, settings: Mapping[str, object] | None = None) -> None:
+        self.stop()
+        self.start(settings)
+
+    def kill(self) -> None:
+        self.cluster.kill([self])
+
+    def pause(self) -> None:
+        self._send_signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        self._send_signal(signal.SIGCONT)
+
+    def wait_for_exit(self) -> None:
+        """Waits for an exit that the caller has caused, which then does not count as an abort."""
+        if self.pid is not None:
+            pid = self.pid
+            wait_until(lambda: not is_process_running(pid), f"{self.name} to exit")
+            self.pid = None
+
+    def _send_signal(self, signal_number: int) -> None:
+        if self.pid is None:
+            raise ProcessLookupError(f"{self.name} is not running")
+        send_signal(self.pid, signal_number)
+
+
+class Cluster(BaseCluster):
+    """With four or more nodes, the last one cascades from the one before it."""
+
+    nodes: list[Node]
+
+    def __init__(self, binary: Path, directory: Path, base_port: int, node_count: int = 4,
+                 settings: Mapping[str, object] | None = None) -> None:
+        self.binary = binary
+        self.directory = directory
+        self.base_port = base_port
+        self.nodes = []
+        self._node_count = node_count
+        self._initial_settings = settings or {}
+        self._unexpected_exits: list[str] = []
+
+    def run_command(self, command: str, *arguments: object,
+                    check: bool = True) -> subprocess.CompletedProcess[str]:
+        """Runs `walshift cluster COMMAND` on this cluster."""
+        return run_command(self.binary, "cluster", command, "--data-directory", self.directory,
+                           *arguments, check=check)
+
+    def get_status(self) -> dict[str, NodeStatus]:
+        """Returns the entries of `cluster status --json` by node name."""
+        status = json.loads(self.run_command("status", "--json").stdout)
+        return {node["name"]: node for node in status["clusters"][0]["nodes"]}
+
+    def start(self, node: Node | None = None, settings: Mapping[str, object] | None = None) -> None:
+        self._record_exits()
+        settings = {**({} if self.nodes else self._initial_settings), **(settings or {})}
+        try:
+            self.run_command("up", "--base-port", self.base_port, "--nodes", self._node_count,
+                             *(["--node", node.name] if node else []),
+                             *(f"--set={name}={value}" for name, value in settings.items()))
+        finally:
+            # A failed start can leave processes that `stop` must end.
+            if (self.directory / "cluster1").exists():
+                status = self.get_status()
+                self.nodes = self.nodes or [Node(self, entry) for entry in status.values()]
+                for started_node in [node] if node else self.nodes:
+                    started_node.pid = status[started_node.name]["pid"]
+
+    def stop(self, node: Node | None = None) -> None:
+        self._record_exits()
+        if self.nodes:
+            self.run_command("down", *(["--node", node.name] if node else []))
+        for stopped_node in [node] if node else self.nodes:
+            stopped_node.wait_for_exit()
+
+    def kill(self, nodes: Sequence[Node] | None = None) -> None:
+        """Sends SIGKILL to all of `nodes` (default: all) at once and waits for their exit."""
+        self._record_exits()
+        nodes = self.nodes if nodes is None else nodes
+        for node in nodes:
+            if node.pid is not None:
+                send_signal(node.pid, signal.SIGKILL)
+        for node in nodes:
+            node.wait_for_exit()
+
+    def switch_primary(self, node: Node) -> None:
+        self.run_command("switchover", "--to", node.name)
+
+    def get_primary(self) -> Node:
+        """Returns the primary, waiting for an election if there is none."""
+        return wait_until(lambda: self._find_nodes("primary"), "a primary")[0]
+
+    def get_standbys(self) -> list[Node]:
+        return self._find_nodes("standby")
+
+    def get_cascading_standby(self) -> Node:
+        """Returns a standby that streams from another standby, waiting if there is none."""
+        def find_standby() -> Node | None:
+            upstreams = {name: entry["upstream"] for name, entry in self.get_status().items()
+                         if entry["role"] == "standby"}
+            return next((node for node in self.nodes if upstreams.get(node.name) in upstreams),
+                        None)
+
+        return wait_until(find_standby, "a cascading standby")
+
+    def get_running_nodes(self) -> list[Node]:
+        return [node for node in self.nodes if node.pid is not None]
+
+    def wait_for_replay(self, nodes: Sequence[Server] | None = None, timeout: float = 60) -> None:
+        super().wait_for_replay(self.get_running_nodes() if nodes is None else nodes, timeout)
+
+    def wait_for_wal_level(self, level: str) -> None:
+        for node in self.get_running_nodes():
+            wait_until(lambda: node.get_wal_level() == level,
+                       f"effective_wal_level = {level} on {node.name}")
+
+    def verify_wal(self) -> None:
+        """Runs `walshift wal verify` for every node. Raises CommandError."""
+        for node in self.nodes:
+            run_command(self.binary, "wal", "verify", node.directory)
+
+    def find_aborts(self) -> list[str]:
+        """Describes each exit that was not requested, and each fatal log message."""
+        self._record_exits()
+        return self._unexpected_exits + [f"{node.name}: {line}" for node in self.nodes
+                                         for line in ABORT_PATTERN.findall(node.read_log())]
+
+    def _find_nodes(self, role: str) -> list[Node]:
+        status = self.get_status()
+        return [node for node in self.nodes if status[node.name]["role"] == role]
+
+    def _record_exits(self) -> None:
+        for node in self.nodes:
+            if node.pid is not None and not is_process_running(node.pid):
+                self._unexpected_exits.append(f"{node.name} (pid {node.pid}) exited unexpectedly")
+                node.pid = None

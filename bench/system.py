@@ -1,0 +1,83 @@
+"""Polling, subprocesses and port reservation."""
+
+import contextlib
+import os
+import random
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+PORT_BLOCK_SIZE = 64
+# Below Linux's ephemeral range, so that no outgoing connection takes a stopped node's port.
+PORT_BLOCKS = range(10000, 32000, PORT_BLOCK_SIZE)
+
+
+class CommandError(Exception):
+    """A subprocess failed."""
+
+
+def wait_until(condition: Callable[[], T | None], description: str = "the condition",
+               timeout: float = 60) -> T:
+    """Polls `condition` and returns its first true result. Raises TimeoutError."""
+    deadline = time.monotonic() + timeout
+    interval = 0.005
+    while not (result := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timed out after {timeout} s waiting for {description}")
+        time.sleep(interval)
+        interval = min(interval * 1.5, 0.1)
+    return result
+
+
+def run_command(*arguments: object, check: bool = True, timeout: float = 900,
+                **options: Any) -> subprocess.CompletedProcess[str]:
+    """Runs a program and captures its output. With `check`, a failure raises CommandError."""
+    command = [str(argument) for argument in arguments]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
+    if check and result.returncode != 0:
+        raise CommandError(f"{' '.join(command)} exited with status {result.returncode}:\n"
+                           f"{result.stdout[-2000:]}{result.stderr[-2000:]}")
+    return result
+
+
+def read_process_fields(pid: int) -> list[str]:
+    """Returns /proc/PID/stat from the state field on, or [] if the process does not exist."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except (FileNotFoundError, ProcessLookupError):
+        return []
+
+
+def is_process_running(pid: int) -> bool:
+    fields = read_process_fields(pid)
+    # The files of a zombie stay open until its last thread has exited.
+    return bool(fields) and (fields[0] not in "ZX" or int(fields[17]) > 1)
+
+
+def send_signal(pid: int, signal_number: int) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(pid, signal_number)
+
+
+@contextlib.contextmanager
+def reserve_ports() -> Iterator[int]:
+    """Yields the first of PORT_BLOCK_SIZE - 1 free loopback ports.
+
+    A listener on the block's remaining port keeps other processes from reserving the block.
+    """
+    for block_start in random.SystemRandom().sample(PORT_BLOCKS, len(PORT_BLOCKS)):
+        with contextlib.ExitStack() as stack:
+            try:
+                stack.enter_context(socket.create_server(("127.0.0.1", block_start)))
+                for port in range(block_start + 1, block_start + PORT_BLOCK_SIZE):
+                    socket.create_server(("127.0.0.1", port)).close()
+            except OSError:
+                continue
+            yield block_start + 1
+            return
+    raise OSError(f"no free block of {PORT_BLOCK_SIZE} ports in {PORT_BLOCKS}")
