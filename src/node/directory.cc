@@ -1,6 +1,9 @@
 #include "node/directory.h"
 
 #include "common/bytes.h"
+#include "common/log.h"
+#include "replication/reseed.h"
+#include "replication/vote_file.h"
 
 namespace walshift::node {
 namespace {
@@ -47,11 +50,38 @@ void write_control(const Path& directory, const Control& control) {
   write_state_file(directory / kControlFileName, kControlFormatVersion, payload);
 }
 
+void quarantine_data(const Path& directory) {
+  const File lock_file = lock_directory(directory);
+  const Path quarantine_directory = directory / "corrupt";
+  if (std::filesystem::exists(quarantine_directory)) {
+    throw Error(
+        sql_state::kDataCorrupted,
+        "data_directory is corrupt, and \"{}\" still holds the files of an earlier corruption",
+        quarantine_directory.native())
+        .with_hint("Check the disk, remove that directory, and start the node again.");
+  }
+  const Path temporary_directory = directory / "corrupt.tmp";
+  std::filesystem::create_directory(temporary_directory);
+  // The vote goes first: without it the node no longer trusts its disk, wherever a crash occurs.
+  for (const Path& path : {replication::get_vote_path(directory), directory / kControlFileName,
+                           get_store_directory(directory), get_wal_directory(directory)}) {
+    if (std::filesystem::exists(path)) {
+      std::filesystem::rename(path, temporary_directory / path.filename());
+      sync_directory(directory);
+    }
+  }
+  std::filesystem::rename(temporary_directory, quarantine_directory);
+  sync_directory(directory);
+  log_warning("moved the corrupt files to \"{}\"; recovering from the other members",
+              quarantine_directory.native());
+}
+
 Directory::Directory(Path path, uint64_t system_identifier, NodeId node_id)
     : path_(std::move(path)),
       system_identifier_(system_identifier),
       node_id_(node_id),
       lock_file_(lock_directory(path_)) {
+  replication::install_seed(path_);
   const std::optional<Control> control = read_control(path_);
   if (!control) {
     save_checkpoint({});

@@ -29,11 +29,15 @@ struct Control {
 std::optional<Control> read_control(const Path& directory);
 void write_control(const Path& directory, const Control& control);
 
+// Moves the vote, the control file, the row store and the WAL to the subdirectory "corrupt", which
+// only an operator removes. Throws XX001 if that exists already.
+void quarantine_data(const Path& directory);
+
 // A node's directory, locked against other processes while this object lives.
 class Directory {
  public:
-  // Creates the directory and its control file if they are missing. Throws 55006 if another process
-  // uses it, and 55000 if it belongs to another cluster or node.
+  // Creates the directory and its control file if they are missing, and installs a received seed.
+  // Throws 55006 if another process uses it, and 55000 if it belongs to another cluster or node.
   Directory(Path path, uint64_t system_identifier, NodeId node_id);
 
   Checkpoint load_checkpoint() const;

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "common/log.h"
+#include "wal/reader.h"
 
 namespace walshift::node {
 
@@ -43,6 +44,9 @@ replication::Options Node::make_replication_options() {
         sql_state::kDataCorrupted,
         "cannot recover from redo_lsn {}: the row store is at {} and the WAL spans {} to {}",
         format_lsn(redo_lsn), format_lsn(stored_lsn), format_lsn(oldest_lsn), format_lsn(end_lsn));
+  }
+  // Finds corruption now, while open_node can still replace the files, and not during replay.
+  for (wal::Reader reader(wal_, redo_lsn); reader.read_record(end_lsn);) {
   }
   replication::Options options = options_.replication;
   options.directory = options_.directory;
@@ -100,6 +104,27 @@ void Node::on_leadership_changed(const replication::Leadership& leadership) {
 
 void Node::on_message_received(NodeId, std::string_view payload) {
   slot_service_.on_message_received(payload);
+}
+
+// The checkpoint is read first, so the seed is what a crash of this node would leave.
+void Node::export_seed(const Path& output_directory, NodeId recipient_id) {
+  write_control(output_directory, {options_.replication.system_identifier, recipient_id,
+                                   directory_.load_checkpoint()});
+  store_->export_checkpoint(get_store_directory(output_directory));
+}
+
+std::unique_ptr<Node> open_node(const NodeOptions& options) {
+  try {
+    return std::make_unique<Node>(options);
+  } catch (const Error& error) {
+    // With fewer than three members, the others cannot elect a primary to recover from.
+    if (error.get_state() != sql_state::kDataCorrupted || options.replication.members.size() < 3) {
+      throw;
+    }
+    log_warning("{}", error.what());
+  }
+  quarantine_data(options.directory);
+  return std::make_unique<Node>(options);
 }
 
 }  // namespace walshift::node

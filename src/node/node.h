@@ -26,6 +26,9 @@ struct NodeOptions {
 
   // Called after get_writable_term has changed. Must not block.
   std::function<void()> on_writable_term_changed;
+
+  // Asks the owner to destroy the node and open it again, which installs a seed. Must not block.
+  std::function<void()> on_reopen_required = [] {};
 };
 
 // One member of a cluster, without its clients: the WAL, the tables, replication and the slots.
@@ -68,6 +71,8 @@ class Node final : private replication::Listener {
   void on_leadership_changed(const replication::Leadership& leadership) override;
   void on_peer_changed(const replication::PeerStatus&) override {}
   void on_message_received(NodeId sender_id, std::string_view payload) override;
+  void on_seed_received() override { options_.on_reopen_required(); }
+  void export_seed(const Path& output_directory, NodeId recipient_id) override;
 
   const NodeOptions options_;
   const Directory directory_;
@@ -82,5 +87,9 @@ class Node final : private replication::Listener {
   std::optional<Replayer> replayer_;
   std::optional<Checkpointer> checkpointer_;
 };
+
+// Constructs a Node. If its files are corrupt (XX001) and it has enough peers to recover from, it
+// quarantines them and starts empty.
+std::unique_ptr<Node> open_node(const NodeOptions& options);
 
 }  // namespace walshift::node

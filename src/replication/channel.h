@@ -11,7 +11,7 @@ namespace walshift::replication {
 // Returns the member of `options` with `id`. Throws F0000 if there is none.
 const Member& get_member(const Options& options, NodeId id);
 
-enum class ChannelPurpose : uint8_t { kControl, kWalStream };
+enum class ChannelPurpose : uint8_t { kControl, kWalStream, kSeed };
 
 // Appends to `output` a frame with `payload`.
 void append_frame(std::string& output, std::string_view payload);

@@ -5,8 +5,9 @@
 #include "common/crypto.h"
 #include "common/log.h"
 #include "replication/peer_network.h"
+#include "replication/receiver.h"
+#include "replication/reseed.h"
 #include "replication/vote_file.h"
-#include "replication/wal_stream.h"
 
 namespace walshift::replication {
 namespace {
@@ -74,7 +75,10 @@ class Replicator::Implementation final : private consensus::Environment {
             loop_, runtime::parse_address(get_member(options_, options_.node_id).peer_address)),
         network_(loop_, options_, incarnation_,
                  {std::bind_front(&Implementation::handle_connection_change, this),
-                  std::bind_front(&Implementation::handle_control_frame, this)}) {
+                  std::bind_front(&Implementation::handle_control_frame, this)}),
+        receiver_(loop_, options_, incarnation_, wal, listener,
+                  {std::bind_front(&consensus::Consensus::can_replicate, &consensus_),
+                   std::bind_front(&consensus::Consensus::advance_commit_lsn, &consensus_)}) {
     for (const consensus::MemberState& member : consensus_.get_members()) {
       if (member.id != options_.node_id) {
         status_.peers.push_back({.id = member.id});
@@ -190,10 +194,20 @@ class Replicator::Implementation final : private consensus::Environment {
           return network_.serve_channel(std::move(*channel));
         case ChannelPurpose::kWalStream:
           return send_wal_stream(*channel, wal_, commit_watermark_, options_.election_timeout);
+        case ChannelPurpose::kSeed:
+          check_caught_up();
+          return send_seed(*channel, options_, wal_, commit_watermark_, listener_);
       }
     } catch (const Error& error) {
       handshake_count_ -= channel ? 0 : 1;
       accept_failure_log_.report_failure(fmt::format("peer connection from {}", host), error);
+    }
+  }
+
+  void check_caught_up() const {
+    if (catch_up_lsn_ == kInvalidLsn || commit_watermark_.get_lsn() < catch_up_lsn_) {
+      throw Error(sql_state::kCannotConnectNow,
+                  "cannot send a seed before this node has caught up");
     }
   }
 
@@ -236,7 +250,10 @@ class Replicator::Implementation final : private consensus::Environment {
     const NodeId upstream_id = consensus_.get_upstream_id();
     const bool has_leadership_changed = leadership != status_.leadership;
     if (has_leadership_changed || upstream_id != status_.upstream_id) {
-      restart_receiver(upstream_id);
+      if (upstream_id != kNoNode) {
+        log_info("upstream is {}", get_member(options_, upstream_id).name);
+      }
+      receiver_.restart_stream(upstream_id, leadership.primary_id);
     }
     publish_status(leadership, upstream_id);
     catch_up_lsn_.store(consensus_.get_catch_up_lsn(), std::memory_order_release);
@@ -280,36 +297,6 @@ class Replicator::Implementation final : private consensus::Environment {
                            std::min(commit_lsn - needed_lsn, options_.max_peer_wal_keep_size));
   }
 
-  void restart_receiver(NodeId upstream_id) {
-    if (const auto previous_task = std::exchange(receiver_task_, nullptr)) {
-      previous_task->interrupt(
-          Error(sql_state::kAdminShutdown, "WAL receiver was replaced").mark_fatal());
-    }
-    if (upstream_id != kNoNode) {
-      receiver_task_ = loop_.spawn([this, upstream_id] { run_receiver(upstream_id); });
-    }
-  }
-
-  void run_receiver(NodeId upstream_id) {
-    const std::string& upstream_name = get_member(options_, upstream_id).name;
-    log_info("streaming WAL from {}", upstream_name);
-    const ReceiverCallbacks callbacks{
-        [this](wal::LogPosition end) { return consensus_.can_replicate(end); },
-        [this](Lsn commit_lsn) { consensus_.advance_commit_lsn(commit_lsn); }};
-    FailureLog failure_log;
-    while (true) {
-      try {
-        Channel channel = Channel::connect(loop_, options_, incarnation_, upstream_id,
-                                           ChannelPurpose::kWalStream);
-        receive_wal_stream(channel, wal_, callbacks, options_.election_timeout);
-        runtime::sleep_for(options_.election_timeout);
-      } catch (const Error& error) {
-        failure_log.report_failure(fmt::format("WAL stream from \"{}\"", upstream_name), error);
-      }
-      runtime::sleep_for(options_.heartbeat_interval / 4);
-    }
-  }
-
   const Options options_;
   const Incarnation incarnation_ = generate_incarnation();
   wal::Wal& wal_;
@@ -330,8 +317,8 @@ class Replicator::Implementation final : private consensus::Environment {
   runtime::EventLoop loop_{"replication"};
   runtime::Listener socket_listener_;
   PeerNetwork network_;
+  Receiver receiver_;
   std::shared_ptr<runtime::Task> timer_task_;
-  std::shared_ptr<runtime::Task> receiver_task_;
   TimePoint timer_deadline_ = consensus::kNever;  // When timer_task_ wakes by itself.
   Lsn handled_flush_lsn_ = kInvalidLsn;
   size_t handshake_count_ = 0;

@@ -36,6 +36,7 @@ struct Options {
   Duration heartbeat_interval = 100ms;
   Duration election_timeout = 1200ms;
   uint64_t max_peer_wal_keep_size = uint64_t{4} << 30;  // Retained for members that lag.
+  uint64_t max_seed_rate = uint64_t{256} << 20;  // Bytes per second to a member that reseeds.
 };
 
 struct Leadership {
@@ -79,6 +80,14 @@ class Listener {
   virtual void on_peer_changed(const PeerStatus& peer) = 0;
 
   virtual void on_message_received(NodeId sender_id, std::string_view payload) = 0;
+
+  // A seed is ready (reseed.h). The node receives no WAL until it is closed and opened again.
+  virtual void on_seed_received() = 0;
+
+  // Writes into the empty `output_directory`, laid out like a node's directory, the files from
+  // which `recipient_id` can recover with this node's retained WAL. Unlike the callbacks, it runs
+  // on the I/O pool, possibly concurrently, and may block and throw.
+  virtual void export_seed(const Path& output_directory, NodeId recipient_id) = 0;
 };
 
 // Elects the primary and keeps the local WAL a copy of the primary's. It starts and ends the

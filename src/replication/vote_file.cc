@@ -3,13 +3,12 @@
 namespace walshift::replication {
 namespace {
 
-constexpr std::string_view kFileName = "vote";
 constexpr uint32_t kFormatVersion = 1;
 
 }  // namespace
 
 consensus::DurableState load_vote_file(const Path& directory) {
-  const auto payload = read_state_file(directory / kFileName, kFormatVersion);
+  const auto payload = read_state_file(get_vote_path(directory), kFormatVersion);
   if (!payload) {
     return {};
   }
@@ -23,7 +22,7 @@ void save_vote_file(const Path& directory, const consensus::DurableState& state)
   writer.write_fixed(state.term);
   writer.write_fixed(state.voted_for);
   writer.write_fixed(state.is_recovering);
-  write_state_file(directory / kFileName, kFormatVersion, payload);
+  write_state_file(get_vote_path(directory), kFormatVersion, payload);
 }
 
 }  // namespace walshift::replication

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -19,6 +20,7 @@ namespace walshift::server {
 namespace {
 
 constexpr size_t kSaltSize = 16;
+constexpr int kReopenSignal = SIGUSR1;
 
 // Returns the signals that stop the server. Threads that start later inherit the mask.
 sigset_t configure_process() {
@@ -26,6 +28,7 @@ sigset_t configure_process() {
   sigemptyset(&stop_signals);
   sigaddset(&stop_signals, SIGTERM);
   sigaddset(&stop_signals, SIGINT);
+  sigaddset(&stop_signals, kReopenSignal);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGHUP, SIG_IGN);
@@ -83,19 +86,18 @@ void disconnect_demoted_sessions(const SessionRegistry& sessions, Term writable_
   });
 }
 
-}  // namespace
-
-void run_server(const Configuration& configuration) {
-  const sigset_t stop_signals = configure_process();
+// Returns the signal that stopped the node.
+int serve_until_signal(const Configuration& configuration, const sigset_t& stop_signals) {
   const Settings settings = make_settings(configuration);
   SessionRegistry sessions(settings.get_number(Setting::kMaxConnections));
 
-  std::optional<node::Node> node;
+  std::unique_ptr<node::Node> node;
   node::NodeOptions node_options = make_node_options(configuration, settings);
   node_options.on_writable_term_changed = [&] {
     disconnect_demoted_sessions(sessions, node->get_writable_term());
   };
-  node.emplace(std::move(node_options));
+  node_options.on_reopen_required = [] { kill(getpid(), kReopenSignal); };
+  node = node::open_node(node_options);
 
   sql::Engine engine;
   register_administration_functions(engine.get_functions());
@@ -120,6 +122,16 @@ void run_server(const Configuration& configuration) {
   int signal_number = 0;
   sigwait(&stop_signals, &signal_number);
   log_info("received signal {}; shutting down", signal_number);
+  return signal_number;
+}
+
+}  // namespace
+
+void run_server(const Configuration& configuration) {
+  const sigset_t stop_signals = configure_process();
+  while (serve_until_signal(configuration, stop_signals) == kReopenSignal) {
+    log_info("reopening the node");
+  }
 }
 
 }  // namespace walshift::server

@@ -55,9 +55,26 @@ void SimulatedCluster::Node::publish_commit_lsn(Lsn commit_lsn) {
   for (; SimulatedDisk::kFirstLsn + committed_count < commit_lsn; ++committed_count) {
     if (committed_count == committed_terms.size()) {
       committed_terms.push_back(disk.record_terms[committed_count]);
+      cluster_.check_electable_nodes();
     }
     ASSERT_EQ(disk.record_terms[committed_count], committed_terms[committed_count])
         << "node " << id << " committed a different record at index " << committed_count;
+  }
+}
+
+// Fails at the commit itself; the fault sequence that would expose the loss is too rare to sample.
+void SimulatedCluster::check_electable_nodes() const {
+  const size_t index = committed_terms_.size() - 1;
+  for (const Node& candidate : nodes_) {
+    const std::vector<Term>& terms = candidate.disk.record_terms;
+    if (index >= terms.size() || terms[index] != committed_terms_[index]) {
+      const size_t vote_count = std::ranges::count_if(nodes_, [&](const Node& voter) {
+        return !voter.disk.state.is_recovering &&
+               voter.get_flush_position() <= candidate.get_insert_position();
+      });
+      EXPECT_LT(vote_count, get_election_quorum(nodes_.size()))
+          << "node " << candidate.id << " is electable without the record at index " << index;
+    }
   }
 }
 

@@ -85,6 +85,7 @@ class SimulatedCluster {
     std::function<void(Node& recipient)> deliver;
   };
 
+  void check_electable_nodes() const;
   void run_step();
   void stream_records(Node& node);
   void transmit(const Delivery& delivery);

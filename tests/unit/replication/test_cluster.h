@@ -2,10 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <deque>
 
 #include "replication/replicator.h"
-#include "runtime/socket.h"
+#include "replication/reseed.h"
 #include "tests/unit/common/test_support.h"
 #include "wal/reader.h"
 
@@ -33,6 +34,7 @@ class TestNode final : public Listener {
 
   void start() {
     std::filesystem::create_directories(options.directory);
+    install_seed(options.directory);
     wal =
         std::make_unique<wal::Wal>(wal::WalOptions{options.directory / "wal", 64 << 10, 64 << 10});
     replicator = std::make_unique<Replicator>(options, *wal, *this);
@@ -80,9 +82,14 @@ class TestNode final : public Listener {
   Options options;
   std::unique_ptr<wal::Wal> wal;
   std::unique_ptr<Replicator> replicator;
+  std::atomic<bool> has_received_seed = false;
 
  private:
   void on_leadership_changed(const Leadership&) override {}
+  void on_seed_received() override { has_received_seed = true; }
+  void export_seed(const Path& output_directory, NodeId) override {
+    std::filesystem::copy(options.directory / "store", output_directory / "store");
+  }
   void on_peer_changed(const PeerStatus&) override {}
   void on_message_received(NodeId sender_id, std::string_view payload) override {
     const std::lock_guard lock(mutex_);

@@ -1,0 +1,89 @@
+#include "replication/receiver.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "replication/reseed.h"
+
+namespace walshift::replication {
+namespace {
+
+// Only another attempt with the same source can reuse a partial download.
+constexpr int kSeedAttemptsPerSource = 3;
+
+}  // namespace
+
+Receiver::Receiver(runtime::EventLoop& loop, const Options& options, Incarnation incarnation,
+                   wal::Wal& wal, Listener& listener, ReceiverCallbacks callbacks)
+    : loop_(loop),
+      options_(options),
+      incarnation_(incarnation),
+      wal_(wal),
+      listener_(listener),
+      callbacks_(std::move(callbacks)) {}
+
+void Receiver::restart_stream(NodeId upstream_id, NodeId primary_id) {
+  upstream_id_ = upstream_id;
+  primary_id_ = primary_id;
+  if (const auto previous_task = std::exchange(stream_task_, nullptr)) {
+    previous_task->interrupt(
+        Error(sql_state::kAdminShutdown, "WAL stream was replaced").mark_fatal());
+  }
+  if (upstream_id != kNoNode && !is_reseeding_) {
+    stream_task_ = loop_.spawn([this] { run_stream(); });
+  }
+}
+
+void Receiver::run_stream() {
+  FailureLog failure_log;
+  while (true) {
+    try {
+      receive_from(upstream_id_);
+      if (upstream_id_ != primary_id_) {
+        receive_from(primary_id_);
+      }
+      break;
+    } catch (const Error& error) {
+      failure_log.report_failure("receiving WAL", error);
+    }
+    runtime::sleep_for(options_.heartbeat_interval / 4);
+  }
+  is_reseeding_ = true;
+  loop_.spawn([this] { run_reseed(); });
+}
+
+void Receiver::receive_from(NodeId source_id) {
+  runtime::check_interrupts();  // If this task has been replaced, `source_id` may be kNoNode.
+  Channel channel =
+      Channel::connect(loop_, options_, incarnation_, source_id, ChannelPurpose::kWalStream);
+  receive_wal_stream(channel, wal_, callbacks_, options_.election_timeout);
+}
+
+void Receiver::run_reseed() {
+  std::vector<Member> sources = options_.members;
+  std::erase_if(sources, [&](const Member& member) { return member.id == options_.node_id; });
+  // The primary comes last, to keep the load off it.
+  std::ranges::partition(sources, [&](const Member& member) { return member.id != primary_id_; });
+  for (const Member& source : sources) {
+    FailureLog failure_log;
+    const Lsn end_lsn = wal_.get_insert_position().lsn;
+    log_info("the WAL at {} is no longer available; reseeding from {}", format_lsn(end_lsn),
+             source.name);
+    for (int attempt = 0; attempt < kSeedAttemptsPerSource; ++attempt) {
+      try {
+        Channel channel =
+            Channel::connect(loop_, options_, incarnation_, source.id, ChannelPurpose::kSeed);
+        receive_seed(channel, options_.directory, end_lsn);
+        listener_.on_seed_received();
+        return;
+      } catch (const Error& error) {
+        failure_log.report_failure("reseeding", error);
+      }
+      runtime::sleep_for(options_.election_timeout / 4);
+    }
+  }
+  is_reseeding_ = false;
+  restart_stream(upstream_id_, primary_id_);
+}
+
+}  // namespace walshift::replication

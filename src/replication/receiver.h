@@ -1,0 +1,36 @@
+#pragma once
+
+#include "replication/wal_stream.h"
+
+namespace walshift::replication {
+
+// Keeps a standby's WAL stream open, and reseeds the node when the WAL that it needs is gone. Use
+// it only on the thread of its event loop, and stop that loop before destroying it.
+class Receiver {
+ public:
+  // The referenced objects must outlive the Receiver.
+  Receiver(runtime::EventLoop& loop, const Options& options, Incarnation incarnation, wal::Wal& wal,
+           Listener& listener, ReceiverCallbacks callbacks);
+
+  // Ends the current stream and, unless `upstream_id` is kNoNode, starts another. A reseed
+  // continues, because it copies only committed data.
+  void restart_stream(NodeId upstream_id, NodeId primary_id);
+
+ private:
+  void run_stream();
+  void receive_from(NodeId source_id);
+  void run_reseed();
+
+  runtime::EventLoop& loop_;
+  const Options& options_;
+  const Incarnation incarnation_;
+  wal::Wal& wal_;
+  Listener& listener_;
+  const ReceiverCallbacks callbacks_;
+  NodeId upstream_id_ = kNoNode;
+  NodeId primary_id_ = kNoNode;
+  std::shared_ptr<runtime::Task> stream_task_;
+  bool is_reseeding_ = false;
+};
+
+}  // namespace walshift::replication

@@ -1,0 +1,282 @@
+// The source sends a manifest. For each file, the recipient sends the checksums of the chunks that
+// it has, and the source sends a frame per chunk, empty where the checksum matches. WAL batches
+// follow, and an empty frame ends the seed.
+
+#include "replication/reseed.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <map>
+
+#include "common/check.h"
+#include "common/checksum.h"
+#include "common/log.h"
+
+namespace walshift::replication {
+namespace {
+
+namespace fs = std::filesystem;
+using runtime::run_blocking;
+
+constexpr std::string_view kExportDirectory = "seed.export";
+constexpr std::string_view kPartialSeedDirectory = "seed.partial";
+constexpr std::string_view kCompleteSeedDirectory = "seed";
+constexpr size_t kChunkSize = size_t{1} << 20;
+// Covers a flush of the source's row store and a sync of the recipient's largest file.
+constexpr Duration kIdleTimeout = 60s;
+
+struct Manifest {
+  Lsn start_lsn = kInvalidLsn;
+  wal::TermHistory history;
+  std::map<Path, uint64_t> file_sizes;  // By relative path.
+};
+
+std::string encode_manifest(const Manifest& manifest) {
+  std::string bytes;
+  ByteWriter writer(bytes);
+  writer.write_fixed(manifest.start_lsn);
+  manifest.history.encode(writer);
+  for (const auto& [path, size] : manifest.file_sizes) {
+    writer.write_string(path.native());
+    writer.write_varint(size);
+  }
+  return bytes;
+}
+
+Manifest decode_manifest(std::string_view bytes) {
+  ByteReader reader(bytes, sql_state::kProtocolViolation);
+  Manifest manifest{reader.read_fixed<Lsn>(), wal::TermHistory::decode(reader)};
+  while (!reader.is_at_end()) {
+    const Path path = reader.read_string();
+    if (path.is_absolute() || std::ranges::count(path, Path("..")) > 0) {
+      throw Error(sql_state::kProtocolViolation, "seed file \"{}\" is outside the seed directory",
+                  path.native());
+    }
+    manifest.file_sizes[path] = reader.read_varint();
+  }
+  return manifest;
+}
+
+// Runs `function` on the I/O pool, and reports a std::filesystem failure as 58030.
+void run_file_operation(const std::function<void()>& function) {
+  try {
+    run_blocking(function);
+  } catch (const fs::filesystem_error& error) {
+    throw Error(sql_state::kIoError, "{}", error.what());
+  }
+}
+
+std::map<Path, uint64_t> list_file_sizes(const Path& directory) {
+  std::map<Path, uint64_t> file_sizes;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(directory)) {
+    if (entry.is_regular_file()) {
+      file_sizes[entry.path().lexically_relative(directory)] = entry.file_size();
+    }
+  }
+  return file_sizes;
+}
+
+// Returns the checksum of the chunk.
+uint64_t read_chunk(const File& file, uint64_t offset, std::string& chunk) {
+  runtime::check_interrupts();
+  uint64_t checksum = 0;
+  run_blocking([&] {
+    chunk.resize(kChunkSize);
+    chunk.resize(file.read_at(offset, chunk.data(), chunk.size()));
+    checksum = compute_checksum(chunk);
+  });
+  return checksum;
+}
+
+class SeedSender {
+ public:
+  SeedSender(Channel& channel, const Options& options, const wal::Wal& wal)
+      : channel_(channel),
+        options_(options),
+        wal_(wal),
+        initial_end_lsn_(wal.get_insert_watermark().get_lsn()) {}
+
+  void send_file(const Path& path, uint64_t size) {
+    const File file(path, File::Mode::kRead);
+    ByteReader checksums(channel_.read_frame(kIdleTimeout), sql_state::kProtocolViolation);
+    std::string chunk;
+    for (uint64_t offset = 0; offset < size; offset += kChunkSize) {
+      const uint64_t checksum = read_chunk(file, offset, chunk);
+      const bool is_present =
+          !checksums.is_at_end() && checksums.read_fixed<uint64_t>() == checksum;
+      send_throttled(is_present ? std::string_view() : chunk);
+    }
+  }
+
+  void send_wal(wal::RetentionHold& hold, const runtime::Watermark& commit_watermark) {
+    const Lsn end_lsn = commit_watermark.get_lsn();
+    while (hold.get_lsn() < end_lsn) {
+      const wal::Batch batch = wal_.read_batch(hold.get_lsn(), end_lsn, kChunkSize);
+      send_throttled(batch.bytes);
+      hold.advance_to(batch.get_end_lsn());
+    }
+    send_throttled({});
+  }
+
+  // Caps the retention hold: the WAL written during the transfer may use half of the free space.
+  void check_disk_space() const {
+    const uint64_t available_size = fs::space(options_.directory).available;
+    if (wal_.get_insert_watermark().get_lsn() > initial_end_lsn_ + available_size) {
+      throw Error(sql_state::kDiskFull,
+                  "the WAL retained for the seed exceeds the available disk space of {} bytes",
+                  available_size);
+    }
+  }
+
+ private:
+  void send_throttled(std::string_view bytes) {
+    const TimePoint next_send_time =
+        make_deadline(std::chrono::microseconds(bytes.size() * 1'000'000 / options_.max_seed_rate));
+    channel_.write_frame({}, bytes, kIdleTimeout);
+    runtime::Task::get_current().yield();
+    runtime::sleep_for(next_send_time - get_monotonic_time());
+  }
+
+  Channel& channel_;
+  const Options& options_;
+  const wal::Wal& wal_;
+  const Lsn initial_end_lsn_;
+};
+
+// Returns the number of bytes that were already present.
+uint64_t receive_file(Channel& channel, const Path& path, uint64_t size) {
+  std::optional<File> file;
+  run_file_operation([&] {
+    fs::create_directories(path.parent_path());
+    file.emplace(path, File::Mode::kReadWrite);
+    file->truncate(std::min(size, file->get_size()));
+  });
+  std::string checksums;
+  std::string existing_chunk;
+  for (uint64_t offset = 0; offset < file->get_size(); offset += kChunkSize) {
+    ByteWriter(checksums).write_fixed(read_chunk(*file, offset, existing_chunk));
+  }
+  channel.write_frame({}, checksums, kIdleTimeout);
+  uint64_t received_size = 0;
+  for (uint64_t offset = 0; offset < size; offset += kChunkSize) {
+    runtime::check_interrupts();
+    const std::string_view chunk = channel.read_frame(kIdleTimeout);
+    run_blocking([&] { file->write_at(offset, chunk); });
+    received_size += chunk.size();
+  }
+  run_blocking([&] {
+    file->sync();
+    sync_directory(path.parent_path());
+  });
+  return size - received_size;
+}
+
+// Returns the end of the received WAL.
+Lsn receive_wal(Channel& channel, const Path& wal_directory, const Manifest& manifest) {
+  std::optional<wal::Wal> wal;
+  const absl::Cleanup wal_closer = [&] { run_blocking([&] { wal.reset(); }); };
+  run_file_operation([&] {
+    fs::remove_all(wal_directory);
+    wal::Wal::initialize(wal_directory, manifest.start_lsn, manifest.history);
+    wal.emplace(wal::WalOptions{.directory = wal_directory, .tail_cache_size = 0});
+  });
+  while (true) {
+    runtime::check_interrupts();
+    const wal::LogPosition end = wal->get_insert_position();
+    const std::string_view records = channel.read_frame(kIdleTimeout);
+    wal->get_flush_watermark().wait_for(end.lsn);
+    if (records.empty()) {
+      return end.lsn;
+    }
+    const bool is_appended = wal->append_replicated(end, records);
+    WALSHIFT_CHECK(is_appended);
+  }
+}
+
+}  // namespace
+
+void send_seed(Channel& channel, const Options& options, wal::Wal& wal,
+               const runtime::Watermark& commit_watermark, Listener& listener) {
+  std::unique_ptr<wal::RetentionHold> hold;
+  while (!hold) {  // A checkpoint can remove the oldest segment between the two calls.
+    hold = wal.get_retention().acquire_hold(wal::HolderKind::kBaseBackup,
+                                            get_member(options, channel.get_peer_id()).name,
+                                            wal.get_retention().get_oldest_lsn());
+  }
+  static std::atomic<uint64_t> export_count = 0;
+  const Path output_directory =
+      options.directory / kExportDirectory / std::to_string(++export_count);
+  const absl::Cleanup export_remover = [&] {
+    std::error_code error;  // install_seed removes what remains.
+    run_blocking([&] { fs::remove_all(output_directory, error); });
+  };
+  Manifest manifest{hold->get_lsn(), wal.get_term_history()};
+  run_file_operation([&] {
+    fs::create_directories(output_directory);
+    listener.export_seed(output_directory, channel.get_peer_id());
+    manifest.file_sizes = list_file_sizes(output_directory);
+  });
+  channel.write_frame({}, encode_manifest(manifest), kIdleTimeout);
+  SeedSender sender(channel, options, wal);
+  for (const auto& [relative_path, size] : manifest.file_sizes) {
+    const Path path = output_directory / relative_path;
+    sender.send_file(path, size);
+    run_file_operation([&] {
+      fs::remove(path);
+      sender.check_disk_space();
+    });
+  }
+  sender.send_wal(*hold, commit_watermark);
+}
+
+void receive_seed(Channel& channel, const Path& directory, Lsn minimum_end_lsn) {
+  const Manifest manifest = decode_manifest(channel.read_frame(kIdleTimeout));
+  const Path seed_directory = directory / kPartialSeedDirectory;
+  run_file_operation([&] {
+    fs::create_directories(seed_directory);
+    for (const auto& [path, size] : list_file_sizes(seed_directory)) {
+      if (!manifest.file_sizes.contains(path)) {
+        fs::remove(seed_directory / path);
+      }
+    }
+  });
+  uint64_t reused_size = 0;
+  for (const auto& [path, size] : manifest.file_sizes) {
+    reused_size += receive_file(channel, seed_directory / path, size);
+  }
+  const Lsn end_lsn = receive_wal(channel, seed_directory / "wal", manifest);
+  // A shorter log would forget records that this node has acknowledged.
+  if (end_lsn < minimum_end_lsn) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "the seed ends at {}, before the end of the local WAL at {}", format_lsn(end_lsn),
+                format_lsn(minimum_end_lsn));
+  }
+  run_file_operation([&] {
+    fs::rename(seed_directory, directory / kCompleteSeedDirectory);
+    sync_directory(directory);
+  });
+  log_info("received a seed of {} files ({} bytes reused) and the WAL from {} to {}",
+           manifest.file_sizes.size(), reused_size, format_lsn(manifest.start_lsn),
+           format_lsn(end_lsn));
+}
+
+void install_seed(const Path& directory) {
+  fs::remove_all(directory / kExportDirectory);
+  const Path seed_directory = directory / kCompleteSeedDirectory;
+  if (!fs::exists(seed_directory)) {
+    return;
+  }
+  const std::vector<Path> sources(fs::directory_iterator(seed_directory), {});
+  for (const Path& source : sources) {
+    fs::remove_all(directory / source.filename());
+    fs::rename(source, directory / source.filename());
+    sync_directory(directory);
+    runtime::pause_at_injection_point("seed_during_install");
+  }
+  fs::remove(seed_directory);
+  sync_directory(directory);
+  log_info("installed the seed");
+}
+
+}  // namespace walshift::replication

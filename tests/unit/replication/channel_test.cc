@@ -1,0 +1,88 @@
+#include "replication/channel.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+
+#include "tests/unit/common/test_support.h"
+
+namespace walshift::replication {
+namespace {
+
+class ChannelTest : public testing::Test {
+ protected:
+  ChannelTest() {
+    const std::string peer_address = runtime::format_address(address);
+    server_options = {1, {{1, "node1", peer_address}, {2, "node2", peer_address}}, 7, "secret"};
+    client_options = server_options;
+    client_options.node_id = 2;
+  }
+
+  // Returns the SQLSTATE with which the server's handshake and first read end.
+  SqlState run_handshake(const std::function<void()>& run_client) {
+    std::promise<SqlState> server_state;
+    loop.spawn([&] {
+      server_state.set_value(capture_sql_state([&] {
+        Channel channel = Channel::accept(listener.accept(loop), server_options, 11);
+        EXPECT_EQ(channel.get_peer_incarnation(), 22);
+        EXPECT_EQ(channel.read_frame(10s), "header body");
+      }));
+    });
+    loop.spawn([&] { capture_sql_state(run_client); });
+    const SqlState state = server_state.get_future().get();
+    loop.stop();
+    return state;
+  }
+
+  SqlState connect_as_member() {
+    return run_handshake([&] {
+      Channel::connect(loop, client_options, 22, 1, ChannelPurpose::kControl)
+          .write_frame("header ", "body", 10s);
+    });
+  }
+
+  SqlState send_raw_bytes(std::string_view bytes) {
+    return run_handshake([&] {
+      runtime::Socket socket = runtime::Socket::connect(loop, address, kNoDeadline);
+      socket.write_all(bytes);
+      runtime::sleep_for(1h);
+    });
+  }
+
+  runtime::EventLoop loop{"test"};
+  runtime::Listener listener{loop, {"127.0.0.1", 0}};
+  const runtime::Address address{"127.0.0.1", listener.get_port()};
+  Options server_options;
+  Options client_options;
+};
+
+TEST_F(ChannelTest, AcceptsAMember) {
+  EXPECT_EQ(connect_as_member(), sql_state::kSuccessfulCompletion);
+}
+
+TEST_F(ChannelTest, RefusesAnotherSecret) {
+  client_options.peer_secret = "other";
+  EXPECT_EQ(connect_as_member(), sql_state::kInvalidAuthorizationSpecification);
+}
+
+TEST_F(ChannelTest, RefusesAnotherCluster) {
+  client_options.system_identifier = 8;
+  EXPECT_EQ(connect_as_member(), sql_state::kInvalidAuthorizationSpecification);
+}
+
+TEST_F(ChannelTest, RefusesAnUnknownNodeId) {
+  client_options.node_id = 3;
+  EXPECT_EQ(connect_as_member(), sql_state::kInvalidAuthorizationSpecification);
+}
+
+TEST_F(ChannelTest, RefusesAnotherProtocol) {
+  EXPECT_EQ(send_raw_bytes("GET / HTTP/1.1\r\n\r\n"), sql_state::kProtocolViolation);
+}
+
+TEST_F(ChannelTest, ClosesAStalledHandshake) {
+  server_options.election_timeout = 50ms;
+  EXPECT_EQ(send_raw_bytes("x"), sql_state::kConnectionFailure);
+}
+
+}  // namespace
+}  // namespace walshift::replication
