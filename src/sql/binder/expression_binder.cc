@@ -62,11 +62,28 @@ std::vector<OutputColumn> expand_star(const Node& fields, const Scope& scope) {
   return qualifier.empty() ? scope.list_columns() : scope.get_relation(qualifier).columns;
 }
 
-Expression make_whole_row(std::vector<OutputColumn> columns, const Scope& scope) {
+Expression make_whole_row(const ScopeRelation& relation, const Scope& scope) {
   if (!scope.clause.allows_whole_rows) {
     throw_unsupported(fmt::format("a whole-row reference in {}", scope.clause.name));
   }
-  return make_record(std::move(columns));
+  if (relation.is_scalar) {
+    return relation.columns[0].expression;
+  }
+  Expression record = make_record(relation.columns);
+  if (!relation.is_null_extended) {
+    return record;
+  }
+  // Only a NOT NULL column distinguishes a missing row from a row of NULLs.
+  if (!relation.not_null_column_index) {
+    throw_unsupported(fmt::format(
+        "a whole-row reference to outer-joined \"{}\" without a NOT NULL column", relation.name));
+  }
+  Expression result =
+      make_expression(ExpressionKind::kCase, record.type,
+                      make_is_null(relation.columns[*relation.not_null_column_index].expression),
+                      make_constant(record.type), record);
+  result.record_fields = record.record_fields;
+  return result;
 }
 
 OutputColumn resolve_column_reference(const Node& node, Scope& scope) {
@@ -77,7 +94,7 @@ OutputColumn resolve_column_reference(const Node& node, Scope& scope) {
   const auto qualifier = std::span(names).first(names.size() - 1);
   const std::string& name = names.back();
   if (ends_with_star(node["fields"])) {
-    return {make_whole_row(expand_star(node["fields"], scope), scope)};
+    return {make_whole_row(scope.get_relation(qualifier), scope)};
   }
   if (const OutputColumn* column =
           qualifier.empty() ? scope.find_column(name)
@@ -85,7 +102,7 @@ OutputColumn resolve_column_reference(const Node& node, Scope& scope) {
     return *column;
   }
   if (const ScopeRelation* relation = qualifier.empty() ? scope.find_relation(names) : nullptr) {
-    return {make_whole_row(relation->columns, scope), name};
+    return {make_whole_row(*relation, scope), name};
   }
   for (const std::string_view system_name : {"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}) {
     if (name == system_name) {

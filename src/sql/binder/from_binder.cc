@@ -105,6 +105,12 @@ std::optional<FromItem> find_catalog_relation(ScopeRelation& relation, Scope& sc
   }
   FromItem item{.table = environment.catalog.get_tables().at(match.table->oid)};
   relation.columns = allocate_table_row(*item.table, item.variables, scope);
+  for (size_t index = 0; index < relation.columns.size() && !relation.not_null_column_index;
+       ++index) {
+    if (item.table->get_column(relation.columns[index].attnum).is_not_null) {
+      relation.not_null_column_index = index;
+    }
+  }
   if (std::ranges::count(scope.state.tables, item.table) == 0) {
     scope.state.tables.push_back(item.table);
   }
@@ -164,6 +170,7 @@ FromItem bind_function_item(const Node& node, Scope& scope) {
     relation.columns.push_back({make_constant(types::kInt8), "ordinality"});
   }
   item.variables = scope.allocate_columns(relation.columns);
+  relation.is_scalar = relation.columns.size() == 1;
   for (RowFunction& function : item.functions) {
     function.variables.first += item.variables.first;
   }
@@ -265,6 +272,11 @@ FromItem bind_join(const Node& node, Scope& scope) {
 
   const ScopedValue visibility(scope.first_visible_relation, left_index);
   join.condition = bind_clause(node["quals"], {"JOIN/ON"}, scope);
+  for (size_t index = left_index; index < scope.relations.size(); ++index) {
+    scope.relations[index].is_null_extended |=
+        join.join_kind == JoinKind::kFull ||
+        join.join_kind == (index < right_index ? JoinKind::kRight : JoinKind::kLeft);
+  }
   if (node["usingClause"] || node["isNatural"] || node["alias"]) {
     add_join_relation(node, left_index, right_index, join, scope);
   }
@@ -291,18 +303,21 @@ FromItem bind_from_item(const Node& node, Scope& scope) {
 std::optional<FromItem> bind_from_clause(const Node& list, Scope& scope) {
   std::optional<FromItem> from;
   for (const Node& node : list) {
-    FromItem item = bind_from_item(node, scope);
-    if (!from) {
-      from = std::move(item);
-      continue;
-    }
-    scope.count_join();
-    FromItem join{.kind = FromKind::kJoin};
-    join.children.push_back(std::move(*from));
-    join.children.push_back(std::move(item));
-    from = std::move(join);
+    append_from_item(from, bind_from_item(node, scope), scope);
   }
   return from;
+}
+
+void append_from_item(std::optional<FromItem>& from, FromItem item, Scope& scope) {
+  if (!from) {
+    from = std::move(item);
+    return;
+  }
+  scope.count_join();
+  FromItem join{.kind = FromKind::kJoin};
+  join.children.push_back(std::move(*from));
+  join.children.push_back(std::move(item));
+  from = std::move(join);
 }
 
 void apply_column_aliases(const Node& aliases, std::string_view relation_name,

@@ -99,15 +99,32 @@ Expression make_result_reference(const Expression& call, VariableIndex variable)
   return {.kind = ExpressionKind::kVariable, .type = call.type, .index = variable};
 }
 
-bool are_aggregates_equal(const AggregateCall& left, const AggregateCall& right) {
-  return are_expressions_equal(left.call, right.call) && left.is_distinct == right.is_distinct &&
-         left.filter.has_value() == right.filter.has_value() &&
-         (!left.filter || are_expressions_equal(*left.filter, *right.filter)) &&
+bool are_optional_expressions_equal(const std::optional<Expression>& left,
+                                    const std::optional<Expression>& right) {
+  return left && right ? are_expressions_equal(*left, *right) : !left && !right;
+}
+
+// Compares the members that AggregateCall and WindowCall have in common.
+template <typename Call>
+bool are_calls_equal(const Call& left, const Call& right) {
+  return are_expressions_equal(left.call, right.call) &&
+         are_optional_expressions_equal(left.filter, right.filter) &&
          std::ranges::equal(left.order_by, right.order_by, [](auto& first, auto& second) {
            return first.is_descending == second.is_descending &&
                   first.nulls_first == second.nulls_first &&
                   are_expressions_equal(first.expression, second.expression);
          });
+}
+
+bool are_windows_equal(const WindowCall& left, const WindowCall& right) {
+  const auto are_bounds_equal = [](const FrameBound& first, const FrameBound& second) {
+    return first.kind == second.kind && are_optional_expressions_equal(first.offset, second.offset);
+  };
+  return left.function == right.function && are_calls_equal(left, right) &&
+         std::ranges::equal(left.partition_by, right.partition_by, are_expressions_equal) &&
+         left.is_rows_mode == right.is_rows_mode &&
+         are_bounds_equal(left.frame_start, right.frame_start) &&
+         are_bounds_equal(left.frame_end, right.frame_end);
 }
 
 bool is_volatile(const Expression& expression) {
@@ -151,7 +168,8 @@ bool is_volatile(const Expression& expression) {
   }
   std::vector<AggregateCall>& aggregates = scope.query->aggregates;
   for (const AggregateCall& other : aggregates) {
-    if (are_aggregates_equal(other, aggregate) && std::ranges::none_of(inputs, is_volatile)) {
+    if (are_calls_equal(other, aggregate) && other.is_distinct == aggregate.is_distinct &&
+        std::ranges::none_of(inputs, is_volatile)) {
       return make_result_reference(other.call, other.variable);
     }
   }
@@ -185,6 +203,11 @@ bool is_volatile(const Expression& expression) {
     window.filter = bind_clause(node["agg_filter"], {"FILTER"}, scope);
   }
   bind_window_definition(node["over"], window, scope);
+  for (const WindowCall& other : scope.query->windows) {
+    if (are_windows_equal(other, window) && !is_volatile(window.call)) {
+      return make_result_reference(other.call, other.variable);
+    }
+  }
   window.variable = scope.allocate_variable(window.call.type);
   const WindowCall& added = scope.query->windows.emplace_back(std::move(window));
   return make_result_reference(added.call, added.variable);

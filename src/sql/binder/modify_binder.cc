@@ -66,6 +66,13 @@ ModifyTarget bind_target(const Node& node, Scope& scope) {
   return target;
 }
 
+std::optional<FromItem> bind_joined_relations(const Node& list, Scope& scope) {
+  scope.relations[0].is_referenceable = false;
+  std::optional<FromItem> from = bind_from_clause(list, scope);
+  scope.relations[0].is_referenceable = true;
+  return from;
+}
+
 // Allocates the new row, binds the checks on it, and makes the target's name refer to it.
 void bind_new_row(ModifyTarget& target, Scope& scope) {
   const Table& table = *target.table;
@@ -304,7 +311,7 @@ Insert bind_insert(const Node& node, Scope& scope) {
 }
 
 Update bind_update(const Node& node, Scope& scope) {
-  Update update{bind_target(node, scope), bind_from_clause(node["fromClause"], scope),
+  Update update{bind_target(node, scope), bind_joined_relations(node["fromClause"], scope),
                 bind_clause(node["whereClause"], {"WHERE"}, scope)};
   update.assignments = bind_assignments(node["targetList"], *update.target.table, scope);
   bind_new_row(update.target, scope);
@@ -313,7 +320,7 @@ Update bind_update(const Node& node, Scope& scope) {
 }
 
 Delete bind_delete(const Node& node, Scope& scope) {
-  Delete deletion{bind_target(node, scope), bind_from_clause(node["usingClause"], scope),
+  Delete deletion{bind_target(node, scope), bind_joined_relations(node["usingClause"], scope),
                   bind_clause(node["whereClause"], {"WHERE"}, scope)};
   bind_returning(node, deletion.target, scope);
   return deletion;

@@ -33,6 +33,8 @@ std::vector<std::shared_ptr<const CommonTable>> bind_with_clause(const Node& nod
 
 // Adds the relations of a FROM list to `scope`. Returns nullopt for an empty list.
 std::optional<FromItem> bind_from_clause(const Node& list, Scope& scope);
+// Replaces `from` with its cross join with `item`.
+void append_from_item(std::optional<FromItem>& from, FromItem item, Scope& scope);
 // Renames the leading `columns` after the String nodes in `aliases`.
 void apply_column_aliases(const Node& aliases, std::string_view relation_name,
                           std::span<OutputColumn> columns);

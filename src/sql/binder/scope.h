@@ -41,6 +41,10 @@ struct ScopeRelation {
   bool exposes_columns = true;
   // False where SQL forbids a LATERAL reference, as to the left side of a RIGHT JOIN.
   bool is_referenceable = true;
+  // The following determine the value of a whole-row reference.
+  bool is_scalar = false;         // A function whose only column is that value.
+  bool is_null_extended = false;  // By an outer join.
+  std::optional<size_t> not_null_column_index;
 };
 
 struct ScopeCommonTable {

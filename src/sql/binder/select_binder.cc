@@ -52,18 +52,53 @@ size_t bind_output_key(const Node& node, std::string_view clause_name, Scope& sc
     coerce_unknown_to_text(outputs[*index].expression, scope);
     return *index;
   }
+  if ((*scope.select)["larg"] && !node.has_type("ColumnRef")) {
+    throw_unsupported("an expression in the ORDER BY of UNION, INTERSECT or EXCEPT");
+  }
   Expression key = bind_typed_expression(node, scope);
   for (size_t index = 0; index < outputs.size(); ++index) {
     if (are_expressions_equal(outputs[index].expression, key)) {
       return index;
     }
   }
-  if ((*scope.select)["larg"]) {
-    throw_unsupported("an expression in the ORDER BY of UNION, INTERSECT or EXCEPT");
-  }
+
   outputs.push_back({std::move(key)});
   check_column_count(outputs.size());
   return outputs.size() - 1;
+}
+
+void check_group_key(const Expression& key, const Query& query) {
+  const auto is_read = [&](const auto& call) { return reads_variables(key, {call.variable, 1}); };
+  if (std::ranges::any_of(query.aggregates, is_read)) {
+    throw Error(sql_state::kGroupingError, "aggregate functions are not allowed in GROUP BY");
+  }
+  if (std::ranges::any_of(query.windows, is_read)) {
+    throw Error(sql_state::kWindowingError, "window functions are not allowed in GROUP BY");
+  }
+}
+
+// A set-returning call in GROUP BY expands rows before the grouping, as a lateral join does.
+void join_grouped_row_function(Scope& scope) {
+  Query& query = *scope.query;
+  const auto is_grouped = [&](const RowFunction& function) {
+    return std::ranges::any_of(query.group_keys, [&](const GroupKey& key) {
+      return reads_variables(key.expression, function.variables);
+    });
+  };
+  if (std::ranges::count_if(query.row_functions, is_grouped) > 1) {
+    throw_unsupported("more than one set-returning function in GROUP BY");
+  }
+  const auto function = std::ranges::find_if(query.row_functions, is_grouped);
+  if (function == query.row_functions.end()) {
+    return;
+  }
+  check_group_key(function->call, query);
+  const VariableRange variables = function->variables;
+  std::fill_n(scope.state.variable_levels.begin() + variables.first, variables.count, scope.level);
+  append_from_item(query.from,
+                   {.kind = FromKind::kFunction, .variables = variables, .functions = {*function}},
+                   scope);
+  query.row_functions.erase(function);
 }
 
 Expression bind_group_key(const Node& node, Scope& scope) {
@@ -79,24 +114,13 @@ Expression bind_group_key(const Node& node, Scope& scope) {
     return bind_typed_expression(node, scope);
   }
   Expression& key = query.outputs[*index].expression;
-  const auto is_read = [&](const auto& call) { return reads_variables(key, {call.variable, 1}); };
-  if (std::ranges::any_of(query.aggregates, is_read)) {
-    throw Error(sql_state::kGroupingError, "aggregate functions are not allowed in GROUP BY");
-  }
-  if (std::ranges::any_of(query.windows, is_read)) {
-    throw Error(sql_state::kWindowingError, "window functions are not allowed in GROUP BY");
-  }
-  for (const RowFunction& function : query.row_functions) {
-    if (reads_variables(key, function.variables)) {
-      throw_unsupported("a set-returning function in GROUP BY");
-    }
-  }
+  check_group_key(key, query);
   coerce_unknown_to_text(key, scope);
   return key;
 }
 
 void bind_group_keys(const Node& list, Scope& scope) {
-  const ScopedValue clause(scope.clause, {"GROUP BY"});
+  const ScopedValue clause(scope.clause, {.name = "GROUP BY", .allows_row_functions = true});
   for (const Node& node : list) {
     if (node.has_type("GroupingSet")) {
       if (node["kind"].get_string() != "GROUPING_SET_EMPTY") {
@@ -208,6 +232,7 @@ void check_locking_clauses(const Node& node, const Scope& scope) {
                               direction.is_descending, direction.nulls_first});
   }
   bind_group_keys(node["groupClause"], scope);
+  join_grouped_row_function(scope);
   bind_distinct(node["distinctClause"], scope);
   if (node["limitOption"].get_string() == "LIMIT_OPTION_WITH_TIES") {
     throw_unsupported("FETCH ... WITH TIES");
