@@ -1,15 +1,17 @@
 """A local Walshift cluster, driven through the `walshift cluster` commands."""
 
+import contextlib
 import json
 import re
 import signal
 import subprocess
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 from bench.server import BaseCluster, Server
-from bench.system import is_process_running, run_command, send_signal, wait_until
+from bench.system import (CommandError, create_directory, is_process_running, reserve_ports,
+                          run_command, send_signal, wait_until)
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 RELEASE_BINARY = REPOSITORY / "build/release/walshift"
@@ -156,6 +158,12 @@ class Cluster(BaseCluster):
     def wait_for_replay(self, nodes: Sequence[Server] | None = None, timeout: float = 60) -> None:
         super().wait_for_replay(self.get_running_nodes() if nodes is None else nodes, timeout)
 
+    def wait_for_recovery(self) -> None:
+        """Waits until every running node answers queries."""
+        for node in self.get_running_nodes():
+            wait_until(lambda: node.get_status()["role"] in ("primary", "standby"),
+                       f"{node.name} to finish recovery")
+
     def wait_for_wal_level(self, level: str) -> None:
         for node in self.get_running_nodes():
             wait_until(lambda: node.get_wal_level() == level,
@@ -181,3 +189,16 @@ class Cluster(BaseCluster):
             if node.pid is not None and not is_process_running(node.pid):
                 self._unexpected_exits.append(f"{node.name} (pid {node.pid}) exited unexpectedly")
                 node.pid = None
+
+
+@contextlib.contextmanager
+def start_walshift(binary: Path, settings: Mapping[str, object] | None = None) -> Iterator[Cluster]:
+    """Runs four nodes on free ports in a temporary directory. Raises CommandError on an abort."""
+    with create_directory("walshift-") as directory, reserve_ports() as port:
+        cluster = Cluster(binary.resolve(), directory, port, settings=settings)
+        try:
+            with cluster:
+                yield cluster
+        finally:
+            if aborts := cluster.find_aborts():
+                raise CommandError("\n".join(aborts))

@@ -41,10 +41,11 @@ class PostgresCluster(BaseCluster):
             self._upstreams[self.nodes[-1]] = self.nodes[-2]
         names = ", ".join(node.name for node, upstream in self._upstreams.items()
                           if upstream is self.nodes[0])
-        self._settings = {"listen_addresses": "127.0.0.1", "unix_socket_directories": "",
-                          "timezone": "UTC", "wal_level": "logical",
-                          "synchronous_standby_names": f"ANY 1 ({names})" if names else "",
-                          **settings}
+        self._settings: dict[str, object] = {
+            "listen_addresses": "127.0.0.1", "unix_socket_directories": "",
+            "timezone": "UTC", "wal_level": "logical",
+            "synchronous_standby_names": f"ANY 1 ({names})" if names else "",
+            **settings}
 
     def start(self) -> None:
         for node in self.nodes:

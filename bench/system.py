@@ -1,10 +1,13 @@
-"""Polling, subprocesses and port reservation."""
+"""Polling, subprocesses, temporary directories and port reservation."""
 
 import contextlib
 import os
 import random
+import shutil
 import socket
 import subprocess
+import sys
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -81,3 +84,17 @@ def reserve_ports() -> Iterator[int]:
             yield block_start + 1
             return
     raise OSError(f"no free block of {PORT_BLOCK_SIZE} ports in {PORT_BLOCKS}")
+
+
+@contextlib.contextmanager
+def create_directory(prefix: str) -> Iterator[Path]:
+    """Yields a temporary directory that is kept for diagnosis if the block raises an error."""
+    directory = Path(tempfile.mkdtemp(prefix=prefix))
+    with contextlib.ExitStack() as stack:
+        stack.callback(shutil.rmtree, directory)
+        try:
+            yield directory
+        except Exception:
+            stack.pop_all()
+            print(f"Keeping {directory} for diagnosis.", file=sys.stderr)
+            raise

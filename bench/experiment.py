@@ -1,0 +1,137 @@
+"""Traffic and consumers on one cluster, recorded so that the outcome can be checked."""
+
+import contextlib
+import itertools
+import secrets
+import signal
+import time
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import psycopg
+
+from bench.checker import Violation
+from bench.checker.history import History, replay_run
+from bench.checker.streams import check_streams
+from bench.checker.tables import Tables, check_tables, fetch_tables
+from bench.consumer import Consumer
+from bench.server import BaseCluster, Connection, Server
+from bench.system import create_directory, wait_until
+from bench.workload import MIX_WEIGHTS, LogEntry, PgbenchRun, load_schema
+
+
+def insert_marker(connection: Connection) -> str:
+    marker = secrets.token_hex(16)
+    connection.execute("INSERT INTO stream_markers VALUES (%s)", [marker])
+    return marker
+
+
+def wait_for_write(servers: Sequence[Server]) -> None:
+    """Tries each of `servers` in turn, as a client does after a failover, until one commits."""
+    def try_write(server: Server) -> bool:
+        try:
+            with server.connect() as connection:
+                insert_marker(connection)
+        except (psycopg.OperationalError, psycopg.errors.ReadOnlySqlTransaction):
+            return False
+        return True
+
+    wait_until(lambda: any(map(try_write, servers)), "a node to accept a write")
+
+
+class Experiment:
+    """As a context manager, loads the schema and finally ends the clients that still run.
+
+    The clients' files are kept only after an error. Consumers may be attached and detached from
+    several threads.
+    """
+
+    def __init__(self, cluster: BaseCluster, parcel_count: int) -> None:
+        self.cluster = cluster
+        self.parcel_count = parcel_count
+        self.runs: list[PgbenchRun] = []
+        self.consumers: list[Consumer] = []
+        self._slot_numbers = itertools.count(1)
+        self._stack = contextlib.ExitStack()
+
+    def __enter__(self) -> "Experiment":
+        primary = self.cluster.get_primary()
+        load_schema(primary, self.parcel_count)
+        primary.execute("CREATE TABLE stream_markers (marker text PRIMARY KEY)")
+        self.cluster.wait_for_replay(timeout=600)
+        self._output_directory = self._stack.enter_context(create_directory("walshift-clients-"))
+        self._stack.callback(self._kill_clients)
+        return self
+
+    def __exit__(self, *exception: Any) -> None:
+        self._stack.__exit__(*exception)
+
+    def start_traffic(self, session_count: int, seconds: int, rate: int | None = None,
+                      weights: Mapping[str, int] = MIX_WEIGHTS) -> PgbenchRun:
+        self.runs.append(PgbenchRun(
+            self.cluster.get_primary(), self._output_directory / f"pgbench{len(self.runs)}",
+            self.parcel_count, session_count, seconds, rate, weights))
+        self.runs[-1].wait_for_commits()
+        return self.runs[-1]
+
+    def measure_traffic(self, session_count: int, seconds: int,
+                        rate: int | None) -> tuple[list[LogEntry], float]:
+        """Runs the mix, and returns its transactions and the WAL bytes per transaction."""
+        start_lsn = self.cluster.get_wal_lsn()
+        entries = self.start_traffic(session_count, seconds, rate).wait_for_exit()
+        return entries, (self.cluster.get_wal_lsn() - start_lsn) / len(entries)
+
+    def create_consumer(self, server: Server, plugin: str = "pgoutput") -> Consumer:
+        """Creates a slot without starting to stream."""
+        consumer = Consumer(server, f"consumer{next(self._slot_numbers)}", plugin,
+                            self._output_directory)
+        self.consumers.append(consumer)
+        return consumer
+
+    def attach_consumer(self, server: Server, plugin: str = "pgoutput") -> Consumer:
+        consumer = self.create_consumer(server, plugin)
+        consumer.start()
+        return consumer
+
+    def drain_consumers(self, *consumers: Consumer) -> None:
+        """Stops `consumers` once they have received everything committed so far."""
+        with self.cluster.get_primary().connect() as connection:
+            request_time = time.time()
+            marker = insert_marker(connection)
+            commit_interval = request_time, time.time()
+        for consumer in consumers:
+            consumer.stop_at_marker(marker, commit_interval)
+
+    def detach_consumers(self, *consumers: Consumer) -> None:
+        self.drain_consumers(*consumers)
+        for consumer in consumers:
+            consumer.drop_slot()
+
+    def build_history(self) -> History:
+        return History(itertools.chain.from_iterable(map(replay_run, self.runs)))
+
+    def fetch_tables(self) -> Tables:
+        """Returns the written rows. Raises Violation unless all nodes have the same."""
+        self.cluster.wait_for_replay(timeout=600)
+        first_node, *other_nodes = self.cluster.nodes
+        tables = fetch_tables(first_node, self.parcel_count)
+        for node in other_nodes:
+            if fetch_tables(node, self.parcel_count) != tables:
+                raise Violation(f"the tables differ between {first_node.name} and {node.name}")
+        return tables
+
+    def check_results(self) -> str:
+        """Checks tables and streams once traffic has ended and all consumers are drained."""
+        history, tables = self.build_history(), self.fetch_tables()
+        check_tables(tables, history)
+        checked_count = check_streams([each.stream for each in self.consumers], history, tables)
+        commit_count = sum(len(run.entries) for run in self.runs)
+        return (f"acknowledged commits: {commit_count:,}; nodes: {len(self.cluster.nodes)}; "
+                f"streams: {len(self.consumers)}; streamed transactions: {checked_count:,}")
+
+    def _kill_clients(self) -> None:
+        for run in self.runs:
+            run.process.kill()
+            run.process.wait()
+        for consumer in self.consumers:
+            consumer.stop(signal.SIGKILL)

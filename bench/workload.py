@@ -1,0 +1,102 @@
+"""Runs the order workload of sql/ through psql and pgbench."""
+
+import math
+import secrets
+import subprocess
+import time
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+from bench.server import Server
+from bench.system import CommandError, run_command, wait_until
+
+SQL_DIRECTORY = Path(__file__).resolve().parent / "sql"
+ORDER, SCAN, HOLD, RELEASE = "place_order", "scan_parcel", "hold_parcel", "release_parcel"
+MIX_WEIGHTS = {ORDER: 30, SCAN: 60, HOLD: 5, RELEASE: 5}
+SCAN_WEIGHTS = {SCAN: 1}
+PGBENCH_THREAD_COUNT = 4
+# How long pgbench may run past its duration before the server counts as hung.
+PGBENCH_EXIT_TIMEOUT = 180
+
+
+class LogEntry(NamedTuple):
+    """An acknowledged transaction. Times are in seconds since the epoch."""
+
+    client_index: int
+    script: str
+    scheduled_time: float
+    start_time: float
+    end_time: float
+
+
+def run_psql(server: Server, *arguments: object) -> str:
+    return run_command("psql", server.dsn, "-XAt", "-v", "ON_ERROR_STOP=1", *arguments).stdout
+
+
+def load_schema(server: Server, parcel_count: int) -> None:
+    run_psql(server, "-v", f"parcel_count={parcel_count}", "-f", SQL_DIRECTORY / "schema.sql")
+
+
+def compute_percentile(values: Iterable[float], percent: float) -> float:
+    """Returns the nearest-rank percentile, or NaN if there are no values."""
+    ordered = sorted(values)
+    return ordered[math.ceil(len(ordered) * percent / 100) - 1] if ordered else math.nan
+
+
+def compute_latency_ms(entries: Iterable[LogEntry], percent: float) -> float:
+    """Counts from the scheduled start, so that queueing in the client is included."""
+    return 1000 * compute_percentile((entry.end_time - entry.scheduled_time for entry in entries),
+                                     percent)
+
+
+class PgbenchRun:
+    """A pgbench process in the background. `rate` is in transactions/s; None is unthrottled."""
+
+    def __init__(self, server: Server, output_directory: Path, parcel_count: int,
+                 session_count: int, seconds: int, rate: int | None,
+                 weights: Mapping[str, int]) -> None:
+        self.parcel_count = parcel_count
+        self.session_count = session_count
+        self.scripts = list(weights)
+        self.seed = secrets.randbits(63)
+        self.start_time = time.time()
+        self.was_interrupted = False
+        self.entries: list[LogEntry] = []
+        self._seconds = seconds
+        self._output_directory = output_directory
+        output_directory.mkdir()
+        with (output_directory / "output").open("w") as output:
+            self.process = subprocess.Popen(
+                ["pgbench", server.dsn, "--no-vacuum", "--protocol=prepared", f"--time={seconds}",
+                 f"--client={session_count}", f"--jobs={PGBENCH_THREAD_COUNT}",
+                 f"--define=parcel_count={parcel_count}", f"--random-seed={self.seed}",
+                 "--log", f"--log-prefix={output_directory}/log",
+                 *([f"--rate={rate}"] if rate else []),
+                 *(f"--file={SQL_DIRECTORY / name}.sql@{weights[name]}" for name in weights)],
+                stdout=output, stderr=output)
+
+    def wait_for_commits(self) -> None:
+        """Waits until all sessions are connected and transactions are being acknowledged."""
+        wait_until(lambda: self.process.poll() is not None or any(
+            path.stat().st_size for path in self._output_directory.glob("log.*")),
+            "pgbench's first commits")
+
+    def wait_for_exit(self, allow_disconnect: bool = False) -> list[LogEntry]:
+        """Returns the acknowledged transactions. Raises CommandError if a statement failed."""
+        status = self.process.wait(self._seconds + PGBENCH_EXIT_TIMEOUT)
+        output = (self._output_directory / "output").read_text()
+        self.was_interrupted = status != 0
+        if ((self.was_interrupted and not allow_disconnect) or "ERROR:" in output
+                or "number of failed transactions: 0 " not in output):
+            raise CommandError(f"pgbench failed with status {status}:\n{output[:2000]}")
+        for path in self._output_directory.glob("log.*"):
+            with path.open() as log:
+                self.entries.extend(map(self._parse_entry, log))
+        return self.entries
+
+    def _parse_entry(self, line: str) -> LogEntry:
+        client_index, _, latency, script_index, seconds, microseconds, *lag = map(int, line.split())
+        end = seconds * 1_000_000 + microseconds
+        return LogEntry(client_index, self.scripts[script_index], (end - latency) / 1e6,
+                        (end - latency + sum(lag)) / 1e6, end / 1e6)
