@@ -147,11 +147,10 @@ class Wal2jsonPlugin : public OutputPlugin {
   }
 
   std::string format_type_name(types::Type type) const {
-    if (settings_.includes_typmod) {
-      return types::format_type(type);
-    }
-    return settings_.format_version == 1 ? types::get_type_info(type.oid).name
-                                         : types::format_type(type.oid);
+    // As in wal2json 2.5, include-typmod affects only format 1.
+    return settings_.includes_typmod || settings_.format_version == 2
+               ? types::format_type(type)
+               : types::get_type_info(type.oid).name;
   }
 
   absl::flat_hash_map<Oid, TableLayout> layouts_;
@@ -198,7 +197,8 @@ class TransactionFormat final : public Wal2jsonPlugin {
       write_array("columnvalues", layout.columns,
                   [&](const Field& field) { write_value(field, *change.new_row); });
     }
-    if (settings_.includes_primary_key && !layout.primary_key.empty()) {
+    if (settings_.includes_primary_key && !layout.primary_key.empty() &&
+        change.table.replica_identity == catalog::ReplicaIdentity::kDefault) {
       json_.write_key("pk").begin_object();
       write_descriptions("pk", layout.primary_key, false);
       json_.end_object();

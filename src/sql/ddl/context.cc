@@ -101,8 +101,10 @@ catalog::Relation Context::open_relation(const QualifiedName& name, RelationKind
       is_missing_ok,
       is_qualified && get_catalog().find_schema(name.schema_name) == nullptr
           ? Error(sql_state::kInvalidSchemaName, "schema \"{}\" does not exist", name.schema_name)
-          : Error(sql_state::kUndefinedTable, "relation \"{}{}{}\" does not exist",
-                  name.schema_name, is_qualified ? "." : "", name.name));
+          : Error(kind == RelationKind::kIndex ? sql_state::kUndefinedObject
+                                               : sql_state::kUndefinedTable,
+                  "relation \"{}{}{}\" does not exist", name.schema_name, is_qualified ? "." : "",
+                  name.name));
   return {};
 }
 

@@ -86,8 +86,12 @@ std::string execute_create_table(const Node& statement, Context& context) {
       throw_unsupported("CREATE TABLE ... LIKE");
     }
   }
-  for (const auto& [constraint, column_name] : constraints) {
-    editor.add_constraint(*constraint, column_name);
+  for (const bool is_primary_pass : {true, false}) {
+    for (const auto& [constraint, column_name] : constraints) {
+      if (((*constraint)["contype"].get_string() == "CONSTR_PRIMARY") == is_primary_pass) {
+        editor.add_constraint(*constraint, column_name);
+      }
+    }
   }
   editor.apply_edits();
   return "CREATE TABLE";

@@ -110,6 +110,13 @@ void TableEditor::add_key(const Node& constraint, const std::vector<std::string>
     throw Error(sql_state::kInvalidTableDefinition,
                 "multiple primary keys for table \"{}\" are not allowed", table_.name);
   }
+  // Like PostgreSQL, CREATE TABLE omits a UNIQUE constraint that repeats another key.
+  for (const catalog::Index* key : table_.list_indexes()) {
+    if (original_ == nullptr && !is_primary && !constraint["conname"] &&
+        table_.get_column_names(key->columns) == column_names) {
+      return;
+    }
+  }
   catalog::Index index =
       make_index(constraint["conname"].get_string(), column_names, is_primary ? "pkey" : "key");
   check_constraint_name(index.name);
@@ -158,6 +165,8 @@ void TableEditor::drop_constraint(const std::string& name, bool is_missing_ok) {
   std::erase_if(table_.indexes, [&](const catalog::Index& index) {
     return index.name == name && index.constraint_oid != kInvalidOid;
   });
+  // Frees the name for the later commands of the statement.
+  context_.put_object(table_);
 }
 
 void TableEditor::rename_constraint(const std::string& old_name, const std::string& new_name) {

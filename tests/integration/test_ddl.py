@@ -1,0 +1,105 @@
+"""DDL: outcomes and catalog contents compared with PostgreSQL, concurrency and recovery."""
+
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+import pytest
+
+CASES = {case.splitlines()[0].removeprefix("-- "): case.splitlines()[1:]
+         for case in Path(__file__).with_name("ddl_cases.sql").read_text().split("\n\n")}
+RESET_STATEMENTS = ["DROP SCHEMA public CASCADE", "CREATE SCHEMA public"]
+CATALOG_QUERIES = [
+    "SELECT relname, relkind FROM pg_class WHERE relnamespace = 'public'::regnamespace ORDER BY 1",
+    "SELECT indexdef FROM pg_indexes WHERE schemaname = 'public' ORDER BY 1",
+    """SELECT conname, contype, conkey FROM pg_constraint
+       WHERE connamespace = 'public'::regnamespace AND contype <> 'c' ORDER BY 1""",
+    """SELECT table_name, column_name, ordinal_position, data_type, is_nullable, is_identity,
+              character_maximum_length, numeric_precision, column_default IS NULL
+       FROM information_schema.columns WHERE table_schema = 'public' ORDER BY 1, 3""",
+]
+
+
+def get_outcome(session, statement):
+    """Returns the rows, the command tag or the SQLSTATE."""
+    try:
+        cursor = session.execute(statement)
+    except psycopg.Error as error:
+        return error.sqlstate
+    return cursor.fetchall() if cursor.description else cursor.statusmessage
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_outcomes_equal_postgres(connection, postgres, name):
+    statements = RESET_STATEMENTS + CASES[name] + CATALOG_QUERIES
+    with postgres.connect() as reference:
+        outcomes = [(text, get_outcome(connection, text), get_outcome(reference, text))
+                    for text in statements]
+    differences = [f"{text}: got {actual}, expected {expected}"
+                   for text, actual, expected in outcomes if actual != expected]
+    assert not differences, "\n".join(differences)
+
+
+@pytest.mark.parametrize("statement", [
+    "CREATE TEMPORARY TABLE child (a int)",
+    "CREATE TABLE child (a int REFERENCES parent)",
+    "CREATE TABLE child (a int UNIQUE DEFERRABLE)",
+    "CREATE TABLE child (a int, UNIQUE (a) INITIALLY DEFERRED)",
+    "CREATE TABLE child (a int UNIQUE NULLS NOT DISTINCT)",
+    "CREATE TABLE child (a int, EXCLUDE (a WITH =))",
+    "CREATE TABLE child (a int GENERATED ALWAYS AS (1) STORED)",
+    'CREATE TABLE child (a text COLLATE "en_US")',
+    "CREATE TABLE child (LIKE parent)",
+    "CREATE TABLE child () INHERITS (parent)",
+    "CREATE TABLE child (a int) PARTITION BY HASH (a)",
+    "CREATE INDEX CONCURRENTLY ON parent (a)",
+    "CREATE UNIQUE INDEX ON parent (a) WHERE a > 0",
+    "CREATE INDEX ON parent ((a + 1))",
+    "ALTER TABLE parent ADD CHECK (a > 0) NOT VALID",
+    "ALTER TABLE parent ENABLE ROW LEVEL SECURITY",
+])
+def test_unsupported_clause_is_refused(connection, statement):
+    connection.execute("CREATE TABLE IF NOT EXISTS parent (a int PRIMARY KEY)")
+    assert get_outcome(connection, statement) == "0A000"
+
+
+def test_concurrent_ddl_loses_no_change(node):
+    def run_statements(index):
+        with node.connect() as session:
+            session.execute("CREATE TABLE IF NOT EXISTS common (a int)")
+            session.execute(f"ALTER TABLE common ADD c{index} int")
+            session.execute("CREATE INDEX ON common (a)")
+            session.execute(f"CREATE TABLE t{index} (a int)")
+            session.execute(f"ALTER PUBLICATION p ADD TABLE t{index}")
+
+    session_count = 16
+    node.execute("CREATE PUBLICATION p")
+    with ThreadPoolExecutor(session_count) as executor:
+        list(executor.map(run_statements, range(session_count)))
+    assert node.execute("""
+        SELECT relnatts - 1, (SELECT count(*) FROM pg_index),
+               (SELECT count(*) FROM pg_publication_tables)
+        FROM pg_class WHERE relname = 'common'""") == [(session_count,) * 3]
+
+
+def test_repeatable_read_validates_rows_newer_than_its_snapshot(node):
+    node.execute("CREATE TABLE t (a int)")
+    for concurrent_statement, expected_state in [("INSERT INTO t VALUES (NULL)", "23502"),
+                                                 ("CREATE PUBLICATION p FOR TABLE t", "40001")]:
+        with node.connect() as session:
+            session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
+            node.execute(concurrent_statement)
+            assert get_outcome(session, "ALTER TABLE t ALTER a SET NOT NULL") == expected_state
+
+
+def test_schema_survives_crash_before_and_after_checkpoint(node):
+    node.execute("CREATE TABLE t (a serial PRIMARY KEY); INSERT INTO t DEFAULT VALUES")
+    node.execute("ALTER TABLE t ADD b int DEFAULT 5 CHECK (b > 0)")
+    node.execute("CHECKPOINT")
+    node.execute("ALTER TABLE t ADD c text DEFAULT 'x' UNIQUE")
+    node.kill()
+    node.start()
+    with node.connect() as session:
+        assert get_outcome(session, "SELECT * FROM t") == [(1, 5, "x")]
+        assert get_outcome(session, "INSERT INTO t DEFAULT VALUES") == "23505"
+        assert get_outcome(session, "UPDATE t SET b = 0") == "23514"
