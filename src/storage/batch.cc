@@ -15,11 +15,17 @@ void Batch::add_mutation(const Mutation& mutation) {
                         copy_to_arena(arena_, mutation.value), mutations_.size()});
 }
 
-void Batch::visit_keys(const std::function<void(std::span<const Mutation>)>& visit) {
-  std::ranges::sort(mutations_, [](const Mutation& left, const Mutation& right) {
+void Batch::sort_mutations() {
+  const auto is_less = [](const Mutation& left, const Mutation& right) {
     const int order = left.key.compare(right.key);
     return order != 0 ? order < 0 : left.batch_index < right.batch_index;
-  });
+  };
+  if (!std::ranges::is_sorted(mutations_, is_less)) {
+    std::ranges::sort(mutations_, is_less);
+  }
+}
+
+void Batch::visit_keys(const std::function<void(std::span<const Mutation>)>& visit) const {
   for (auto first = mutations_.begin(); first != mutations_.end();) {
     const auto last = std::find_if(first + 1, mutations_.end(), [&](const Mutation& mutation) {
       return mutation.key != first->key;

@@ -33,8 +33,11 @@ class Batch {
   void erase_range(KeyRange range) { erased_ranges_.push_back(std::move(range)); }
   const std::vector<KeyRange>& get_erased_ranges() const { return erased_ranges_; }
 
-  // Calls `visit` once per key, in key order, with the key's mutations in the order of addition.
-  void visit_keys(const std::function<void(std::span<const Mutation>)>& visit);
+  // Orders the mutations by key, and those of one key by the order of addition.
+  void sort_mutations();
+
+  // After sort_mutations, calls `visit` with the mutations of each key.
+  void visit_keys(const std::function<void(std::span<const Mutation>)>& visit) const;
 
   void clear();
 

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "common/bytes.h"
+#include "storage/nonblocking_read.h"
 
 namespace walshift::storage {
 namespace {
@@ -57,6 +58,8 @@ rocksdb::BlockBasedTableOptions make_table_options(size_t cache_bytes) {
 rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
   const size_t budget_bytes = store_options.memory_budget_bytes;
   rocksdb::Options options;
+  options.env = get_nonblocking_environment();
+  options.compaction_readahead_size = size_t{1} << 20;
   options.create_if_missing = true;
   options.merge_operator = std::make_shared<PatchMergeOperator>(store_options.apply_patch);
   options.table_factory.reset(
@@ -106,7 +109,7 @@ void ValuePatcher::patch_value(std::string& encoded, VersionedValue patch) {
   buffer_.reserve(encoded.size() + patch.bytes.size());
   encode_versioned_value({patch.lsn, {}}, buffer_);
   apply_patch_(decode_versioned_value(encoded).bytes, patch.bytes, buffer_);
-  encoded.swap(buffer_);
+  encoded = buffer_;  // A swap would leave the capacity of a large row with a small one.
 }
 
 }  // namespace walshift::storage

@@ -9,6 +9,7 @@
 #include "common/checksum.h"
 #include "runtime/task.h"
 #include "storage/batch.h"
+#include "storage/nonblocking_read.h"
 #include "storage/rocksdb_adapter.h"
 
 namespace walshift::storage {
@@ -17,16 +18,45 @@ namespace {
 // The empty key sorts before every range of the store's users.
 constexpr std::string_view kAppliedLsnKey = "";
 
+// Returns false if `key` is absent.
+bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
+                       std::string_view key, std::string& value) {
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot;
+  rocksdb::Status status;
+  bool needs_disk_read = false;
+  {
+    const NonblockingReadScope scope;
+    status = database.Get(options, key, &value);
+    needs_disk_read = scope.has_failed_read();
+  }
+  if (needs_disk_read) {
+    runtime::run_blocking([&] { status = database.Get(options, key, &value); });
+  }
+  if (!status.IsNotFound()) {
+    check_status(status, "read");
+  }
+  return status.ok();
+}
+
 }  // namespace
 
-// Reduces a batch to one RocksDB operation per key where it can.
+// Reduces a batch to one RocksDB operation per key where it can, and keeps the cache current.
 class Store::Writer {
  public:
-  Writer(rocksdb::DB& database, PatchFunction apply_patch)
-      : database_(database), patcher_(apply_patch) {}
+  Writer(rocksdb::DB& database, const StoreOptions& options)
+      : database_(database), patcher_(options.apply_patch) {}
 
-  void write_batch(Batch& batch) {
+  // Thread-safe. Returns false if `key` is absent.
+  bool read_newest_value(std::string_view key, std::string& value) {
+    return read_stored_value(database_, nullptr, key, value);
+  }
+
+  void write_batch(Batch& batch, Lsn applied_lsn) {
     rocksdb::WriteBatch output(size_t{16} << 10);
+    encode_versioned_value({applied_lsn, {}}, value_);
+    check_status(output.Put(kAppliedLsnKey, value_), "write");
+    batch.sort_mutations();
     batch.visit_keys([&](std::span<const Mutation> mutations) { add_key(mutations, output); });
     for (const KeyRange& range : batch.get_erased_ranges()) {
       check_status(output.DeleteRange(range.begin, range.end), "write");
@@ -74,8 +104,10 @@ class Store::Writer {
         check_status(output.Merge(key, value_), "write");
       }
       return;
-    } else {
-      check_status(database_.Get({}, key, &value_), "patch a row of");
+    } else if (!read_newest_value(key, value_)) {
+      throw Error(sql_state::kDataCorrupted,
+                  "the record that ends at LSN {} patches a row that does not exist",
+                  format_lsn(patches.front().lsn));
     }
     for (const Mutation& patch : patches) {
       patcher_.patch_value(value_, {patch.lsn, patch.value});
@@ -102,20 +134,19 @@ Store::Store(const StoreOptions& options) {
   check_status(rocksdb::DB::Open(make_rocksdb_options(options), options.directory, &database),
                "open");
   database_.reset(database);
-  writer_ = std::make_unique<Writer>(*database_, options.apply_patch);
+  writer_ = std::make_unique<Writer>(*database_, options);
 }
 
 Store::~Store() = default;
 
 void Store::write_batch(Batch& batch, Lsn applied_lsn) {
-  batch.add_mutation({MutationType::kPut, applied_lsn, kAppliedLsnKey, {}});
-  writer_->write_batch(batch);
+  writer_->write_batch(batch, applied_lsn);
   batch.clear();
 }
 
 Lsn Store::get_applied_lsn() const {
   std::string value;
-  return read_value(nullptr, kAppliedLsnKey, value).value_or(kInvalidLsn);
+  return read_value(create_snapshot(), kAppliedLsnKey, value).value_or(kInvalidLsn);
 }
 
 SnapshotPtr Store::create_snapshot() const {
@@ -125,27 +156,18 @@ SnapshotPtr Store::create_snapshot() const {
 
 std::optional<Lsn> Store::read_value(const SnapshotPtr& snapshot, std::string_view key,
                                      std::string& value) const {
-  rocksdb::ReadOptions options;
-  options.snapshot = snapshot.get();
-  options.read_tier = rocksdb::kBlockCacheTier;
-  rocksdb::Status status = database_->Get(options, key, &value);
-  if (status.IsIncomplete()) {
-    options.read_tier = rocksdb::kReadAllTier;
-    runtime::run_blocking([&] { status = database_->Get(options, key, &value); });
-  }
-  if (status.IsNotFound()) {
+  const bool is_found = snapshot != nullptr
+                            ? read_stored_value(*database_, snapshot.get(), key, value)
+                            : writer_->read_newest_value(key, value);
+  if (!is_found) {
     return std::nullopt;
   }
-  check_status(status, "read");
   const VersionedValue stored = decode_versioned_value(value);
   value.erase(0, value.size() - stored.bytes.size());
   return stored.lsn;
 }
 
-void Store::flush() {
-  rocksdb::FlushOptions options;
-  check_status(database_->Flush(options), "flush");
-}
+void Store::flush() { check_status(database_->Flush({}), "flush"); }
 
 void Store::export_checkpoint(const Path& output_directory) {
   rocksdb::Checkpoint* checkpoint = nullptr;

@@ -23,11 +23,12 @@ using PatchFunction = void (*)(std::string_view value, std::string_view patch, s
 
 struct StoreOptions {
   Path directory;
-  size_t memory_budget_bytes = size_t{512} << 20;  // For the block cache and the memtables.
+  size_t memory_budget_bytes = size_t{512} << 20;  // For the caches and the memtables.
   PatchFunction apply_patch = nullptr;
 };
 
-// A fixed state of a store, which must outlive it. Null reads the newest state.
+// A fixed state of a store, which must outlive it. Null reads the newest state, in which each key
+// may or may not reflect a batch that is being written.
 using SnapshotPtr = std::shared_ptr<const rocksdb::Snapshot>;
 
 // The keys from `begin` up to, and excluding, `end`.
@@ -63,7 +64,7 @@ class Iterator {
 
 // The ordered key-value store: RocksDB without its own WAL. After a crash it has the state after
 // some complete batch, at least the last one before `flush`. Thread-safe, with one writer at a
-// time. A read that misses the cache runs on the I/O pool. Failures throw 53100, 58030 or XX001.
+// time. A read that needs the disk runs on the I/O pool. Failures throw 53100, 58030 or XX001.
 class Store {
  public:
   explicit Store(const StoreOptions& options);

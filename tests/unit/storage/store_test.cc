@@ -1,8 +1,10 @@
 #include "storage/store.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "storage/batch.h"
 #include "tests/unit/common/test_support.h"
@@ -124,6 +126,41 @@ TEST_F(StoreTest, ReadsThroughCacheMisses) {
       std::ranges::reverse(values);
     }
     EXPECT_EQ(values, expected);
+  }
+}
+
+TEST_F(StoreTest, ReadsBlocksThatLeftThePageCache) {
+  for (int index = 0; index < 20000; ++index) {
+    batch.add_mutation(
+        {MutationType::kPut, 1, fmt::format("k{}", index), fmt::format("{}", index)});
+  }
+  store->write_batch(batch, ++lsn);
+  store->flush();
+  reopen_store();
+  write_key(MutationType::kPatch, "k12345", "+");
+  for (const auto& entry : std::filesystem::directory_iterator(directory.get_path() / "store")) {
+    const int descriptor = ::open(entry.path().c_str(), O_RDONLY);
+    ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+    ::close(descriptor);
+  }
+  EXPECT_EQ(read_key("k12345"), "12345+");
+  EXPECT_EQ(read_key("k5000x"), std::nullopt);
+}
+
+TEST_F(StoreTest, ConcurrentReaderNeverCachesAnOutdatedValue) {
+  const std::jthread reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      read_key("key");
+    }
+  });
+  for (int round = 0; round < 2000; ++round) {
+    write_key(MutationType::kPut, "key", "a");
+    ASSERT_EQ(read_key("key"), "a");
+    write_key(MutationType::kPut, "key", "b");
+    write_key(MutationType::kPatch, "key", "c");
+    ASSERT_EQ(read_key("key"), "bc");
+    write_key(MutationType::kErase, "key");
+    ASSERT_EQ(read_key("key"), std::nullopt);
   }
 }
 

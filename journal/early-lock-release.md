@@ -1,0 +1,16 @@
+# Early lock release, and what it must not reveal
+
+**Problem.** The busiest inventory row gets about 8% of the orders. A lock that is held until the
+quorum answers limits that row to one commit per round trip and fsync. Releasing it at the WAL append
+removes that limit, but exposes versions that a failover can still discard. The choices below come
+from reasoning and from the schedules in `tests/unit/transaction/concurrency_test.cc`; early release
+has not been measured against late release.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who owns a pending version? | A copy in the lock table: an allocation per write, and a cleanup pass on the applier thread. | A view into the committer's arena. The committer waits for the apply anyway, and then removes it. A terminated session passes its arena and locks to the applier. |
+| Which locks are released early? | All row locks. A row that is locked with `FOR UPDATE` only, as a mutex for other rows, has no pending version. Its next holder would have no dependency and would read a snapshot without the previous holder's writes. | Only the locks of written keys. |
+| How does a commit learn its outcome? | Wait for the applied LSN, then compare the WAL's term there. If the new primary's log is idle and shorter than the truncated tail, that wait never ends. | A watermark per term. The first record of a later term resolves every waiter against the old term's end LSN. |
+| What happens to locks at a term change? | Cleaning a shared table while old transactions still use it. | Each term has its own lock table and sequence ranges. |
+| How does `REPEATABLE READ` detect a conflict? | Comparing row bytes: it misses `SET x = x`, which applications use to force a conflict. | Each stored value starts with the LSN that wrote it. The applier adds it, so it costs no WAL. |
+| A waiting `UPDATE` finds that its row's primary key has changed | Treating the row as deleted: the update is silently lost, where PostgreSQL follows the row. | An in-memory log of key updates, kept while an older snapshot exists. |

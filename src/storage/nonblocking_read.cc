@@ -1,0 +1,96 @@
+#include "storage/nonblocking_read.h"
+
+#include <fcntl.h>
+#include <rocksdb/env.h>
+#include <rocksdb/file_system.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+namespace walshift::storage {
+namespace {
+
+thread_local bool is_nonblocking = false;
+thread_local bool has_read_failed = false;
+
+rocksdb::IOStatus make_errno_status(const std::string& path) {
+  const std::string message = std::generic_category().message(errno);
+  return rocksdb::IOStatus::IOError(path, message);
+}
+
+class TableFile final : public rocksdb::FSRandomAccessFile {
+ public:
+  TableFile(std::string path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
+  ~TableFile() override { ::close(descriptor_); }
+
+  rocksdb::IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions&,
+                         rocksdb::Slice* result, char* buffer,
+                         rocksdb::IODebugContext*) const override {
+    *result = {};
+    size_t total_size = 0;
+    while (total_size < size) {
+      const iovec vector{buffer + total_size, size - total_size};
+      const ssize_t read_size =
+          ::preadv2(descriptor_, &vector, 1, static_cast<off_t>(offset + total_size),
+                    is_nonblocking ? RWF_NOWAIT : 0);
+      if (read_size > 0) {
+        total_size += static_cast<size_t>(read_size);
+      } else if (is_nonblocking) {
+        has_read_failed = true;
+        return rocksdb::IOStatus::IOError(path_, "block is not in the page cache");
+      } else if (read_size == 0) {
+        break;
+      } else if (errno != EINTR) {
+        return make_errno_status(path_);
+      }
+    }
+    *result = {buffer, total_size};
+    return rocksdb::IOStatus::OK();
+  }
+
+ private:
+  const std::string path_;
+  const int descriptor_;
+};
+
+class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  NonblockingFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+
+  const char* Name() const override { return "walshift.nonblocking"; }
+
+  rocksdb::IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions&,
+                                        std::unique_ptr<rocksdb::FSRandomAccessFile>* result,
+                                        rocksdb::IODebugContext*) override {
+    const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) {
+      return make_errno_status(path);
+    }
+    // Scans and compactions use RocksDB's own readahead, because TableFile has no Prefetch.
+    ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
+    *result = std::make_unique<TableFile>(path, descriptor);
+    return rocksdb::IOStatus::OK();
+  }
+};
+
+}  // namespace
+
+rocksdb::Env* get_nonblocking_environment() {
+  // Never destroyed, like the default environment, whose background threads it shares.
+  static rocksdb::Env* const environment =
+      rocksdb::NewCompositeEnv(std::make_shared<NonblockingFileSystem>()).release();
+  return environment;
+}
+
+NonblockingReadScope::NonblockingReadScope() {
+  is_nonblocking = true;
+  has_read_failed = false;
+}
+
+NonblockingReadScope::~NonblockingReadScope() { is_nonblocking = false; }
+
+bool NonblockingReadScope::has_failed_read() const { return has_read_failed; }
+
+}  // namespace walshift::storage
