@@ -63,7 +63,7 @@ rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
   options.create_if_missing = true;
   options.merge_operator = std::make_shared<PatchMergeOperator>(store_options.apply_patch);
   options.table_factory.reset(
-      rocksdb::NewBlockBasedTableFactory(make_table_options(budget_bytes / 4 * 3)));
+      rocksdb::NewBlockBasedTableFactory(make_table_options(budget_bytes / 4)));
   options.write_buffer_size = std::min(budget_bytes / 16, size_t{64} << 20);
   options.max_write_buffer_number = 4;
   options.memtable_whole_key_filtering = true;

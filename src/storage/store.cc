@@ -11,6 +11,7 @@
 #include "storage/batch.h"
 #include "storage/nonblocking_read.h"
 #include "storage/rocksdb_adapter.h"
+#include "storage/value_cache.h"
 
 namespace walshift::storage {
 namespace {
@@ -45,11 +46,21 @@ bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
 class Store::Writer {
  public:
   Writer(rocksdb::DB& database, const StoreOptions& options)
-      : database_(database), patcher_(options.apply_patch) {}
+      : database_(database),
+        cache_(options.memory_budget_bytes / 2),
+        patcher_(options.apply_patch) {}
 
   // Thread-safe. Returns false if `key` is absent.
   bool read_newest_value(std::string_view key, std::string& value) {
-    return read_stored_value(database_, nullptr, key, value);
+    uint64_t write_count = 0;
+    if (cache_.find_value(key, value, write_count)) {
+      return true;
+    }
+    if (!read_stored_value(database_, nullptr, key, value)) {
+      return false;
+    }
+    cache_.insert_value(key, value, write_count);
+    return true;
   }
 
   void write_batch(Batch& batch, Lsn applied_lsn) {
@@ -64,6 +75,9 @@ class Store::Writer {
     rocksdb::WriteOptions options;
     options.disableWAL = true;
     check_status(database_.Write(options, &output), "write");
+    batch.visit_keys(
+        [&](std::span<const Mutation> mutations) { cache_.apply_mutations(mutations, patcher_); });
+    cache_.erase_ranges(batch.get_erased_ranges());
   }
 
  private:
@@ -116,6 +130,7 @@ class Store::Writer {
   }
 
   rocksdb::DB& database_;
+  ValueCache cache_;
   ValuePatcher patcher_;
   std::string value_;
   std::array<OperandCounter, size_t{1} << 17> operand_counters_;
