@@ -30,6 +30,14 @@ bool is_conflict(const LockRequest& left, const LockRequest& right) {
   return left.owner != right.owner && (get_conflict_mask(left) & get_mode_bit(right)) != 0;
 }
 
+// Returns the task that was waiting.
+std::shared_ptr<runtime::Task> end_wait(LockOwner& owner) {
+  if (owner.is_waiting != nullptr) {
+    owner.is_waiting->store(false, std::memory_order_relaxed);
+  }
+  return std::exchange(owner, {}).waiting_task;
+}
+
 struct KeyHash {
   size_t operator()(std::string_view key) const { return compute_checksum(key); }
 };
@@ -80,7 +88,7 @@ struct LockEntry {
 
   void remove_waiter(LockRequest& request) {
     std::erase(waiting, &request);
-    *request.owner = {};
+    end_wait(*request.owner);
   }
 
   // Grants each request that conflicts with no holder and no earlier waiter.
@@ -91,7 +99,7 @@ struct LockEntry {
         waiting_mask |= get_mode_bit(*request);
         return false;
       }
-      wakeups.add_task(std::exchange(*request->owner, {}).waiting_task);
+      wakeups.add_task(end_wait(*request->owner));
       add_holder(*request);
       return true;
     });
@@ -206,7 +214,10 @@ LockTable::AcquireResult LockTable::acquire_lock(std::string_view key, LockReque
     entry.add_holder(request);
     return {Outcome::kAcquired, entry.copy_pending_version(options.value_buffer)};
   }
-  *request.owner = {&request, runtime::Task::get_current().shared_from_this()};
+  *request.owner = {&request, runtime::Task::get_current().shared_from_this(), options.is_waiting};
+  if (options.is_waiting != nullptr) {
+    options.is_waiting->store(true, std::memory_order_relaxed);
+  }
   entry.waiting.insert(is_upgrade ? entry.waiting.begin() : entry.waiting.end(), &request);
   guard.unlock();
   try {

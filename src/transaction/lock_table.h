@@ -25,6 +25,7 @@ struct PendingVersion {
 struct LockOwner {
   const LockRequest* waiting_request = nullptr;
   std::shared_ptr<runtime::Task> waiting_task;
+  std::atomic<bool>* is_waiting = nullptr;
 };
 
 // The caller sets `owner` and `mode`, and keeps the address stable until it releases the lock.
@@ -51,6 +52,8 @@ class LockTable {
     TimePoint deadline = kNoDeadline;
     // If set, receives the bytes of the pending version.
     std::string* value_buffer = nullptr;
+    // If set, is true while the request is queued.
+    std::atomic<bool>* is_waiting = nullptr;
   };
 
   struct AcquireResult {

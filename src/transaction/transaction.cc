@@ -37,7 +37,8 @@ PrimaryState& Transaction::get_primary_state() {
 
 Workspace& Transaction::get_workspace() {
   if (workspace_ == nullptr) {
-    workspace_ = std::make_unique<Workspace>(get_primary_state().get_lock_table());
+    workspace_ = std::make_unique<Workspace>(get_primary_state().get_lock_table(),
+                                             options_.is_waiting_for_lock);
   }
   return *workspace_;
 }

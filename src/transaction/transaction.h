@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -27,6 +28,8 @@ struct TransactionOptions {
   Term term = 0;
   IsolationLevel isolation_level = IsolationLevel::kReadCommitted;
   bool is_read_only = false;  // Writes throw 25006.
+  // If not null, is true during each lock wait. Must outlive the transaction.
+  std::atomic<bool>* is_waiting_for_lock = nullptr;
 };
 
 // The newest version of a row, locked by the transaction.

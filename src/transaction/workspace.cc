@@ -21,7 +21,7 @@ LockTable::AcquireResult Workspace::acquire_lock(std::string_view key, LockMode 
 std::optional<Workspace::KeyLock> Workspace::lock_key(std::string_view key, bool should_wait,
                                                       TimePoint deadline) {
   const auto [outcome, pending_version] =
-      acquire_lock(key, LockMode::kExclusive, {should_wait, deadline, &value_buffer_});
+      acquire_lock(key, LockMode::kExclusive, {should_wait, deadline, &value_buffer_, is_waiting_});
   if (outcome == LockTable::Outcome::kUnavailable) {
     return std::nullopt;
   }
@@ -38,7 +38,7 @@ LockTable::Outcome Workspace::lock_object(uint64_t object_id, LockMode mode, boo
   }
   const size_t lock_index = locks_.size();
   const auto result = acquire_lock(make_system_key(SystemKey::kObjectLock, object_id), mode,
-                                   {should_wait, deadline});
+                                   {should_wait, deadline, nullptr, is_waiting_});
   if (locks_.size() > lock_index) {
     object_locks_.push_back({object_id, mode, lock_index});
   }

@@ -20,7 +20,8 @@ class Workspace {
     PendingVersion pending_version;   // Points into get_value_buffer.
   };
 
-  explicit Workspace(LockTable& lock_table) : lock_table_(lock_table) {}
+  Workspace(LockTable& lock_table, std::atomic<bool>* is_waiting)
+      : lock_table_(lock_table), is_waiting_(is_waiting) {}
   ~Workspace() { release_locks_from(0); }
 
   WriteSet& get_write_set() { return write_set_; }
@@ -52,6 +53,7 @@ class Workspace {
                                         const LockTable::AcquireOptions& options);
 
   LockTable& lock_table_;
+  std::atomic<bool>* const is_waiting_;
   LockOwner owner_;
   std::array<std::byte, 1536> initial_buffer_;  // Holds a typical transaction.
   std::pmr::monotonic_buffer_resource arena_{initial_buffer_.data(), initial_buffer_.size()};
