@@ -175,7 +175,7 @@ class QueryGenerator:
         table = self.choose_text(*TABLE_NAMES)
         # Whether a multi-row change of a unique key fails depends on the row order.
         assignment = (f"s = NULL, c = {self.generate_value(['t'], 1)}" if table == "composite_key"
-                      else f"b = c % 11, c = {self.generate_value(['t'], 1)}")
+                      else f"b = t.c % 11, c = {self.generate_value(['t'], 1)}")
         return f"UPDATE {table} t SET {assignment} {self.generate_selection('FROM')} RETURNING t.*"
 
     def generate_delete(self) -> str:
