@@ -112,6 +112,7 @@ slot::Slot SlotService::create_slot(int32_t process_id, const SlotCreation& crea
                                                 .plugin = creation.plugin,
                                                 .source_name = creation.source_name,
                                                 .is_temporary = creation.is_temporary});
+    runtime::pause_at_injection_point("creation_after_request");
     pending->wait_for_completion();
     slot::unwrap_result(pending->result);
     runtime::pause_at_injection_point("creation_before_persist");

@@ -80,7 +80,7 @@ void SlotService::apply_record(const wal::Record& record) {
   if (record.type == wal::RecordType::kTermStart) {
     state_machine_.apply_term_start(wal::decode_term_start(record.payload), record.end_lsn);
   } else if (record.type == wal::RecordType::kStatus) {
-    is_rich_ = ByteReader(record.payload).read_fixed<bool>();
+    is_rich_ = wal::decode_status(record.payload);
     state_machine_.apply_status_record(is_rich_, record.end_lsn);
     log_info("effective_wal_level is {} from LSN {}", get_effective_wal_level(),
              format_lsn(record.end_lsn));
@@ -108,7 +108,7 @@ void SlotService::on_message_received(std::string_view payload) {
 
 void SlotService::prepare_checkpoint() {
   runtime::run_blocking([this] { run_maintenance(); });
-  if (!is_rich_) {
+  if (const std::lock_guard lock(mutex_); state_machine_.is_lean_and_idle()) {
     return;
   }
   // The first round trip applies the invalidations, and the second one the off record they cause.

@@ -92,8 +92,8 @@ class StateMachine {
   // Returns true if the last applied status record is an on record.
   bool is_rich() const { return is_rich_; }
 
-  // Returns true if this node has a valid slot of either scope, finished or not.
-  bool is_rich_mode_needed() const;
+  // Returns true if the applied log is lean and this node is not activating rich mode.
+  bool is_lean_and_idle() const { return !is_rich_ && (!is_leading() || phase_ == Phase::kLean); }
 
   const SlotSet& get_slot_set(Scope scope) const {
     return scope == Scope::kCluster ? cluster_slots_ : local_slots_;
@@ -129,6 +129,7 @@ class StateMachine {
 
   // A primary acts only after it has applied its own term-start record, and so all earlier ones.
   bool is_leading() const { return primary_term_ != 0 && primary_term_ == applied_term_; }
+  bool is_rich_mode_needed() const;
   bool is_switch_complete() const;
 
   void start_leading();

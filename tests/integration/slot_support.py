@@ -1,0 +1,125 @@
+"""Helpers for the tests of replication slots."""
+
+import collections
+import contextlib
+import re
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+
+from bench.system import wait_until
+
+SUCCESS = "00000"
+CREATE_SLOT = "SELECT lsn FROM pg_create_logical_replication_slot(%s, 'test_decoding')"
+DROP_SLOT = "SELECT pg_drop_replication_slot(%s)"
+PEEK_CHANGES = "SELECT data FROM pg_logical_slot_peek_changes(%s, NULL, NULL, 'include-xids', '0')"
+
+
+def connect_with_scope(node, scope):
+    return node.connect(options=f"-c logical_slot_scope={scope}")
+
+
+def create_slot(node, name, scope="cluster"):
+    with connect_with_scope(node, scope) as connection:
+        connection.execute(CREATE_SLOT, [name])
+
+
+def capture_sql_state(target, statement, parameters=None):
+    """Runs `statement` on a node or connection, and returns the SQLSTATE."""
+    try:
+        target.execute(statement, parameters)
+    except psycopg.Error as error:
+        return error.sqlstate
+    return SUCCESS
+
+
+def list_slots(node):
+    return {name for (name,) in node.execute("SELECT slot_name FROM pg_replication_slots")}
+
+
+def get_slot_column(node, name, column):
+    return node.fetch_value(f"SELECT {column} FROM pg_replication_slots WHERE slot_name = %s",
+                            [name])
+
+
+def drop_all_slots(cluster):
+    for node in cluster.get_running_nodes():
+        cluster.wait_for_replay([node])
+        node.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+    cluster.wait_for_wal_level("replica")
+
+
+@contextlib.contextmanager
+def hold_injection_point(node, name):
+    """Yields a function that waits until the point was reached `hit_count` times."""
+    def wait_for_hits(hit_count=1):
+        wait_until(lambda: node.fetch_value("SELECT injection_points_hit_count(%s)", [name])
+                   >= hit_count, f"{hit_count} hits of {name}")
+
+    node.execute("SELECT injection_points_attach(%s, 'hold')", [name])
+    try:
+        yield wait_for_hits
+    finally:
+        if node.pid is not None:
+            node.execute("SELECT injection_points_detach(%s)", [name])
+
+
+class Writers:
+    """Commits numbered two-row transactions in the background, across failovers."""
+
+    WRITER_COUNT = 3
+
+    def __init__(self, cluster):
+        self._cluster = cluster
+        self._is_stopping = threading.Event()
+        self._executor = ThreadPoolExecutor(self.WRITER_COUNT)
+        self._started_numbers = [0] * self.WRITER_COUNT
+        self._acknowledged = []
+
+    def __enter__(self):
+        self._cluster.get_primary().execute("CREATE TABLE events (writer int, number int)")
+        self._futures = [self._executor.submit(self._run_writer, writer)
+                         for writer in range(self.WRITER_COUNT)]
+        return self
+
+    def __exit__(self, *exception):
+        self._is_stopping.set()
+        self._executor.shutdown()
+        for future in self._futures:
+            future.result()
+
+    def _run_writer(self, writer):
+        while not self._is_stopping.is_set():
+            with (contextlib.suppress(psycopg.OperationalError,
+                                      psycopg.errors.ReadOnlySqlTransaction),
+                  self._cluster.get_primary().connect() as connection):
+                while not self._is_stopping.wait(0.01):
+                    self._started_numbers[writer] += 1
+                    row = (writer, self._started_numbers[writer])
+                    connection.execute("INSERT INTO events VALUES (%s, %s), (%s, %s)", row * 2)
+                    self._acknowledged.append(row)
+
+    def get_position(self):
+        return list(self._started_numbers)
+
+    def _list_commits_after(self, position):
+        return {row for row in list(self._acknowledged) if row[1] > position[row[0]]}
+
+    def wait_for_commits(self):
+        position = self.get_position()
+        wait_until(lambda: len(self._list_commits_after(position)) >= 10, "10 more commits")
+
+    def check_slot(self, node, name, position):
+        """Checks that the slot has every commit begun after `position`, whole and in order."""
+        expected = self._list_commits_after(position)
+        lines = [line for (line,) in node.execute(PEEK_CHANGES, [name])]
+        last_numbers = collections.Counter()
+        for index in range(0, len(lines), 4):
+            begin, first_row, second_row, commit = lines[index:index + 4]
+            assert (begin, second_row, commit) == ("BEGIN", first_row, "COMMIT")
+            writer, number = map(int, re.findall(r"\]:(\d+)", first_row))
+            assert number > last_numbers[writer]
+            last_numbers[writer] = number
+            expected.discard((writer, number))
+        assert not expected, f"slot {name} lacks acknowledged transactions"

@@ -1,0 +1,129 @@
+"""The replication protocol, through psycopg2."""
+
+import contextlib
+
+import psycopg2
+import psycopg2.errors
+import pytest
+from psycopg2.extras import LogicalReplicationConnection
+from slot_support import DROP_SLOT, capture_sql_state, create_slot, get_slot_column, list_slots
+
+from bench.server import parse_lsn
+from bench.system import wait_until
+
+
+@contextlib.contextmanager
+def open_cursor(node, **options):
+    connection = psycopg2.connect(node.dsn, connection_factory=LogicalReplicationConnection,
+                                  **options)
+    with contextlib.closing(connection):
+        yield connection.cursor()
+
+
+@contextlib.contextmanager
+def open_stream(node, start_lsn=0, **options):
+    with open_cursor(node, **options) as cursor:
+        wait_until(lambda: not get_slot_column(node, "orders", "active"), "the slot's release")
+        cursor.start_replication("orders", start_lsn=start_lsn, decode=True)
+        yield cursor
+
+
+def read_transaction(cursor):
+    """Returns the inserted id and the commit LSN."""
+    begin, change, commit = (wait_until(cursor.read_message, "a message") for _ in range(3))
+    assert (begin.payload.split()[0], commit.payload.split()[0]) == ("BEGIN", "COMMIT")
+    return int(change.payload.rpartition(":")[2]), commit.data_start
+
+
+def get_confirmed_lsn(node):
+    return parse_lsn(get_slot_column(node, "orders", "confirmed_flush_lsn"))
+
+
+def create_table_and_slot(node):
+    node.execute("CREATE TABLE items (id int PRIMARY KEY)")
+    create_slot(node, "orders")
+    node.cluster.wait_for_replay()
+
+
+def test_consumer_resumes_elsewhere_after_the_primary_dies(cluster):
+    primary, standby = cluster.get_primary(), cluster.get_cascading_standby()
+    create_table_and_slot(primary)
+    with open_stream(primary) as stream:
+        primary.execute("INSERT INTO items VALUES (1)")
+        primary.execute("INSERT INTO items VALUES (2)")
+        (_, first_lsn), second = read_transaction(stream), read_transaction(stream)
+        stream.send_feedback(flush_lsn=first_lsn, force=True)
+        wait_until(lambda: get_confirmed_lsn(standby) == first_lsn)
+        assert capture_sql_state(standby, DROP_SLOT, ["orders"]) == "55006"
+        primary.kill()
+    cluster.get_primary().execute("INSERT INTO items VALUES (3)")
+    with open_stream(standby) as stream:
+        assert read_transaction(stream) == second
+        assert read_transaction(stream)[0] == 3
+
+
+def test_stream_continues_through_switchovers(cluster):
+    primary = cluster.get_primary()
+    create_table_and_slot(primary)
+    with open_stream(primary) as stream:
+        for index, node in enumerate([*cluster.get_standbys(), primary]):
+            cluster.switch_primary(node)
+            node.execute("INSERT INTO items VALUES (%s)", [index])
+            assert read_transaction(stream)[0] == index
+
+
+def test_confirmation_beyond_the_sent_position_skips_nothing(node):
+    create_table_and_slot(node)
+    node.execute("INSERT INTO items VALUES (1)")
+    with open_stream(node) as stream:
+        _, commit_lsn = read_transaction(stream)
+        stream.send_feedback(flush_lsn=commit_lsn + 1000000, force=True)
+        wait_until(lambda: get_confirmed_lsn(node) >= commit_lsn)
+    node.execute("INSERT INTO items VALUES (2)")
+    node.execute("INSERT INTO items VALUES (3)")
+    with open_stream(node) as stream:
+        item_id, commit_lsn = read_transaction(stream)
+        assert item_id == 2
+    for start_lsn, expected_id in ((commit_lsn - 1, 2), (commit_lsn, 3)):
+        with open_stream(node, start_lsn) as stream:
+            assert read_transaction(stream)[0] == expected_id
+
+
+@pytest.mark.parametrize("scope", ["cluster", "local"])
+def test_exported_snapshot_ends_where_the_stream_starts(node, scope):
+    node.execute("CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1)")
+    with open_cursor(node, options=f"-c logical_slot_scope={scope}") as cursor:
+        cursor.create_replication_slot("orders", output_plugin="test_decoding")
+        _, _, snapshot_name, _ = cursor.fetchone()
+        node.execute("INSERT INTO items VALUES (2)")
+        with node.connect() as connection:
+            connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            connection.execute(f"SET TRANSACTION SNAPSHOT '{snapshot_name}'")
+            assert connection.execute("SELECT id FROM items").fetchall() == [(1,)]
+        cursor.start_replication("orders", decode=True)
+        assert read_transaction(cursor)[0] == 2
+
+
+def test_drop_waits_until_a_silent_consumer_times_out(node):
+    create_table_and_slot(node)
+    with open_stream(node, options="-c wal_sender_timeout=1s"), open_cursor(node) as cursor:
+        cursor.execute("DROP_REPLICATION_SLOT orders WAIT")
+    assert not list_slots(node)
+
+
+def test_consumer_that_stops_reading_times_out(node):
+    create_table_and_slot(node)
+    node.execute("SELECT pg_logical_emit_message(true, 'large', repeat('x', 30000000))")
+    with open_stream(node, options="-c wal_sender_timeout=1s"):
+        wait_until(lambda: not get_slot_column(node, "orders", "active"), "the slot's release")
+
+
+def test_off_record_ends_a_local_stream_with_its_reason(cluster):
+    primary, standby = cluster.get_primary(), cluster.get_cascading_standby()
+    create_slot(standby, "presence")
+    create_slot(standby, "orders", "local")
+    with open_stream(standby) as stream:
+        primary.execute(DROP_SLOT, ["presence"])
+        with pytest.raises(psycopg2.errors.ObjectNotInPrerequisiteState,
+                           match="wal_level_insufficient"):
+            wait_until(stream.read_message, "the error")

@@ -1,0 +1,163 @@
+"""The SQL interface of slots, their durability and their limits."""
+
+import pytest
+from slot_support import (CREATE_SLOT, DROP_SLOT, PEEK_CHANGES, capture_sql_state,
+                          connect_with_scope, create_slot, get_slot_column, list_slots)
+
+from bench.server import format_lsn, parse_lsn
+from bench.system import wait_until
+
+CREATE_TABLE = "CREATE TABLE items (id int PRIMARY KEY)"
+
+
+def insert_items(node, *ids):
+    for item_id in ids:
+        node.execute("INSERT INTO items VALUES (%s)", [item_id])
+
+
+def peek_item_ids(node, name):
+    return [int(line.rpartition(":")[2]) for (line,) in node.execute(PEEK_CHANGES, [name])
+            if line.startswith("table")]
+
+
+def test_cluster_slot_is_usable_on_every_node(cluster):
+    primary = cluster.get_primary()
+    primary.execute(CREATE_TABLE)
+    create_slot(cluster.get_cascading_standby(), "orders")
+    for index, node in enumerate(cluster.nodes):
+        insert_items(primary, index)
+        assert peek_item_ids(node, "orders") == [index]
+        node.execute("SELECT * FROM pg_logical_slot_get_changes('orders', NULL, NULL)")
+        assert node.get_wal_level() == "logical"
+        assert get_slot_column(node, "orders", "synced") == (node is not primary)
+
+
+def test_checkpoint_after_the_last_drop_shows_lean_mode(cluster):
+    for node in cluster.nodes * 3:
+        with node.connect() as connection:
+            connection.execute(CREATE_SLOT, ["orders"])
+            connection.execute(DROP_SLOT, ["orders"])
+            connection.execute("CHECKPOINT")
+            assert connection.execute("SHOW effective_wal_level").fetchone() == ("replica",)
+
+
+def test_limits_advance_and_copy_keep_transactions_whole(node):
+    node.execute(CREATE_TABLE)
+    create_slot(node, "orders")
+    insert_items(node, 1, 2, 3, 4)
+    assert len(node.execute("SELECT * FROM pg_logical_slot_get_changes('orders', NULL, 1)")) == 3
+    node.execute("SELECT pg_copy_logical_replication_slot('orders', 'duplicate')")
+    lsns = node.execute("SELECT lsn FROM pg_logical_slot_peek_changes('orders', NULL, NULL)")
+    inside_third = format_lsn(parse_lsn(lsns[2][0]) + 1)
+    assert node.execute("SELECT * FROM pg_replication_slot_advance('orders', %s)",
+                        [inside_third]) == [("orders", inside_third)]
+    assert peek_item_ids(node, "orders") == [3, 4]
+    node.execute("SELECT * FROM pg_logical_slot_get_changes('orders', %s, NULL)", lsns[5])
+    assert peek_item_ids(node, "orders") == [4]
+    node.execute(DROP_SLOT, ["orders"])
+    assert peek_item_ids(node, "duplicate") == [2, 3, 4]
+
+
+def test_bad_requests_have_no_effect(node):
+    node.execute(CREATE_TABLE)
+    node.execute("SELECT pg_create_logical_replication_slot('orders', 'pgoutput')")
+    expected_states = {
+        "pg_create_logical_replication_slot('orders', 'pgoutput')": "42710",
+        "pg_create_logical_replication_slot('Orders', 'pgoutput')": "42602",
+        "pg_create_logical_replication_slot('other', 'missing')": "58P01",
+        "pg_create_logical_replication_slot('other', 'pgoutput', twophase => true)": "0A000",
+        "pg_create_logical_replication_slot('other', 'pgoutput', true, false, true)": "0A000",
+        "pg_create_physical_replication_slot('other')": "0A000",
+        "pg_drop_replication_slot('missing')": "42704",
+        "pg_copy_logical_replication_slot('orders', 'orders')": "22023",
+        "pg_logical_slot_get_changes(NULL, NULL, NULL)": "22004",
+        "pg_logical_slot_get_binary_changes('orders', NULL, NULL)": "22023",
+        "pg_replication_slot_advance('orders', '0/1')": "55000",
+        "pg_sync_replication_slots()": "55000",
+    }
+    assert {call: capture_sql_state(node, f"SELECT * FROM {call}")
+            for call in expected_states} == expected_states
+    with node.connect(autocommit=False) as connection:
+        connection.execute("INSERT INTO items VALUES (1)")
+        assert capture_sql_state(connection, CREATE_SLOT, ["other"]) == "25001"
+    assert node.execute("SELECT slot_name, active FROM pg_replication_slots") == [("orders", False)]
+
+
+@pytest.mark.parametrize("scope", ["cluster", "local"])
+def test_temporary_slot_ends_with_its_session(node, scope):
+    with connect_with_scope(node, scope) as connection:
+        connection.execute("SELECT pg_create_logical_replication_slot('t', 'test_decoding', true)")
+        connection.execute(PEEK_CHANGES, ["t"])
+        assert capture_sql_state(node, DROP_SLOT, ["t"]) == "55006"
+    node.cluster.wait_for_wal_level("replica")
+    assert not list_slots(node)
+
+
+def test_temporary_slot_ends_with_its_node(cluster):
+    standby = cluster.get_cascading_standby()
+    with standby.connect() as connection:
+        connection.execute("SELECT pg_create_logical_replication_slot('t', 'test_decoding', true)")
+        cluster.wait_for_wal_level("logical")
+        standby.kill()
+    cluster.wait_for_wal_level("replica")
+
+
+def test_slots_and_positions_survive_a_crash_of_all_nodes(cluster):
+    primary, standby = cluster.get_primary(), cluster.get_cascading_standby()
+    primary.execute(CREATE_TABLE)
+    for scope in ("cluster", "local"):
+        create_slot(standby, scope, scope)
+    insert_items(primary, 1, 2)
+    standby.execute("CHECKPOINT")
+    for scope in ("cluster", "local"):
+        standby.execute("SELECT * FROM pg_logical_slot_get_changes(%s, NULL, 1)", [scope])
+    cluster.kill()
+    cluster.start()
+    insert_items(cluster.get_primary(), 3)
+    for node in cluster.nodes:
+        assert peek_item_ids(node, "cluster") == [2, 3]
+    assert peek_item_ids(standby, "local") == [2, 3]
+
+
+def test_local_slot_needs_rich_mode_and_an_unambiguous_name(cluster):
+    primary, standby = cluster.get_primary(), cluster.get_cascading_standby()
+    with connect_with_scope(standby, "local") as connection:
+        assert capture_sql_state(connection, CREATE_SLOT, ["orders"]) == "55000"
+    create_slot(primary, "orders", "local")
+    create_slot(standby, "orders")
+    wait_until(lambda: capture_sql_state(primary, PEEK_CHANGES, ["orders"]) == "55000")
+    primary.execute(DROP_SLOT, ["orders"])
+    assert get_slot_column(primary, "orders", "failover")
+
+
+@pytest.mark.parametrize("scope", ["cluster", "local"])
+@pytest.mark.parametrize("settings, reason", [
+    ({"max_slot_wal_keep_size": "1MB"}, "wal_removed"),
+    ({"idle_replication_slot_timeout": "1s"}, "idle_timeout"),
+])
+def test_invalidated_slot_holds_neither_wal_nor_rich_mode(start_cluster, scope, settings, reason):
+    cluster = start_cluster(settings=settings)
+    primary = cluster.get_primary()
+    primary.execute("CREATE TABLE documents (body text)")
+    create_slot(primary, "orders", scope)
+    first_segments = [min((node.directory / "wal").glob("0*")) for node in cluster.nodes]
+    for _ in range(5):
+        primary.execute("INSERT INTO documents VALUES (repeat('x', 8000000))")
+    cluster.wait_for_replay()
+    cluster.wait_for_wal_level("replica")
+    assert primary.execute("SELECT wal_status, invalidation_reason, restart_lsn"
+                           " FROM pg_replication_slots") == [("lost", reason, None)]
+    assert capture_sql_state(primary, PEEK_CHANGES, ["orders"]) == "55000"
+    for node, segment in zip(cluster.nodes, first_segments):
+        wait_until(lambda: node.execute("CHECKPOINT") or not segment.exists(), "WAL removal")
+
+
+def test_large_backlog_is_retained_and_consumed_once(node):
+    node.execute("CREATE TABLE documents (body text)")
+    create_slot(node, "orders")
+    for _ in range(6):
+        node.execute("INSERT INTO documents VALUES (repeat('x', 8000000))")
+    node.execute("CHECKPOINT")
+    node.restart()
+    query = "SELECT count(*) FROM pg_logical_slot_get_changes('orders', NULL, NULL)"
+    assert [node.fetch_value(query), node.fetch_value(query)] == [18, 0]
