@@ -29,9 +29,6 @@ class Connection {
   // Like read_message, but never waits.
   std::optional<Message> try_read_message() { return read_message(TimePoint::min()); }
 
-  // Returns true if read_message would return without reading from the socket.
-  bool has_buffered_message() const { return get_buffered_frame_size(1) != 0; }
-
   // Like read_message, for the first packets of a connection, which have no type byte.
   std::optional<std::string_view> read_startup_packet(TimePoint deadline);
 

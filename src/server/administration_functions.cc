@@ -121,6 +121,10 @@ void register_administration_functions(sql::FunctionRegistry& functions) {
   functions.add_scalar("pg_terminate_backend", {{types::kInt4, "pid"}}, types::kBool,
                        signal_session<terminate_session>, kVolatile);
   functions.add_scalar("pg_export_snapshot", {}, types::kText, export_snapshot, kVolatile);
+  // Connection pools call this to reset a session. No function takes an advisory lock.
+  functions.add_scalar(
+      "pg_advisory_unlock_all", {}, types::kVoid,
+      [](const FunctionCall&) { return Value::from_text(""); }, kVolatile);
 }
 
 }  // namespace walshift::server

@@ -48,6 +48,9 @@ CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters
   }
   session.get_transaction();
   if (plan_) {
+    if (statement_.root->has_type("LockStmt") && !session.get_transaction_block().is_in_block()) {
+      throw make_no_block_error("LOCK TABLE");
+    }
     session.wait_for_lease();
     return session.get_engine().open_cursor(plan_, std::move(parameters), session);
   }

@@ -31,7 +31,9 @@ class PreparedStatement {
       : statement_{plan->get_statement().root, std::string(text)}, plan_(std::move(plan)) {}
 
   bool is_empty() const { return statement_.root == nullptr; }
-  bool is_utility() const { return utility_ != nullptr; }
+  bool is_select() const {
+    return plan_ && plan_->returns_rows() && statement_.root->has_type("SelectStmt");
+  }
   const std::string& get_text() const { return statement_.text; }
   const std::vector<types::Type>& get_parameter_types() const;
 

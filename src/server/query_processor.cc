@@ -261,8 +261,13 @@ class QueryProcessor {
     if (const ResultColumns* columns = statement->find_result_columns()) {
       check_format_count(result_formats, columns->size(), "result columns");
     }
-    statements_.add_portal(portal_name, std::make_shared<Portal>(statement, std::move(parameters),
-                                                                 std::move(result_formats)));
+    auto portal =
+        std::make_shared<Portal>(statement, std::move(parameters), std::move(result_formats));
+    if (!portal_name.empty() && statement->is_select()) {
+      portal->start(
+          session_);  // Other statements can precede Execute, and must not affect the result.
+    }
+    statements_.add_portal(portal_name, std::move(portal));
     write_empty_message(connection_.get_output(), BackendType::kBindComplete);
   }
 

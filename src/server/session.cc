@@ -107,15 +107,25 @@ SettingValue Session::get_setting_value(Setting setting) const {
 }
 
 std::optional<std::string> Session::find_setting(std::string_view name) const {
+  if (const std::optional<Setting> setting = settings_.find_custom_setting(name)) {
+    return settings_.get_text(*setting);
+  }
   const std::optional<Setting> setting = server::find_setting(name);
   return setting ? std::optional(get_setting_value(*setting).text) : std::nullopt;
 }
 
 void Session::set_setting(std::string_view name, std::string_view value, bool is_local) {
-  assign_setting(resolve_setting(name), value, is_local);
+  assign_setting(name, value, is_local);
 }
 
-void Session::assign_setting(Setting setting, std::optional<std::string_view> text, bool is_local) {
+void Session::assign_setting(std::string_view name, std::optional<std::string_view> text,
+                             bool is_local) {
+  if (is_custom_setting_name(name)) {
+    settings_.set_value(settings_.define_custom_setting(name), {std::string(text.value_or(""))},
+                        is_local);
+    return;
+  }
+  const Setting setting = resolve_setting(name);
   const bool is_transaction_setting =
       get_definition(setting).context == SettingContext::kTransaction;
   if (!is_transaction_setting) {

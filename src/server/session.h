@@ -72,7 +72,7 @@ class Session final : public sql::SessionContext {
   SettingValue get_setting_value(Setting setting) const;
 
   // Acts as SET, or as RESET if `text` is nullopt.
-  void assign_setting(Setting setting, std::optional<std::string_view> text, bool is_local);
+  void assign_setting(std::string_view name, std::optional<std::string_view> text, bool is_local);
 
   // Updates the state that is derived from the settings. Call it after changing get_settings.
   void apply_settings();

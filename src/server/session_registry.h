@@ -38,6 +38,7 @@ struct SessionStatus {
   // The term in which the session has seen this node as the primary, or 0.
   std::atomic<Term> primary_term = 0;
   std::atomic<bool> is_committing = false;
+  std::atomic<bool> is_waiting_for_lock = false;
   std::atomic<SessionState> state = SessionState::kIdle;
   std::atomic<WallTime> transaction_start_time = 0;  // 0 outside a transaction.
   std::atomic<WallTime> statement_start_time = 0;

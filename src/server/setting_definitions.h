@@ -11,7 +11,7 @@
 namespace walshift::server {
 
 // The settings that code refers to. The others are reached by name.
-enum class Setting : uint8_t {
+enum class Setting : uint16_t {
   kApplicationName,
   kAuthenticationTimeout,
   kCheckpointTimeout,

@@ -1,6 +1,7 @@
 #include "server/settings.h"
 
 #include "common/error.h"
+#include "types/text.h"
 
 namespace walshift::server {
 
@@ -33,6 +34,26 @@ void Settings::set_value(Setting setting, SettingValue value, bool is_local) {
   begin_change();
   overrides_.local_values.erase(setting);
   (is_local ? overrides_.local_values : overrides_.session_values)[setting] = std::move(value);
+}
+
+std::optional<Setting> Settings::find_custom_setting(std::string_view name) const {
+  const auto entry = custom_settings_.find(types::convert_to_lower(name));
+  return entry != custom_settings_.end() ? std::optional(entry->second) : std::nullopt;
+}
+
+Setting Settings::define_custom_setting(std::string_view name) {
+  constexpr size_t kMaxCustomSettingCount = 1000;
+  if (const std::optional<Setting> setting = find_custom_setting(name)) {
+    return *setting;
+  }
+  if (custom_settings_.size() == kMaxCustomSettingCount) {
+    throw Error(sql_state::kProgramLimitExceeded,
+                "cannot set \"{}\": a session can have at most {} custom settings", name,
+                kMaxCustomSettingCount);
+  }
+  defaults_.emplace_back();
+  return custom_settings_[types::convert_to_lower(name)] =
+             static_cast<Setting>(defaults_.size() - 1);
 }
 
 void Settings::set_overrides(Overrides overrides) {

@@ -36,6 +36,11 @@ class Settings {
 
   void set_value(Setting setting, SettingValue value, bool is_local);
 
+  // A custom setting has a dot in its name, holds any text and has no SettingDefinition. It exists
+  // from its first assignment until the session ends. The second method throws 54000 at the limit.
+  std::optional<Setting> find_custom_setting(std::string_view name) const;
+  Setting define_custom_setting(std::string_view name);
+
   // For savepoints and RESET ALL.
   const Overrides& get_overrides() const { return overrides_; }
   void set_overrides(Overrides overrides);
@@ -49,10 +54,15 @@ class Settings {
   void begin_change();
 
   std::vector<SettingValue> defaults_;
+  std::map<std::string, Setting> custom_settings_;
   Overrides overrides_;
   std::optional<Overrides> overrides_before_transaction_;
   uint64_t version_ = 1;
 };
+
+inline bool is_custom_setting_name(std::string_view name) {
+  return name.find('.') != std::string_view::npos;
+}
 
 // Throws 55P02 unless a session may change `setting`.
 void check_user_setting(Setting setting);

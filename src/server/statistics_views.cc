@@ -44,16 +44,18 @@ sql::VirtualRows read_activity(sql::SessionContext& context) {
   sql::VirtualRows rows;
   get_session(context).get_server().sessions.visit_sessions([&](const SessionStatus& status) {
     const std::lock_guard lock(status.mutex);
-    rows.push_back({Value::from_text(status.database_name), Value::from_integer(status.process_id),
-                    Value::from_text(status.user_name), Value::from_text(status.application_name),
-                    Value::from_text(status.client_address.host),
-                    Value::from_integer(status.client_address.port),
-                    Value::from_integer(status.start_time),
-                    make_time_or_null(status.transaction_start_time),
-                    make_time_or_null(status.statement_start_time),
-                    Value::from_text(kStateNames[static_cast<size_t>(status.state.load())]),
-                    Value::from_text(status.query),
-                    Value::from_text(status.is_replication ? "walsender" : "client backend")});
+    const bool is_waiting = status.is_waiting_for_lock;
+    rows.push_back(
+        {Value::from_text(status.database_name), Value::from_integer(status.process_id),
+         Value::from_text(status.user_name), Value::from_text(status.application_name),
+         Value::from_text(status.client_address.host),
+         Value::from_integer(status.client_address.port), Value::from_integer(status.start_time),
+         make_time_or_null(status.transaction_start_time),
+         make_time_or_null(status.statement_start_time),
+         make_text_or_null(is_waiting ? "Lock" : ""), make_text_or_null(is_waiting ? "object" : ""),
+         Value::from_text(kStateNames[static_cast<size_t>(status.state.load())]),
+         Value::from_text(status.query),
+         Value::from_text(status.is_replication ? "walsender" : "client backend")});
   });
   return rows;
 }
@@ -130,6 +132,8 @@ void register_statistics_views(sql::VirtualTableRegistry& tables) {
                                 {"backend_start", kTimestamptz},
                                 {"xact_start", kTimestamptz},
                                 {"query_start", kTimestamptz},
+                                {"wait_event_type", kText},
+                                {"wait_event", kText},
                                 {"state", kText},
                                 {"query", kText},
                                 {"backend_type", kText}},

@@ -40,7 +40,8 @@ transaction::TransactionOptions TransactionBlock::get_options() const {
   return {.term = session_.get_status().primary_term,
           .isolation_level =
               parse_isolation_level(settings.get_text(Setting::kDefaultTransactionIsolation)),
-          .is_read_only = settings.get_number(Setting::kDefaultTransactionReadOnly) != 0};
+          .is_read_only = settings.get_number(Setting::kDefaultTransactionReadOnly) != 0,
+          .is_waiting_for_lock = &session_.get_status().is_waiting_for_lock};
 }
 
 transaction::Transaction& TransactionBlock::get_transaction() {

@@ -53,8 +53,8 @@ std::optional<ResultColumns> describe_fetch(Session& session, const sql::Node& s
   const std::string& name = statement["portalname"].get_string();
   const PreparedStatement& source = session.get_statements().get_portal(name)->get_statement();
   // A portal of a utility statement could be this FETCH itself.
-  if (source.is_utility() || source.find_result_columns() == nullptr) {
-    throw Error(sql_state::kInvalidCursorState, "cursor \"{}\" is not a query", name);
+  if (!source.is_select()) {
+    throw Error(sql_state::kInvalidCursorState, "cursor \"{}\" is not a SELECT", name);
   }
   return statement["ismove"] ? std::nullopt : std::optional(*source.find_result_columns());
 }

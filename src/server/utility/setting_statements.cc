@@ -9,21 +9,21 @@ namespace walshift::server {
 namespace {
 
 void set_variable(Session& session, const sql::Node& statement) {
-  const Setting setting = resolve_setting(statement["name"].get_string());
+  const std::string& name = statement["name"].get_string();
   const std::string& kind = statement["kind"].get_string();
   std::optional<std::string> text;
   if (kind == "VAR_SET_CURRENT") {
-    text = session.get_setting_value(setting).text;
+    text = session.find_setting(name);
   } else if (kind == "VAR_SET_VALUE") {
     std::vector<std::string> elements;
     for (const sql::Node& argument : statement["args"]) {
       const std::string element = format_constant(argument);
-      elements.push_back(setting == Setting::kSearchPath ? types::quote_identifier(element)
-                                                         : element);
+      elements.push_back(
+          find_setting(name) == Setting::kSearchPath ? types::quote_identifier(element) : element);
     }
     text = fmt::to_string(fmt::join(elements, ", "));
   }
-  session.assign_setting(setting, text, statement["is_local"].get_boolean());
+  session.assign_setting(name, text, statement["is_local"].get_boolean());
 }
 
 void import_snapshot(Session& session, const std::string& name) {
@@ -77,11 +77,14 @@ CursorPtr execute_set(Session& session, const NodePtr& statement) {
   return make_result(kind.starts_with("VAR_RESET") ? "RESET" : "SET");
 }
 
-std::optional<ResultColumns> describe_show(Session& /*session*/, const sql::Node& statement) {
+std::optional<ResultColumns> describe_show(Session& session, const sql::Node& statement) {
   const std::string& name = statement["name"].get_string();
   if (name == "all") {
     return ResultColumns{
         {"name", types::kText}, {"setting", types::kText}, {"description", types::kText}};
+  }
+  if (session.get_settings().find_custom_setting(name)) {
+    return ResultColumns{{name, types::kText}};
   }
   return ResultColumns{{std::string(get_definition(resolve_setting(name)).name), types::kText}};
 }
@@ -89,7 +92,7 @@ std::optional<ResultColumns> describe_show(Session& /*session*/, const sql::Node
 CursorPtr execute_show(Session& session, const NodePtr& statement) {
   using types::Value;
   const auto get_value = [&session](std::string_view name) {
-    return Value::from_text(session.get_setting_value(resolve_setting(name)).text);
+    return Value::from_text(session.find_setting(name).value());
   };
   std::vector<types::Row> rows;
   if (const std::string& name = (*statement)["name"].get_string(); name != "all") {

@@ -31,6 +31,11 @@ CursorPtr execute_discard(Session& session, const NodePtr& statement) {
   return make_result(std::move(command));
 }
 
+// Connection pools send UNLISTEN to reset a session. LISTEN is refused, so there is no channel.
+CursorPtr execute_unlisten(Session& /*session*/, const NodePtr& /*statement*/) {
+  return make_result("UNLISTEN");
+}
+
 constexpr Utility kUtilities[] = {
     {"CheckPointStmt", execute_checkpoint},
     {"ClosePortalStmt", execute_close},
@@ -42,6 +47,7 @@ constexpr Utility kUtilities[] = {
     {"FetchStmt", execute_fetch, describe_fetch},
     {"PrepareStmt", execute_prepare},
     {"TransactionStmt", execute_transaction_statement},
+    {"UnlistenStmt", execute_unlisten},
     {"VariableSetStmt", execute_set},
     {"VariableShowStmt", execute_show, describe_show},
 };

@@ -1,0 +1,99 @@
+#!/usr/bin/python3
+"""Keeps a SQLite full-text index of orders.address current, through failovers and restarts."""
+
+import argparse
+import contextlib
+import json
+import sqlite3
+import sys
+import time
+from typing import Any
+
+import psycopg2.errors  # type: ignore[import]
+import psycopg2.extras  # type: ignore[import]
+
+SLOT_NAME = "search_index"
+RETRY_INTERVAL_SECONDS = 0.2
+# The position commits together with the rows, so each transaction takes effect exactly once.
+INDEX_SCHEMA = """
+    PRAGMA journal_mode = WAL;
+    CREATE VIRTUAL TABLE IF NOT EXISTS orders USING fts5 (address);
+    CREATE TABLE IF NOT EXISTS position (lsn NOT NULL);
+"""
+INSERT_ORDER = "INSERT INTO orders (rowid, address) VALUES (?, ?)"
+
+
+def copy_snapshot(dsn: str, cursor: Any, index: sqlite3.Connection) -> None:
+    """Creates the slot, and copies the rows that its stream will not contain."""
+    with contextlib.suppress(psycopg2.errors.UndefinedObject):
+        cursor.drop_replication_slot(SLOT_NAME)
+    cursor.create_replication_slot(SLOT_NAME, output_plugin="wal2json")
+    _, start_lsn, snapshot_name, _ = cursor.fetchone()
+    print(f"copying the snapshot at {start_lsn}", flush=True)
+
+    # A snapshot exists only on the node that exported it.
+    node = cursor.connection.info
+    with contextlib.closing(psycopg2.connect(dsn, host=node.host, port=node.port)) as reader:
+        reader.set_session(isolation_level="REPEATABLE READ")
+        reader.cursor().execute("SET TRANSACTION SNAPSHOT %s", [snapshot_name])
+        rows = reader.cursor("snapshot_rows")
+        rows.execute("SELECT order_id, address FROM orders")
+        index.execute("DELETE FROM orders")
+        index.executemany(INSERT_ORDER, rows)
+    index.execute("INSERT INTO position VALUES (?)", [start_lsn])
+    index.commit()
+
+
+def apply_message(message: Any, index: sqlite3.Connection) -> None:
+    change = json.loads(message.payload)
+    old_row, new_row = ({column["name"]: column["value"] for column in change.get(key, [])}
+                        for key in ("identity", "columns"))
+    if old_row:
+        index.execute("DELETE FROM orders WHERE rowid = ?", [old_row["order_id"]])
+    if new_row:
+        index.execute(INSERT_ORDER, [new_row["order_id"], new_row["address"]])
+    if change["action"] == "T":  # Truncate
+        index.execute("DELETE FROM orders")
+    if change["action"] == "C":  # Commit
+        index.execute("UPDATE position SET lsn = ?", [message.data_start])
+        index.commit()
+        message.cursor.send_feedback(flush_lsn=message.data_start)
+
+
+def update_index(dsn: str, index: sqlite3.Connection) -> None:
+    """Runs until the connection fails."""
+    with contextlib.closing(psycopg2.extras.LogicalReplicationConnection(dsn)) as connection:
+        cursor: Any = connection.cursor()
+        if index.execute("SELECT lsn FROM position").fetchone() is None:
+            copy_snapshot(dsn, cursor, index)
+        [(start_lsn,)] = index.execute("SELECT lsn FROM position")
+        cursor.start_replication(SLOT_NAME, start_lsn=start_lsn, decode=True,
+                                 options={"format-version": "2", "add-tables": "public.orders"})
+        print(f"streaming from {connection.info.host}:{connection.info.port}", flush=True)
+        cursor.consume_stream(lambda message: apply_message(message, index))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("dsn", help="a connection string that lists all nodes")
+    parser.add_argument("index_path", help="the SQLite file")
+    arguments = parser.parse_args()
+    index = sqlite3.connect(arguments.index_path)
+    index.executescript(INDEX_SCHEMA)
+    while True:
+        try:
+            update_index(arguments.dsn, index)
+        except psycopg2.Error as error:
+            print(f"retrying after an error: {error}".strip(), file=sys.stderr)
+            index.rollback()
+            if isinstance(error, (psycopg2.errors.UndefinedObject,
+                                  psycopg2.errors.ObjectNotInPrerequisiteState)):
+                # The slot was dropped or invalidated, so the index needs a new snapshot.
+                index.execute("DELETE FROM position")
+                index.commit()
+            time.sleep(RETRY_INTERVAL_SECONDS)
+
+
+if __name__ == "__main__":
+    with contextlib.suppress(KeyboardInterrupt):
+        main()

@@ -1,0 +1,39 @@
+"""examples/search_index.py keeps its index current through a failover and its own crash."""
+
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing, contextmanager
+
+from bench.cluster import REPOSITORY
+from bench.system import wait_until
+
+
+@contextmanager
+def run_example(dsn, index_path):
+    command = [sys.executable, REPOSITORY / "examples/search_index.py", dsn, index_path]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process.stdout
+        finally:
+            process.kill()
+
+
+def test_index_equals_table_after_failover(cluster, order_load, make_cluster_dsn, tmp_path):
+    primary = cluster.get_primary()
+    dsn, index_path = make_cluster_dsn(primary), tmp_path / "index.sqlite"
+    with run_example(dsn, index_path) as output:
+        assert output.readline().startswith("copying")
+        assert output.readline().startswith("streaming")
+        order_load.wait_for_commits(50)
+        primary.kill()
+        assert output.readline().startswith("streaming")
+        order_load.wait_for_commits(50)
+
+    order_load.wait_for_commits(50)
+    order_load.stop()
+    expected_rows = cluster.get_primary().execute("SELECT order_id, address FROM orders ORDER BY 1")
+    query = "SELECT rowid, address FROM orders WHERE orders MATCH 'harbour OR depot' ORDER BY 1"
+    with run_example(dsn, index_path) as output, closing(sqlite3.connect(index_path)) as index:
+        assert output.readline().startswith("streaming")
+        wait_until(lambda: index.execute(query).fetchall() == expected_rows, "an equal index")

@@ -1,0 +1,76 @@
+"""A stock PostgreSQL server subscribes to a Walshift cluster."""
+
+import pytest
+
+from bench.system import wait_until
+
+
+def read_tables(server):
+    return [server.execute(f"TABLE {table} ORDER BY 1") for table in ("orders", "events")]
+
+
+def wait_for_table_copies(subscriber):
+    statement = "SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel"
+    wait_until(lambda: subscriber.fetch_value(statement), "the table copies")
+
+
+@pytest.fixture
+def subscriber(postgres):
+    postgres.execute("ALTER SYSTEM SET wal_retrieve_retry_interval = '200ms'")
+    postgres.execute("""
+        SELECT pg_reload_conf();
+        DROP TABLE IF EXISTS orders, events;
+        CREATE TABLE orders (order_id bigint PRIMARY KEY, address text, revision integer);
+        CREATE TABLE events (event_id bigint PRIMARY KEY, order_id bigint)""")
+    return postgres
+
+
+@pytest.mark.parametrize("role, options", [
+    ("primary", "binary = false"), ("cascading_standby", "binary = true, streaming = true")])
+def test_subscription_survives_failover_and_new_column(cluster, order_load, make_cluster_dsn,
+                                                       subscriber, role, options):
+    primary = cluster.get_primary()
+    publisher = primary if role == "primary" else cluster.get_cascading_standby()
+    primary.execute("CREATE PUBLICATION all_tables FOR ALL TABLES")
+    cluster.wait_for_replay()
+    assert publisher.get_wal_level() == "replica"
+
+    subscriber.execute(f"CREATE SUBSCRIPTION from_{role} CONNECTION '{make_cluster_dsn(publisher)}'"
+                       f" PUBLICATION all_tables WITH ({options})")
+    wait_for_table_copies(subscriber)
+    assert publisher.get_wal_level() == "logical"
+    assert subscriber.execute("SELECT apply_error_count, sync_error_count "
+                              "FROM pg_stat_subscription_stats") == [(0, 0)]
+
+    primary.kill()
+    order_load.wait_for_commits(100)
+    for server in subscriber, cluster.get_primary():
+        server.execute("ALTER TABLE orders ADD COLUMN shipped_at timestamptz")
+    cluster.get_primary().execute("UPDATE orders SET shipped_at = now() WHERE order_id < 100")
+    order_load.wait_for_commits(100)
+    order_load.stop()
+    expected_tables = read_tables(cluster.get_primary())
+    wait_until(lambda: read_tables(subscriber) == expected_tables, "equal tables")
+
+    subscriber.execute(f"DROP SUBSCRIPTION from_{role}")
+    cluster.wait_for_wal_level("replica")
+
+
+def test_subscription_with_row_filter_and_added_table(cluster, order_load, make_cluster_dsn,
+                                                      subscriber):
+    primary = cluster.get_primary()
+    primary.execute("CREATE PUBLICATION part FOR TABLE orders (order_id, revision) "
+                    "WHERE (order_id % 2 = 0)")
+    has_new_options = int(subscriber.fetch_value("SHOW server_version_num")) >= 170000
+    options = "WITH (origin = none, failover = true)" if has_new_options else ""
+    subscriber.execute(f"CREATE SUBSCRIPTION part CONNECTION '{make_cluster_dsn(primary)}' "
+                       f"PUBLICATION part {options}")
+    primary.execute("ALTER PUBLICATION part ADD TABLE events")
+    subscriber.execute("ALTER SUBSCRIPTION part REFRESH PUBLICATION")
+    wait_for_table_copies(subscriber)
+    order_load.wait_for_commits(100)
+    order_load.stop()
+    orders, events = read_tables(primary)
+    orders = [(order_id, None, revision) for order_id, _, revision in orders if order_id % 2 == 0]
+    wait_until(lambda: read_tables(subscriber) == [orders, events], "equal tables")
+    subscriber.execute("DROP SUBSCRIPTION part")
