@@ -1,6 +1,7 @@
 #include "catalog/catalog.h"
 
 #include <atomic>
+#include <set>
 
 #include "types/identifier.h"
 
@@ -8,16 +9,8 @@ namespace walshift::catalog {
 namespace {
 
 template <typename Object>
-using ObjectMap = std::map<Oid, std::shared_ptr<const Object>>;
-
-template <typename Object>
-const Object* find_object(const ObjectMap<Object>& objects, Oid oid) {
-  const auto match = objects.find(oid);
-  return match == objects.end() ? nullptr : match->second.get();
-}
-
-template <typename Object>
-const Object* find_object(const ObjectMap<Object>& objects, std::string_view name) {
+const Object* find_object_by_name(const std::map<Oid, std::shared_ptr<const Object>>& objects,
+                                  std::string_view name) {
   for (const auto& [oid, object] : objects) {
     if (object->name == name) {
       return object.get();
@@ -26,24 +19,24 @@ const Object* find_object(const ObjectMap<Object>& objects, std::string_view nam
   return nullptr;
 }
 
-template <typename Map>
-Relation find_relation_in(const Map& relations, const typename Map::key_type& key) {
-  const auto match = relations.find(key);
-  return match == relations.end() ? Relation{} : match->second;
+template <typename Key>
+Relation find_relation_in(const PersistentMap<Key, Relation>& relations, const Key& key) {
+  const Relation* relation = relations.find_value(key);
+  return relation == nullptr ? Relation{} : *relation;
 }
 
-template <typename Object>
-void append_difference(const ObjectMap<Object>& base, const ObjectMap<Object>& successor,
-                       std::vector<Change>& changes) {
-  for (const auto& [oid, object] : base) {
-    if (!successor.contains(oid)) {
-      changes.push_back(make_drop_change(oid));
+// Replaces `objects` with an updated copy if `change` affects it.
+template <typename Pointer>
+void update_shared_map(std::shared_ptr<const std::map<Oid, Pointer>>& objects,
+                       const Change& change) {
+  const Pointer* object = std::get_if<Pointer>(&change.object);
+  if (object != nullptr || objects->contains(change.oid)) {
+    auto copy = std::make_shared<std::map<Oid, Pointer>>(*objects);
+    copy->erase(change.oid);
+    if (object != nullptr) {
+      copy->emplace(change.oid, *object);
     }
-  }
-  for (const auto& [oid, object] : successor) {
-    if (find_object(base, oid) != object.get()) {
-      changes.push_back({oid, object});
-    }
+    objects = std::move(copy);
   }
 }
 
@@ -62,64 +55,73 @@ CatalogPtr Catalog::apply_changes(std::span<const Change> changes) const {
 
 CatalogPtr Catalog::create_successor(std::span<const Change> changes, uint64_t version) const {
   static std::atomic<uint64_t> instance_count = 0;
-  auto successor = std::make_shared<Catalog>();
+  auto successor = std::make_shared<Catalog>(*this);
   successor->version_ = version;
   successor->instance_id_ = ++instance_count;
-  successor->schemas_ = schemas_;
-  successor->tables_ = tables_;
-  successor->sequences_ = sequences_;
-  successor->publications_ = publications_;
   for (const Change& change : changes) {
     successor->apply_change(change);
   }
-  successor->build_lookup_tables();
   return successor;
 }
 
 void Catalog::apply_change(const Change& change) {
-  const auto update_map = [&]<typename Pointer>(std::map<Oid, Pointer>& objects) {
-    if (const auto* object = std::get_if<Pointer>(&change.object)) {
-      objects[change.oid] = *object;
-    } else {
-      objects.erase(change.oid);
-    }
-  };
-  update_map(schemas_);
-  update_map(tables_);
-  update_map(sequences_);
-  update_map(publications_);
+  update_shared_map(schemas_, change);
+  update_shared_map(publications_, change);
+  update_lookup_maps(change.oid, false);
+  if (const auto* table = std::get_if<TablePtr>(&change.object)) {
+    tables_.set_value(change.oid, *table);
+  } else if (const auto* sequence = std::get_if<SequencePtr>(&change.object)) {
+    sequences_.set_value(change.oid, *sequence);
+  } else {
+    tables_.erase_key(change.oid);
+    sequences_.erase_key(change.oid);
+  }
+  update_lookup_maps(change.oid, true);
 }
 
-void Catalog::build_lookup_tables() {
-  const auto add_relation = [this](Oid schema_oid, const auto& object, Relation relation) {
-    relations_by_oid_[object.oid] = relation;
-    relations_by_name_[{schema_oid, object.name}] = relation;
+void Catalog::update_lookup_maps(Oid oid, bool is_present) {
+  const auto update_entry = [&](auto& relations, const auto& key, Relation relation) {
+    is_present ? relations.set_value(key, relation) : relations.erase_key(key);
   };
-  for (const auto& [oid, table] : tables_) {
-    add_relation(table->schema_oid, *table, {table.get()});
-    relations_by_storage_id_[table->storage_id] = {table.get()};
-    if (table->primary_key) {
-      add_relation(table->schema_oid, *table->primary_key, {table.get(), &*table->primary_key});
+  const auto update_relation = [&](Oid schema_oid, const auto& object, Relation relation) {
+    update_entry(relations_by_oid_, object.oid, relation);
+    update_entry(relations_by_name_, RelationName(schema_oid, object.name), relation);
+  };
+  if (const SequencePtr* sequence = sequences_.find_value(oid)) {
+    update_relation((*sequence)->schema_oid, **sequence, {.sequence = sequence->get()});
+  }
+  const Table* table = share_table(oid).get();
+  if (table == nullptr) {
+    return;
+  }
+  update_relation(table->schema_oid, *table, {table});
+  update_entry(relations_by_storage_id_, table->storage_id, {table});
+  for (const Index* index : table->list_indexes()) {
+    update_relation(table->schema_oid, *index, {table, index});
+    if (!index->is_primary_key()) {
+      update_entry(relations_by_storage_id_, index->storage_id, {table, index});
     }
-    for (const Index& index : table->indexes) {
-      add_relation(table->schema_oid, index, {table.get(), &index});
-      relations_by_storage_id_[index.storage_id] = {table.get(), &index};
+    if (index->constraint_oid != kInvalidOid) {
+      update_entry(relations_by_constraint_oid_, index->constraint_oid, {table, index});
     }
   }
-  for (const auto& [oid, sequence] : sequences_) {
-    add_relation(sequence->schema_oid, *sequence, {.sequence = sequence.get()});
+  for (const CheckConstraint& check : table->checks) {
+    update_entry(relations_by_constraint_oid_, check.oid, {table});
   }
 }
 
-const Schema* Catalog::find_schema(Oid oid) const { return find_object(schemas_, oid); }
+const Schema* Catalog::find_schema(Oid oid) const {
+  const auto match = schemas_->find(oid);
+  return match == schemas_->end() ? nullptr : match->second.get();
+}
 
 const Schema* Catalog::find_schema(std::string_view name) const {
-  return find_object(schemas_, name);
+  return find_object_by_name(*schemas_, name);
 }
 
 const Table* Catalog::find_table(Oid oid) const {
-  const Relation relation = find_relation(oid);
-  return relation.is_table() ? relation.table : nullptr;
+  const TablePtr* table = tables_.find_value(oid);
+  return table == nullptr ? nullptr : table->get();
 }
 
 const Table* Catalog::find_table(Oid schema_oid, std::string_view name) const {
@@ -127,10 +129,15 @@ const Table* Catalog::find_table(Oid schema_oid, std::string_view name) const {
   return relation.is_table() ? relation.table : nullptr;
 }
 
+TablePtr Catalog::share_table(Oid oid) const {
+  const TablePtr* table = tables_.find_value(oid);
+  return table == nullptr ? nullptr : *table;
+}
+
 const Sequence* Catalog::find_sequence(Oid oid) const { return find_relation(oid).sequence; }
 
 const Publication* Catalog::find_publication(std::string_view name) const {
-  return find_object(publications_, name);
+  return find_object_by_name(*publications_, name);
 }
 
 Relation Catalog::find_relation(Oid oid) const { return find_relation_in(relations_by_oid_, oid); }
@@ -165,29 +172,44 @@ Relation Catalog::find_storage_owner(StorageId storage_id) const {
   return find_relation_in(relations_by_storage_id_, storage_id);
 }
 
-std::vector<StorageId> Catalog::list_dropped_storage_ids(const Catalog& successor) const {
-  std::vector<StorageId> dropped_ids;
-  for (const auto& [storage_id, relation] : relations_by_storage_id_) {
-    if (!successor.relations_by_storage_id_.contains(storage_id)) {
-      dropped_ids.push_back(storage_id);
-    }
-  }
-  return dropped_ids;
+Relation Catalog::find_constraint_owner(Oid constraint_oid) const {
+  return find_relation_in(relations_by_constraint_oid_, constraint_oid);
 }
 
-void Catalog::encode_difference(const Catalog& base, ByteWriter& writer) const {
+std::vector<StorageId> Catalog::list_dropped_storage_ids(std::span<const Change> changes,
+                                                         const Catalog& successor) const {
+  std::set<StorageId> ids;
+  for (const Change& change : changes) {
+    if (const Table* table = find_table(change.oid)) {
+      ids.insert(table->storage_id);
+      for (const Index& index : table->indexes) {
+        ids.insert(index.storage_id);
+      }
+    }
+  }
+  std::erase_if(ids,
+                [&](StorageId id) { return successor.find_storage_owner(id).table != nullptr; });
+  return {ids.begin(), ids.end()};
+}
+
+void Catalog::encode_objects(ByteWriter& writer) const {
   std::vector<Change> changes;
-  append_difference(base.schemas_, schemas_, changes);
-  append_difference(base.tables_, tables_, changes);
-  append_difference(base.sequences_, sequences_, changes);
-  append_difference(base.publications_, publications_, changes);
+  const auto append_objects = [&](const auto& objects) {
+    for (const auto& [oid, object] : objects) {
+      changes.push_back({oid, object});
+    }
+  };
+  append_objects(get_schemas());
+  append_objects(list_tables());
+  append_objects(list_sequences());
+  append_objects(get_publications());
   writer.write_varint(version_);
   encode_changes(changes, writer);
 }
 
-CatalogPtr Catalog::decode_successor(ByteReader& reader) const {
+CatalogPtr Catalog::decode_objects(ByteReader& reader) {
   const uint64_t version = reader.read_varint();
-  return create_successor(decode_changes(reader), version);
+  return Catalog().create_successor(decode_changes(reader), version);
 }
 
 }  // namespace walshift::catalog

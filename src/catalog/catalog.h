@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <map>
 #include <memory>
 #include <span>
@@ -10,6 +8,7 @@
 
 #include "catalog/change.h"
 #include "catalog/objects.h"
+#include "catalog/persistent_map.h"
 
 namespace walshift::catalog {
 
@@ -63,32 +62,50 @@ class Catalog {
   // Returns the table or secondary index that is stored under `storage_id`.
   Relation find_storage_owner(StorageId storage_id) const;
 
-  // Returns the storage ids of this catalog that `successor` no longer has.
-  std::vector<StorageId> list_dropped_storage_ids(const Catalog& successor) const;
+  // Returns the table of a constraint, and for a PRIMARY KEY or UNIQUE constraint, its index.
+  Relation find_constraint_owner(Oid constraint_oid) const;
 
-  const std::map<Oid, SchemaPtr>& get_schemas() const { return schemas_; }
-  const std::map<Oid, TablePtr>& get_tables() const { return tables_; }
-  const std::map<Oid, SequencePtr>& get_sequences() const { return sequences_; }
-  const std::map<Oid, PublicationPtr>& get_publications() const { return publications_; }
+  // Like find_table, for a result that outlives the catalog.
+  TablePtr share_table(Oid oid) const;
 
-  // Writes the difference from `base`. `base.decode_successor` reads it back.
-  void encode_difference(const Catalog& base, ByteWriter& writer) const;
-  CatalogPtr decode_successor(ByteReader& reader) const;
+  // Returns the storage ids of this catalog that `successor`, the result of `changes`, no longer
+  // has.
+  std::vector<StorageId> list_dropped_storage_ids(std::span<const Change> changes,
+                                                  const Catalog& successor) const;
+
+  const std::map<Oid, SchemaPtr>& get_schemas() const { return *schemas_; }
+  const std::map<Oid, PublicationPtr>& get_publications() const { return *publications_; }
+  std::vector<std::pair<Oid, TablePtr>> list_tables() const { return tables_.list_entries(); }
+  std::vector<std::pair<Oid, SequencePtr>> list_sequences() const {
+    return sequences_.list_entries();
+  }
+
+  // The encoding includes the version. decode_objects throws XX001 for malformed input.
+  void encode_objects(ByteWriter& writer) const;
+  static CatalogPtr decode_objects(ByteReader& reader);
 
  private:
+  using RelationName = std::pair<Oid, std::string_view>;
+  using Schemas = std::map<Oid, SchemaPtr>;
+  using Publications = std::map<Oid, PublicationPtr>;
+
   CatalogPtr create_successor(std::span<const Change> changes, uint64_t version) const;
   void apply_change(const Change& change);
-  void build_lookup_tables();
+  // Adds or removes the lookup entries of the table or sequence `oid`, if there is one.
+  void update_lookup_maps(Oid oid, bool is_present);
 
   uint64_t version_ = 0;
   uint64_t instance_id_ = 0;
-  std::map<Oid, SchemaPtr> schemas_;
-  std::map<Oid, TablePtr> tables_;
-  std::map<Oid, SequencePtr> sequences_;
-  std::map<Oid, PublicationPtr> publications_;
-  absl::flat_hash_map<Oid, Relation> relations_by_oid_;
-  absl::flat_hash_map<StorageId, Relation> relations_by_storage_id_;
-  absl::flat_hash_map<std::pair<Oid, std::string_view>, Relation> relations_by_name_;
+  std::shared_ptr<const Schemas> schemas_ = std::make_shared<Schemas>();
+  std::shared_ptr<const Publications> publications_ = std::make_shared<Publications>();
+  PersistentMap<Oid, TablePtr> tables_;
+  PersistentMap<Oid, SequencePtr> sequences_;
+
+  // The lookup maps point into `tables_` and `sequences_`.
+  PersistentMap<Oid, Relation> relations_by_oid_;
+  PersistentMap<RelationName, Relation> relations_by_name_;
+  PersistentMap<StorageId, Relation> relations_by_storage_id_;
+  PersistentMap<Oid, Relation> relations_by_constraint_oid_;
 };
 
 enum class RowOperation { kUpdate, kDelete };

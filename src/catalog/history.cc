@@ -9,7 +9,9 @@ void History::add_catalog(Lsn end_lsn, CatalogPtr catalog) {
   catalogs_[end_lsn] = std::move(catalog);
 }
 
-CatalogPtr History::get_catalog_at(Lsn lsn) const {
+CatalogPtr History::get_catalog_at(Lsn lsn) const { return get_entry_at(lsn).second; }
+
+std::pair<Lsn, CatalogPtr> History::get_entry_at(Lsn lsn) const {
   const std::lock_guard lock(mutex_);
   const auto successor = catalogs_.upper_bound(lsn);
   if (successor == catalogs_.begin()) {
@@ -17,7 +19,7 @@ CatalogPtr History::get_catalog_at(Lsn lsn) const {
                 "schema history for LSN {} was removed: it starts at {}", format_lsn(lsn),
                 format_lsn(successor->first));
   }
-  return std::prev(successor)->second;
+  return *std::prev(successor);
 }
 
 void History::discard_before(Lsn lsn) {
@@ -28,34 +30,21 @@ void History::discard_before(Lsn lsn) {
   }
 }
 
-std::string History::encode(Lsn last_lsn) const {
-  std::unique_lock lock(mutex_);
-  const std::vector<std::pair<Lsn, CatalogPtr>> entries(catalogs_.begin(),
-                                                        catalogs_.upper_bound(last_lsn));
-  lock.unlock();
-
+std::string History::encode(Lsn lsn) const {
+  const auto [end_lsn, catalog] = get_entry_at(lsn);
   std::string encoded;
   ByteWriter writer(encoded);
-  CatalogPtr base = std::make_shared<Catalog>();
-  for (const auto& [lsn, catalog] : entries) {
-    writer.write_varint(lsn);
-    catalog->encode_difference(*base, writer);
-    base = catalog;
-  }
+  writer.write_varint(end_lsn);
+  catalog->encode_objects(writer);
   return encoded;
 }
 
 void History::restore(std::string_view encoded) {
-  std::map<Lsn, CatalogPtr> catalogs;
   ByteReader reader(encoded);
-  CatalogPtr catalog = std::make_shared<Catalog>();
-  do {
-    const Lsn lsn = reader.read_varint();
-    catalog = catalog->decode_successor(reader);
-    catalogs[lsn] = catalog;
-  } while (!reader.is_at_end());
+  const Lsn end_lsn = reader.read_varint();
+  const CatalogPtr catalog = Catalog::decode_objects(reader);
   const std::lock_guard lock(mutex_);
-  catalogs_.swap(catalogs);
+  catalogs_ = {{end_lsn, catalog}};
 }
 
 }  // namespace walshift::catalog

@@ -25,13 +25,15 @@ class History {
   // Discards the catalogs that no LSN at or after `lsn` needs.
   void discard_before(Lsn lsn);
 
-  // Returns the entries at or before `last_lsn`, for restore.
-  std::string encode(Lsn last_lsn = kMaxLsn) const;
+  // Returns the one entry that is in effect at `lsn`, for restore.
+  std::string encode(Lsn lsn) const;
 
   // Replaces all entries. Throws XX001 for malformed input.
   void restore(std::string_view encoded);
 
  private:
+  std::pair<Lsn, CatalogPtr> get_entry_at(Lsn lsn) const;
+
   mutable std::mutex mutex_;
   std::map<Lsn, CatalogPtr> catalogs_;
 };

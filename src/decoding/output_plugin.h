@@ -61,6 +61,10 @@ class OutputPlugin {
   // Sends `output_` as one message at `state.change_lsn`, and clears it.
   void send_output(bool is_metadata = false);
 
+  // Between these calls, send_output buffers its messages, so that an exception sends none of them.
+  void defer_messages() { is_deferring_ = true; }
+  void flush_deferred_messages();
+
   // Returns the text format of `value`, valid until the next call.
   std::string_view format_value(const types::Value& value, Oid type);
 
@@ -68,7 +72,15 @@ class OutputPlugin {
   std::string output_;
 
  private:
+  struct DeferredMessage {
+    Lsn lsn;
+    std::string bytes;
+    bool is_metadata;
+  };
+
   std::string value_text_;
+  bool is_deferring_ = false;
+  std::vector<DeferredMessage> deferred_messages_;
 };
 
 std::unique_ptr<OutputPlugin> make_pgoutput(const StreamState& state, const PluginOptions& options);

@@ -94,10 +94,14 @@ class PgoutputPlugin final : public OutputPlugin {
   void invalidate_caches() override {
     tables_.clear();
     publications_.clear();
+    has_row_filters_ = false;
     for (const std::string& name : settings_.publication_names) {
       if (const catalog::Publication* publication = state_.catalog->find_publication(name)) {
         publications_.push_back(publication);
         missing_publications_.erase(name);
+        for (const catalog::PublicationTable& entry : publication->tables) {
+          has_row_filters_ |= !entry.row_filter.empty();
+        }
       } else if (missing_publications_.insert(name).second) {
         // An error would make a slot that is older than its publication unusable.
         state_.sink.report_warning(
@@ -110,7 +114,13 @@ class PgoutputPlugin final : public OutputPlugin {
   }
 
   // Begin is deferred, so that a transaction without published changes is not sent.
-  void begin_transaction() override { is_begin_sent_ = false; }
+  void begin_transaction() override {
+    is_begin_sent_ = false;
+    // A row filter can throw, and a stream must not end inside a transaction.
+    if (has_row_filters_) {
+      defer_messages();
+    }
+  }
 
   void write_row_change(const RowChange& unfiltered_change) override {
     TableState& table_state = get_table_state(unfiltered_change.table);
@@ -175,6 +185,7 @@ class PgoutputPlugin final : public OutputPlugin {
   }
 
   void commit_transaction() override {
+    flush_deferred_messages();
     if (!is_begin_sent_) {
       return;
     }
@@ -271,6 +282,7 @@ class PgoutputPlugin final : public OutputPlugin {
   const Settings settings_;
   ByteWriter writer_{output_};
   bool is_begin_sent_ = false;
+  bool has_row_filters_ = false;
   std::vector<const catalog::Publication*> publications_;
   std::set<std::string> missing_publications_;
   absl::flat_hash_map<Oid, TableState> tables_;

@@ -80,7 +80,8 @@ void Applier::apply_record(const wal::Record& record) {
 
 void Applier::apply_catalog_changes(std::span<const catalog::Change> changes, Lsn lsn) {
   catalog::CatalogPtr successor = catalog_->apply_changes(changes);
-  for (const catalog::StorageId storage_id : catalog_->list_dropped_storage_ids(*successor)) {
+  for (const catalog::StorageId storage_id :
+       catalog_->list_dropped_storage_ids(changes, *successor)) {
     batch_.erase_range(storage::make_prefix_range(make_storage_prefix(storage_id)));
   }
   for (const catalog::Change& change : changes) {

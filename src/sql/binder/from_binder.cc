@@ -103,7 +103,7 @@ std::optional<FromItem> find_catalog_relation(ScopeRelation& relation, Scope& sc
   if (!match.is_table()) {
     throw Error(sql_state::kWrongObjectType, "\"{}\" is an index", relation.name);
   }
-  FromItem item{.table = environment.catalog.get_tables().at(match.table->oid)};
+  FromItem item{.table = environment.catalog.share_table(match.table->oid)};
   relation.columns = allocate_table_row(*item.table, item.variables, scope);
   for (size_t index = 0; index < relation.columns.size() && !relation.not_null_column_index;
        ++index) {

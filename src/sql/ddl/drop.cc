@@ -11,7 +11,7 @@ void drop_sequence(const catalog::Sequence& sequence, bool is_cascade, Context& 
   const auto is_dependent = [&](const catalog::Column& column) {
     return column.default_expression.find(reference) != std::string::npos;
   };
-  for (const auto& [oid, unlocked_table] : context.get_catalog().get_tables()) {
+  for (const auto& [oid, unlocked_table] : context.get_catalog().list_tables()) {
     if (absl::c_none_of(unlocked_table->columns, is_dependent)) {
       continue;
     }
@@ -85,8 +85,8 @@ void drop_schema(const std::string& name, bool is_missing_ok, bool is_cascade, C
     }
     return oids;
   };
-  drop_tables(lock_members(context.get_catalog().get_tables(), "table"), is_cascade, context);
-  for (const Oid oid : lock_members(context.get_catalog().get_sequences(), "sequence")) {
+  drop_tables(lock_members(context.get_catalog().list_tables(), "table"), is_cascade, context);
+  for (const Oid oid : lock_members(context.get_catalog().list_sequences(), "sequence")) {
     if (const catalog::Sequence* sequence = context.get_catalog().find_sequence(oid)) {
       drop_sequence(*sequence, is_cascade, context);
     }

@@ -169,7 +169,7 @@ std::vector<catalog::Sequence> open_owned_sequences(Oid table_oid, catalog::Attr
            (column == 0 || sequence->owner_column == column);
   };
   std::vector<catalog::Sequence> sequences;
-  for (const auto& [oid, unlocked_sequence] : context.get_catalog().get_sequences()) {
+  for (const auto& [oid, unlocked_sequence] : context.get_catalog().list_sequences()) {
     if (is_owned(unlocked_sequence.get())) {
       context.lock_relation(oid, LockMode::kAccessExclusive);
       if (const catalog::Sequence* sequence = context.get_catalog().find_sequence(oid);

@@ -43,21 +43,19 @@ Value get_index_definition(const FunctionCall& call) {
 }
 
 Value get_constraint_definition(const FunctionCall& call) {
-  for (const auto& [oid, table] : get_session_catalog(call.session).get_tables()) {
-    for (const catalog::Index* index : table->list_indexes()) {
-      if (index->constraint_oid != kInvalidOid && index->constraint_oid == get_oid_argument(call)) {
-        return Value::from_text(fmt::format("{} ({})",
-                                            index->is_primary_key() ? "PRIMARY KEY" : "UNIQUE",
-                                            format_index_columns(*table, *index)));
-      }
-    }
-    for (const catalog::CheckConstraint& check : table->checks) {
-      if (check.oid == get_oid_argument(call)) {
-        return Value::from_text(fmt::format("CHECK ({})", check.expression));
-      }
-    }
+  const Oid oid = get_oid_argument(call);
+  const auto [table, index, sequence] =
+      get_session_catalog(call.session).find_constraint_owner(oid);
+  if (table == nullptr) {
+    return {};
   }
-  return {};
+  if (index != nullptr) {
+    return Value::from_text(fmt::format("{} ({})",
+                                        index->is_primary_key() ? "PRIMARY KEY" : "UNIQUE",
+                                        format_index_columns(*table, *index)));
+  }
+  const auto check = std::ranges::find(table->checks, oid, &catalog::CheckConstraint::oid);
+  return Value::from_text(fmt::format("CHECK ({})", check->expression));
 }
 
 Value get_replica_identity_index(const FunctionCall& call) {
@@ -78,7 +76,7 @@ Value get_serial_sequence(const FunctionCall& call) {
     throw Error(sql_state::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
                 call[1].get_text(), call[0].get_text());
   }
-  for (const auto& [oid, sequence] : catalog.get_sequences()) {
+  for (const auto& [oid, sequence] : catalog.list_sequences()) {
     if (sequence->owner_table_oid == table_oid && sequence->owner_column == column->number) {
       return Value::from_text(catalog.format_qualified_name(sequence->schema_oid, sequence->name));
     }

@@ -29,7 +29,7 @@ void add_schema_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_table_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, table] : catalog.get_tables()) {
+  for (const auto& [oid, table] : catalog.list_tables()) {
     add_table_row(catalog, *table, rows);
     rows.update_last_row({{"table_type", "BASE TABLE"}});
   }
@@ -54,7 +54,7 @@ void assign_type_limits(types::Type type, RowBuilder& rows) {
 }
 
 void add_column_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, table] : catalog.get_tables()) {
+  for (const auto& [oid, table] : catalog.list_tables()) {
     for (const catalog::Column& column : table->columns) {
       if (column.is_dropped) {
         continue;
@@ -76,7 +76,7 @@ void add_column_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, table] : catalog.get_tables()) {
+  for (const auto& [oid, table] : catalog.list_tables()) {
     for (const catalog::Index* index : table->list_indexes()) {
       if (index->constraint_oid != kInvalidOid) {
         add_constraint_row(catalog, *table, index->name, rows);
@@ -91,7 +91,7 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_key_column_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, table] : catalog.get_tables()) {
+  for (const auto& [oid, table] : catalog.list_tables()) {
     for (const catalog::Index* index : table->list_indexes()) {
       if (index->constraint_oid == kInvalidOid) {
         continue;

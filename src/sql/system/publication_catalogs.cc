@@ -20,7 +20,7 @@ types::Value get_row_filter(const catalog::PublicationTable& entry) {
 std::vector<PublishedTable> list_published_tables(const Catalog& catalog,
                                                   const catalog::Publication& publication) {
   std::vector<PublishedTable> tables;
-  for (const auto& [oid, table] : catalog.get_tables()) {
+  for (const auto& [oid, table] : catalog.list_tables()) {
     if (publication.includes_schema(table->schema_oid)) {
       tables.push_back({table.get()});
     } else if (const catalog::PublicationTable* entry = publication.find_table(oid)) {

@@ -23,7 +23,7 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const auto& [key, table] : rows.get_virtual_tables()) {
     add_class(table, catalog.find_schema(table.schema_name)->oid, 'v', table.columns.size());
   }
-  for (const auto& [oid, table] : catalog.get_tables()) {
+  for (const auto& [oid, table] : catalog.list_tables()) {
     const auto indexes = table->list_indexes();
     add_class(*table, table->schema_oid, 'r', table->columns.size());
     rows.update_last_row({{"relam", kHeapMethodOid},
@@ -36,7 +36,7 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
       rows.update_last_row({{"relam", kBtreeMethodOid}, {"relfilenode", index->storage_id}});
     }
   }
-  for (const auto& [oid, sequence] : catalog.get_sequences()) {
+  for (const auto& [oid, sequence] : catalog.list_sequences()) {
     add_class(*sequence, sequence->schema_oid, 'S', 0);
   }
 }
@@ -59,7 +59,7 @@ void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
       add_attribute(table.oid, ++number, column);
     }
   }
-  for (const auto& [oid, table] : catalog.get_tables()) {
+  for (const auto& [oid, table] : catalog.list_tables()) {
     for (const catalog::Column& column : table->columns) {
       add_attribute(oid, column.number, column);
       rows.update_last_row({{"attnotnull", column.is_not_null},
@@ -77,7 +77,7 @@ void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_default_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, table] : catalog.get_tables()) {
+  for (const auto& [oid, table] : catalog.list_tables()) {
     for (const catalog::Column& column : table->columns) {
       if (has_visible_default(column)) {
         rows.add_row(
@@ -88,7 +88,7 @@ void add_default_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_index_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, table] : catalog.get_tables()) {
+  for (const auto& [oid, table] : catalog.list_tables()) {
     for (const catalog::Index* index : table->list_indexes()) {
       const size_t column_count = index->columns.size();
       const Cell zeros(std::vector<int>(column_count), 0);
@@ -118,7 +118,7 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
                   {"conkey", constraint.columns},
                   {"connoinherit", type != 'c'}});
   };
-  for (const auto& [oid, table] : catalog.get_tables()) {
+  for (const auto& [oid, table] : catalog.list_tables()) {
     for (const catalog::Index* index : table->list_indexes()) {
       if (index->constraint_oid != kInvalidOid) {
         add_constraint(*table, index->constraint_oid, *index, index->is_primary_key() ? 'p' : 'u');
@@ -132,7 +132,7 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_sequence_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, sequence] : catalog.get_sequences()) {
+  for (const auto& [oid, sequence] : catalog.list_sequences()) {
     rows.add_row({{"seqrelid", oid},
                   {"seqtypid", sequence->type_oid},
                   {"seqstart", sequence->start_value},
@@ -143,7 +143,7 @@ void add_sequence_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_table_view_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, table] : catalog.get_tables()) {
+  for (const auto& [oid, table] : catalog.list_tables()) {
     rows.add_row({{"schemaname", catalog.find_schema(table->schema_oid)->name},
                   {"tablename", table->name},
                   {"tableowner", rows.get_session().get_user_name()},
@@ -152,7 +152,7 @@ void add_table_view_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_index_view_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, table] : catalog.get_tables()) {
+  for (const auto& [oid, table] : catalog.list_tables()) {
     for (const catalog::Index* index : table->list_indexes()) {
       rows.add_row({{"schemaname", catalog.find_schema(table->schema_oid)->name},
                     {"tablename", table->name},

@@ -35,8 +35,8 @@ TEST_F(CatalogTest, ResolvesNamesThroughSearchPath) {
 }
 
 TEST_F(CatalogTest, ListsStorageOfDroppedTableAndIndexes) {
-  const CatalogPtr dropped = catalog->apply_changes(std::vector{make_drop_change(kTableOid)});
-  EXPECT_THAT(catalog->list_dropped_storage_ids(*dropped),
+  const Change changes[] = {make_drop_change(kTableOid)};
+  EXPECT_THAT(catalog->list_dropped_storage_ids(changes, *catalog->apply_changes(changes)),
               testing::UnorderedElementsAre(table.storage_id, table.indexes[0].storage_id));
 }
 
@@ -65,19 +65,19 @@ TEST_F(CatalogTest, RejectsEveryTruncatedEncoding) {
   }
 }
 
-TEST_F(CatalogTest, RestoredHistoryKeepsVersionsAndSharesUnchangedObjects) {
+TEST_F(CatalogTest, HistoryDiscardsAndRestoresVersions) {
   History history;
   history.add_catalog(100, catalog);
   history.add_catalog(200, put_objects(catalog, make_all_tables_publication()));
   history.discard_before(150);
+  EXPECT_EQ(capture_sql_state([&] { history.get_catalog_at(99); }), "55000");
+  EXPECT_EQ(history.get_catalog_at(199)->find_publication("all_tables"), nullptr);
+
   History restored;
-  restored.restore(history.encode());
-  EXPECT_EQ(capture_sql_state([&] { restored.get_catalog_at(99); }), "55000");
-  EXPECT_EQ(restored.get_catalog_at(199)->find_publication("all_tables"), nullptr);
+  restored.restore(history.encode(250));
   EXPECT_NE(restored.get_catalog_at(200)->find_publication("all_tables"), nullptr);
+  EXPECT_TRUE(restored.get_catalog_at(200)->find_relation(kPublicSchemaOid, "orders_status_idx"));
   EXPECT_EQ(restored.get_catalog_at(200)->get_version(), 2);
-  EXPECT_EQ(restored.get_catalog_at(100)->find_table(kTableOid),
-            restored.get_catalog_at(200)->find_table(kTableOid));
 }
 
 TEST_F(CatalogTest, PublishedUpdateRequiresReplicaIdentity) {

@@ -1,0 +1,103 @@
+"""pgoutput streams in situations where change capture systems have lost rows or retained WAL."""
+
+import contextlib
+import select
+
+import psycopg2
+import psycopg2.extras
+import pytest
+
+from bench.server import format_lsn, parse_lsn
+from bench.system import wait_until
+
+
+@pytest.fixture
+def publisher(node):
+    node.execute("CREATE TABLE t (id int PRIMARY KEY, version int, document text)")
+    node.execute("CREATE PUBLICATION p FOR TABLE t")
+    create_slot(node, "s")
+    return node
+
+
+def create_slot(node, slot_name):
+    node.execute("SELECT pg_create_logical_replication_slot(%s, 'pgoutput')", [slot_name])
+
+
+@contextlib.contextmanager
+def open_stream(node, slot_name="s", start_lsn=0):
+    wait_until(lambda: not node.execute("SELECT 1 FROM pg_replication_slots WHERE active"))
+    with contextlib.closing(psycopg2.connect(
+            node.dsn, connection_factory=psycopg2.extras.LogicalReplicationConnection)) as session:
+        cursor = session.cursor()
+        cursor.start_replication(slot_name, start_lsn=start_lsn, status_interval=1,
+                                 options={"proto_version": "1", "publication_names": "p"})
+        yield cursor
+
+
+def read_message(stream):
+    def poll_message():
+        if (message := stream.read_message()) is None:
+            select.select([stream], [], [], 0.1)
+        return message
+
+    return wait_until(poll_message, "a replication message")
+
+
+def read_transaction(stream):
+    messages = [read_message(stream)]
+    while not messages[-1].payload.startswith(b"C"):
+        messages.append(read_message(stream))
+    return [(message.data_start, message.payload) for message in messages
+            if not message.payload.startswith(b"R")]
+
+
+def test_update_delivers_an_unchanged_large_value(publisher):
+    document = "0123456789abcdef" * 65536
+    publisher.execute("INSERT INTO t VALUES (1, 1, %s)", [document])
+    publisher.execute("UPDATE t SET version = 2")
+    with open_stream(publisher) as stream:
+        read_transaction(stream)
+        _, (_, update), _ = read_transaction(stream)
+    assert update.startswith(b"U") and update.endswith(document.encode())
+
+
+def test_publication_of_idle_tables_retains_no_wal(publisher):
+    with open_stream(publisher) as stream:
+        publisher.execute("CREATE TABLE unpublished (id int)")
+        publisher.execute("INSERT INTO unpublished SELECT generate_series(1, 10000)")
+        end_lsn = parse_lsn(publisher.fetch_value("SELECT pg_current_wal_lsn()"))
+
+        def is_wal_released():
+            assert stream.read_message() is None
+            restart_lsn = publisher.fetch_value("SELECT restart_lsn FROM pg_replication_slots")
+            return parse_lsn(restart_lsn) >= end_lsn
+
+        wait_until(is_wal_released, f"restart_lsn {format_lsn(end_lsn)}")
+
+
+def test_reconnect_after_any_message_resends_the_unfinished_transaction(publisher):
+    for first_id in 1, 3, 5:
+        publisher.execute("INSERT INTO t VALUES (%s), (%s)", [first_id, first_id + 1])
+    with open_stream(publisher) as stream:
+        transactions = [read_transaction(stream) for _ in range(3)]
+
+    for index, (lsn, _) in enumerate(transactions[0] + transactions[1]):
+        slot_name = f"copy{index}"
+        publisher.execute("SELECT pg_copy_logical_replication_slot('s', %s)", [slot_name])
+        with open_stream(publisher, slot_name) as stream:
+            while read_message(stream).data_start != lsn:
+                pass
+            stream.send_feedback(flush_lsn=lsn, force=True)
+        expected = [messages for messages in transactions if messages[-1][0] > lsn]
+        with open_stream(publisher, slot_name, lsn) as stream:
+            assert [read_transaction(stream) for _ in expected] == expected
+
+
+def test_row_filter_error_ends_the_stream_between_transactions(publisher):
+    publisher.execute("ALTER PUBLICATION p SET TABLE t WHERE (10 / id > 0)")
+    publisher.execute("INSERT INTO t VALUES (1)")
+    publisher.execute("INSERT INTO t VALUES (2), (0)")
+    with open_stream(publisher) as stream:
+        assert len(read_transaction(stream)) == 3
+        with pytest.raises(psycopg2.DatabaseError, match="division by zero"):
+            read_message(stream)
