@@ -7,6 +7,7 @@ namespace walshift::types {
 namespace {
 
 constexpr int32_t kNullSize = -1;
+constexpr uint8_t kJsonbVersion = 1;
 
 void append_member(std::string& output, const Value& value, Oid type) {
   std::string bytes;
@@ -109,6 +110,12 @@ Value read_value(ByteReader& reader, Oid type) {
       return Value::from_bytes(reader.read_bytes(16));
     case kBytea:
       return Value::from_bytes(reader.read_bytes(reader.get_remaining().size()));
+    case kJsonb:
+      if (const auto version = reader.read_fixed<uint8_t>(); version != kJsonbVersion) {
+        throw Error(sql_state::kInvalidBinaryRepresentation, "unsupported jsonb version number {}",
+                    version);
+      }
+      [[fallthrough]];
     default:
       // The binary format of a string is its text.
       return is_array_type(type)
@@ -136,6 +143,8 @@ void append_binary(std::string& output, const Value& value, Oid type) {
     writer.write_big_endian(interval.microseconds);
     writer.write_big_endian(interval.days);
     writer.write_big_endian(interval.months);
+  } else if (type == kJsonb) {
+    output.append(1, kJsonbVersion).append(value.get_text());
   } else if (type == kRecord) {
     const Record& record = value.get_record();
     writer.write_big_endian(static_cast<int32_t>(record.fields.size()));

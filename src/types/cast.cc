@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "types/interval.h"
+#include "types/json.h"
 #include "types/numeric.h"
 
 namespace walshift::types {
@@ -40,14 +41,16 @@ std::optional<CastContext> find_cast_context(Oid source, Oid target) {
   }
   if (is_string_type(target) || (is_string_type(source) && target == kChar) ||
       (is_oid_type(source) && (target == kInt4 || target == kInt8)) || is_cast(kTimestamp, kTime) ||
-      is_cast(kTimestamptz, kTime) || is_cast(kInterval, kTime)) {
+      is_cast(kTimestamptz, kTime) || is_cast(kInterval, kTime) ||
+      (is_json_type(source) && is_json_type(target))) {
     return kAssignment;
   }
   if (is_string_type(source)) {
     return is_cast(kText, kRegclass) || is_cast(kVarchar, kRegclass) ? kImplicit : kExplicit;
   }
   if (is_cast(kInt4, kBool) || is_cast(kBool, kInt4) || is_cast(kInt4, kChar) ||
-      is_cast(kChar, kInt4) || is_cast(kXid8, kXid)) {
+      is_cast(kChar, kInt4) || is_cast(kXid8, kXid) ||
+      (source == kJsonb && (target == kBool || find_rank(kNumberTypes, target) != 0))) {
     return kExplicit;
   }
   if (is_array_type(source) && is_array_type(target) && !is_vector_type(target)) {
@@ -112,8 +115,16 @@ Value convert_scalar(const Value& value, Oid source, Oid target, const FormatOpt
   if (is_string_type(target) && source != kUnknown) {
     return convert_to_string(value, source, target, options);
   }
-  if (is_string_type(source) || source == kUnknown) {
+  if (is_string_type(source) || source == kUnknown || is_json_type(target)) {
     return parse_text(value.get_text(), target, options);
+  }
+  if (source == kJsonb) {
+    if (get_json_kind(value.get_text()) !=
+        (target == kBool ? JsonKind::kBoolean : JsonKind::kNumber)) {
+      throw Error(sql_state::kInvalidParameterValue, "cannot cast jsonb value {} to type {}",
+                  value.get_text(), format_type(target));
+    }
+    return convert_scalar(value, target == kBool ? kText : kNumeric, target, options);
   }
   switch (target) {
     case kInt2:

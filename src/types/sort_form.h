@@ -5,6 +5,7 @@
 #include <string>
 
 #include "types/interval.h"
+#include "types/json.h"
 #include "types/numeric.h"
 #include "types/text.h"
 #include "types/type.h"
@@ -35,6 +36,10 @@ inline __int128 get_sort_integer(const Value& value, Oid type) {
 inline std::string_view get_sort_bytes(const Value& value, Oid type, std::string& buffer) {
   if (type == kNumeric) {
     buffer = make_numeric_sort_bytes(value);
+    return buffer;
+  }
+  if (type == kJsonb) {
+    buffer = make_jsonb_sort_bytes(value.get_text());
     return buffer;
   }
   return type == kBpchar ? remove_padding(value.get_text()) : value.get_bytes();

@@ -44,6 +44,7 @@ class Scanner {
   explicit Scanner(std::string_view text) : text_(text) {}
 
   bool is_at_end() const { return text_.empty(); }
+  size_t get_remaining_size() const { return text_.size(); }
   char peek_character(size_t offset = 0) const {
     return offset < text_.size() ? text_[offset] : '\0';
   }

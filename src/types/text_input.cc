@@ -8,6 +8,7 @@
 #include "types/cast.h"
 #include "types/identifier.h"
 #include "types/interval.h"
+#include "types/json.h"
 #include "types/numeric.h"
 
 namespace walshift::types {
@@ -227,6 +228,10 @@ Value parse_without_typmod(std::string_view text, Oid type, const FormatOptions&
     case kUnknown:
     case kPgNodeTree:
       return Value::from_text(text);
+    case kJson:
+    case kJsonb:
+      check_json(text);
+      return Value::from_text(type == kJsonb ? normalize_json(text) : text);
     case kName:
       return Value::from_text(truncate_name(text));
     case kChar:

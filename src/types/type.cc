@@ -12,11 +12,11 @@ namespace walshift::types {
 namespace {
 
 constexpr std::string_view kUnsupportedTypeNames[] = {
-    "bit",       "box",       "cid",          "cidr",     "circle",   "daterange", "inet",
-    "int4range", "int8range", "json",         "jsonb",    "jsonpath", "line",      "lseg",
-    "macaddr",   "macaddr8",  "money",        "numrange", "path",     "point",     "polygon",
-    "regconfig", "regoper",   "regprocedure", "regrole",  "tid",      "timetz",    "tsquery",
-    "tsrange",   "tstzrange", "tsvector",     "varbit",   "xml"};
+    "bit",          "box",       "cid",      "cidr",   "circle",  "daterange", "inet",
+    "int4range",    "int8range", "jsonpath", "line",   "lseg",    "macaddr",   "macaddr8",
+    "money",        "numrange",  "path",     "point",  "polygon", "regconfig", "regoper",
+    "regprocedure", "regrole",   "tid",      "timetz", "tsquery", "tsrange",   "tstzrange",
+    "tsvector",     "varbit",    "xml"};
 
 std::vector<TypeInfo> make_types() {
   std::vector<TypeInfo> types = {
@@ -33,6 +33,7 @@ std::vector<TypeInfo> make_types() {
       {kOid, "oid", "oid", 4, Category::kNumeric, kOidArray, true},
       {kXid, "xid", "xid", 4, Category::kUser, 1011},
       {kOidVector, "oidvector", "oidvector", -1, Category::kArray, kInvalidOid, false, kOid},
+      {kJson, "json", "json", -1, Category::kUser, 199},
       {kPgNodeTree, "pg_node_tree", "pg_node_tree", -1, Category::kInternal},
       {kFloat4, "float4", "real", 4, Category::kNumeric, 1021},
       {kFloat8, "float8", "double precision", 8, Category::kNumeric, 1022, true},
@@ -55,6 +56,7 @@ std::vector<TypeInfo> make_types() {
       {kAnyNonArray, "anynonarray", "anynonarray", 4, Category::kPseudo},
       {kUuid, "uuid", "uuid", 16, Category::kUser, 2951},
       {kPgLsn, "pg_lsn", "pg_lsn", 8, Category::kUser, 3221},
+      {kJsonb, "jsonb", "jsonb", -1, Category::kUser, 3807},
       {kRegnamespace, "regnamespace", "regnamespace", 4, Category::kNumeric, 4090},
       {kXid8, "xid8", "xid8", 8, Category::kUser, 271},
       {kAnyCompatible, "anycompatible", "anycompatible", 4, Category::kPseudo},

@@ -23,6 +23,7 @@ inline constexpr Oid kText = 25;
 inline constexpr Oid kOid = 26;
 inline constexpr Oid kXid = 28;
 inline constexpr Oid kOidVector = 30;
+inline constexpr Oid kJson = 114;
 inline constexpr Oid kPgNodeTree = 194;
 inline constexpr Oid kFloat4 = 700;
 inline constexpr Oid kFloat8 = 701;
@@ -50,6 +51,7 @@ inline constexpr Oid kAnyElement = 2283;
 inline constexpr Oid kAnyNonArray = 2776;
 inline constexpr Oid kUuid = 2950;
 inline constexpr Oid kPgLsn = 3220;
+inline constexpr Oid kJsonb = 3802;
 inline constexpr Oid kRegnamespace = 4089;
 inline constexpr Oid kXid8 = 5069;
 inline constexpr Oid kAnyCompatible = 5077;
@@ -111,6 +113,7 @@ Oid get_array_type(Oid element_type);
 
 constexpr bool is_integer_type(Oid oid) { return oid == kInt2 || oid == kInt4 || oid == kInt8; }
 constexpr bool is_float_type(Oid oid) { return oid == kFloat4 || oid == kFloat8; }
+constexpr bool is_json_type(Oid oid) { return oid == kJson || oid == kJsonb; }
 constexpr bool is_string_type(Oid oid) {
   return oid == kText || oid == kVarchar || oid == kBpchar || oid == kName;
 }

@@ -106,6 +106,7 @@ struct Array {
 struct Record {
   std::vector<Oid> field_types;
   std::vector<Value> fields;
+  Value field_names;  // A text array.
 
   bool operator==(const Record&) const = default;
 };

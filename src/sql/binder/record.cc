@@ -10,10 +10,12 @@ using types::Value;
 // The expansion of a row comparison nests by up to four levels per field.
 constexpr size_t kMaximumComparedFieldCount = 100;
 
+// The last argument is the array of field names.
 const Function kMakeRecord{
     .name = "row", .is_strict = false, .evaluate = [](const FunctionCall& call) {
-      types::Record record{.fields = {call.arguments.begin(), call.arguments.end()}};
-      for (const types::Type& type : call.argument_types) {
+      types::Record record{.fields = {call.arguments.begin(), call.arguments.end() - 1},
+                           .field_names = call.arguments.back()};
+      for (const types::Type& type : call.argument_types.first(record.fields.size())) {
         record.field_types.push_back(type.oid);
       }
       return Value::from_record(std::move(record));
@@ -91,10 +93,13 @@ Expression make_row_ordering(std::string_view operator_name, std::span<Expressio
 Expression make_record(std::vector<OutputColumn> fields) {
   Expression record = make_internal_call(kMakeRecord, types::kRecord, {});
   auto descriptions = std::make_shared<std::vector<RecordField>>();
+  std::vector<Value> names;
   for (OutputColumn& field : fields) {
+    names.push_back(Value::from_text(field.name));
     descriptions->push_back({std::move(field.name), field.expression.type});
     record.arguments.push_back(std::move(field.expression));
   }
+  record.arguments.push_back(make_constant(types::kTextArray, Value::from_array(std::move(names))));
   record.record_fields = std::move(descriptions);
   return record;
 }

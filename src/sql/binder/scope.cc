@@ -134,7 +134,8 @@ void Scope::check_stack_depth() const { state.stack_guard.check_depth(kMaximumSt
 void Scope::count_join() const {
   if (++state.join_count > kMaximumJoinCount) {
     throw Error(sql_state::kStatementTooComplex,
-                "statement has more than {} joins and WITH queries", kMaximumJoinCount);
+                "statement has more than {} joins, WITH queries and mixed set operations",
+                kMaximumJoinCount);
   }
 }
 

@@ -76,7 +76,7 @@ struct Scope {
   const ScopeRelation& get_relation(std::span<const std::string> qualifier) const;
   const OutputColumn* find_column(std::string_view name) const;
 
-  // Counts a join or WITH query, which can deepen the plan without deepening the parse tree.
+  // Counts a join or another construct that deepens the plan but not the parse tree.
   void count_join() const;
   // Throws 54001 if the binder has used half of a session's stack.
   void check_stack_depth() const;

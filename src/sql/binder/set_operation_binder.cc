@@ -41,11 +41,40 @@ void combine_operands(const Node& node, std::shared_ptr<Query> left, std::shared
   query.from = FromItem{.kind = FromKind::kSetOperation,
                         .variables = scope.allocate_columns(query.outputs),
                         .query = std::move(left),
-                        .right_query = std::move(right),
+                        .right_queries = {std::move(right)},
                         .set_operator = operation == "UNION"    ? SetOperator::kUnion
                                         : operation == "EXCEPT" ? SetOperator::kExcept
                                                                 : SetOperator::kIntersect,
                         .keeps_duplicates = node["all"].get_boolean()};
+}
+
+// Returns whether the set operation `outer` only adds an operand to `inner`, its left operand.
+bool extends_union(const Query& outer, const Query& inner) {
+  return outer.from->set_operator == SetOperator::kUnion &&
+         inner.from->set_operator == SetOperator::kUnion &&
+         outer.from->keeps_duplicates == inner.from->keeps_duplicates &&
+         std::ranges::equal(outer.outputs, inner.outputs, [](auto& result, auto& operand) {
+           return operand.expression.kind == ExpressionKind::kVariable &&
+                  operand.expression.type == result.expression.type;
+         });
+}
+
+// Binds all but the last operation of the chain `node`.
+std::shared_ptr<Query> bind_left_operand(const Node& node, Scope& scope) {
+  std::shared_ptr<Query> left = bind_untyped_query(node["larg"], scope);
+  bool is_first = true;
+  for (const Node& operation : node["leadingOperations"]) {
+    const auto combined = std::make_shared<Query>();
+    combine_operands(operation, left, bind_untyped_query(operation["rarg"], scope), *combined,
+                     scope);
+    if (!std::exchange(is_first, false) && extends_union(*combined, *left)) {
+      left->from->right_queries.push_back(combined->from->right_queries[0]);
+    } else {
+      scope.count_join();
+      left = combined;
+    }
+  }
+  return left;
 }
 
 void describe_common_table(const Node& definition, const Query& query, ScopeCommonTable& entry) {
@@ -57,7 +86,7 @@ void describe_common_table(const Node& definition, const Query& query, ScopeComm
 void bind_recursive_union(const Node& definition, ScopeCommonTable& entry, Scope& parent) {
   const Node& node = definition["ctequery"];
   Scope scope = parent.make_child();
-  const std::shared_ptr<Query> left = bind_untyped_query(node["larg"], scope);
+  const std::shared_ptr<Query> left = bind_left_operand(node, scope);
   describe_common_table(definition, *left, entry);
   for (OutputColumn& column : entry.columns) {
     column = {make_constant(column.expression.type), column.name};
@@ -87,7 +116,7 @@ void bind_recursive_union(const Node& definition, ScopeCommonTable& entry, Scope
                 "aggregate functions are not allowed in a recursive query's recursive term");
   }
   entry.table->query = combined->from->query;
-  entry.table->recursive_query = combined->from->right_query;
+  entry.table->recursive_query = combined->from->right_queries[0];
   entry.table->is_distinct = !combined->from->keeps_duplicates;
 }
 
@@ -112,7 +141,7 @@ void bind_common_table(const Node& definition, bool allows_recursion, ScopeCommo
 }  // namespace
 
 void bind_set_operation(const Node& node, Scope& scope) {
-  std::shared_ptr<Query> left = bind_untyped_query(node["larg"], scope);
+  std::shared_ptr<Query> left = bind_left_operand(node, scope);
   combine_operands(node, std::move(left), bind_untyped_query(node["rarg"], scope), *scope.query,
                    scope);
 }

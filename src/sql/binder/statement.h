@@ -65,7 +65,8 @@ struct FromItem {
   bool has_ordinality = false;                // kFunction: the last variable is an int8 row number.
   std::vector<std::vector<Expression>> rows;  // kValues
   std::shared_ptr<const Query> query;         // kSubquery; left operand of kSetOperation
-  std::shared_ptr<const Query> right_query;   // kSetOperation; same output types as `query`
+  // kSetOperation: same output types as `query`. Only kUnion can have several.
+  std::vector<std::shared_ptr<const Query>> right_queries;
   SetOperator set_operator = SetOperator::kUnion;
   bool keeps_duplicates = false;              // kSetOperation: ALL
   const CommonTable* common_table = nullptr;  // kCommonTable, kWorkingTable

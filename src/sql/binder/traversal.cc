@@ -23,7 +23,9 @@ void visit_from_item(FromItem& item, const ExpressionVisitor& visit) {
     std::ranges::for_each(row, visit);
   }
   visit_subquery(item.query, visit);
-  visit_subquery(item.right_query, visit);
+  for (const auto& query : item.right_queries) {
+    visit_subquery(query, visit);
+  }
   for (FromItem& child : item.children) {
     visit_from_item(child, visit);
   }

@@ -24,13 +24,16 @@ class AggregateState {
     }
   }
 
-  void add_row(Execution& execution) {
+  void add_row(Execution& execution, MemoryReservation& reservation) {
     if (!evaluate_condition(aggregate_.filter, execution)) {
       return;
     }
     const CallArguments arguments(aggregate_.call, execution);
     if (arguments.skips_call()) {
       return;
+    }
+    if (accumulator_->retains_rows()) {
+      reservation.add_row(arguments.get_values());
     }
     if (sorter_) {
       buffer_arguments(arguments.get_values(), execution);
@@ -92,7 +95,7 @@ class GroupTable {
 
   void add_row() {
     for (AggregateState& state : get_states(key_variables_.empty() ? 0 : find_or_add_group())) {
-      state.add_row(execution_);
+      state.add_row(execution_, reservation_);
     }
   }
 

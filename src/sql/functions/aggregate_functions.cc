@@ -80,6 +80,8 @@ class ExtremumAccumulator : public Accumulator {
 
 class StringAccumulator : public Accumulator {
  public:
+  bool retains_rows() const override { return true; }
+
   void add_row(const FunctionCall& call) override {
     if (call[0].is_null()) {
       return;
@@ -99,6 +101,8 @@ class StringAccumulator : public Accumulator {
 
 class ArrayAccumulator : public Accumulator {
  public:
+  bool retains_rows() const override { return true; }
+
   void add_row(const FunctionCall& call) override {
     check_value_size(elements_.size() * sizeof(Value));
     elements_.push_back(call[0]);

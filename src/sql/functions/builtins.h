@@ -10,6 +10,8 @@ void add_array_functions(FunctionRegistry& registry);
 void add_bytea_functions(FunctionRegistry& registry);
 void add_comparison_operators(FunctionRegistry& registry);
 void add_datetime_functions(FunctionRegistry& registry);
+void add_json_constructors(FunctionRegistry& registry);
+void add_json_functions(FunctionRegistry& registry);
 void add_math_functions(FunctionRegistry& registry);
 void add_pattern_operators(FunctionRegistry& registry);
 void add_sequence_functions(FunctionRegistry& registry);

@@ -26,8 +26,9 @@ void add_comparison(FunctionRegistry& registry, const std::string& name) {
   add_family({kInt2, kInt4, kInt8}, compare_integers);
   add_family({kFloat4, kFloat8}, compare_arguments);
   add_family({kText, kName}, compare_arguments);
-  for (const Oid type : {kBool, kBytea, kChar, kBpchar, kOid, kNumeric, kDate, kTime, kTimestamp,
-                         kTimestamptz, kInterval, kUuid, kPgLsn, kXid8, kAnyArray, kRecord}) {
+  for (const Oid type :
+       {kBool, kBytea, kChar, kBpchar, kOid, kNumeric, kDate, kTime, kTimestamp, kTimestamptz,
+        kInterval, kUuid, kJsonb, kPgLsn, kXid8, kAnyArray, kRecord}) {
     add_family({type}, compare_arguments);
   }
   if (name == "=" || name == "<>") {

@@ -39,6 +39,8 @@ class Accumulator {
   virtual void add_row(const FunctionCall& call) = 0;
   // More rows may be added afterward, as in a window frame.
   virtual types::Value get_result() const = 0;
+  // True if the state grows with each row, which then counts against the statement's memory limit.
+  virtual bool retains_rows() const { return false; }
 };
 
 enum class Volatility { kImmutable, kStable, kVolatile };

@@ -75,6 +75,8 @@ FunctionRegistry::FunctionRegistry() {
   add_bytea_functions(*this);
   add_comparison_operators(*this);
   add_datetime_functions(*this);
+  add_json_constructors(*this);
+  add_json_functions(*this);
   add_math_functions(*this);
   add_pattern_operators(*this);
   add_sequence_functions(*this);

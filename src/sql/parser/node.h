@@ -13,6 +13,9 @@ namespace walshift::sql {
 // whose getters return those defaults, so lookups can be chained: `node["ival"]["ival"]`.
 // Enumerations are strings ("JOIN_LEFT") and are always present.
 //
+// A chain of set operations is flat: "larg" is its first operand, and the list "leadingOperations"
+// has the "op", "all" and "rarg" of each operation before the last.
+//
 // A node owns its children. Immutable, and therefore thread-safe.
 class Node {
  public:

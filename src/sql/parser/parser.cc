@@ -18,7 +18,7 @@ namespace {
 constexpr size_t kMaximumEstimatedDepth = 5000;
 constexpr size_t kMaximumTreeDepth = 1000;
 // A tree level takes up to three JSON levels, as in {"List": {"items": [...]}}.
-constexpr size_t kMaximumJsonDepth = 3 * kMaximumTreeDepth + 8;
+constexpr size_t kMaximumJsonDepth = 3 * kMaximumTreeDepth + kMaximumEstimatedDepth;
 // A JSON parser keeps its buffers, so larger documents do not use the thread's parser.
 constexpr size_t kMaximumReusedJsonBytes = 16 << 10;
 
@@ -45,6 +45,16 @@ int64_t read_omitted_integer(std::string_view text, bool is_option) {
   int64_t magnitude = 0;
   std::from_chars(token.text.begin(), token.text.end(), magnitude);
   return -magnitude;
+}
+
+// Returns whether `object` is a set operation with no clause of its own, such as ORDER BY.
+bool is_plain_set_operation(simdjson::dom::object object) {
+  for (const auto [key, value] : object) {
+    if (key != "op" && key != "all" && key != "larg" && key != "rarg" && key != "limitOption") {
+      return false;
+    }
+  }
+  return object["larg"].error() == simdjson::SUCCESS;
 }
 
 simdjson::padded_string parse_to_json(std::string_view text) {
@@ -105,6 +115,37 @@ class TreeBuilder {
   }
 
  private:
+  static Node& add_child(std::string_view field_name, Node& parent) {
+    Node& child = parent.children_.emplace_back();
+    child.is_present_ = true;
+    child.field_name_ = field_name;
+    return child;
+  }
+
+  // Moves the chain of set operations at `operand` to parent["leadingOperations"] and returns its
+  // first operand, so that a long UNION does not make a deep tree.
+  simdjson::dom::element flatten_set_operations(simdjson::dom::element operand, size_t depth,
+                                                Node& parent) const {
+    std::vector<simdjson::dom::object> operations;
+    for (; is_plain_set_operation(operand.get_object().value());
+         operand = operand["larg"].value()) {
+      operations.push_back(operand.get_object().value());
+    }
+    if (operations.empty()) {
+      return operand;
+    }
+    Node& list = add_child("leadingOperations", parent);
+    for (; !operations.empty(); operations.pop_back()) {
+      Node& operation = add_child({}, list);
+      for (const auto [key, value] : operations.back()) {
+        if (key != "larg") {
+          build_node(value, depth + 2, add_child(key, operation));
+        }
+      }
+    }
+    return operand;
+  }
+
   static void build_scalar(simdjson::dom::element element, Node& node) {
     if (element.is_string()) {
       node.string_ = element.get_string().value_unsafe();
@@ -133,9 +174,9 @@ class TreeBuilder {
     }
     node.children_.reserve(object.size());
     for (const auto [key, value] : object) {
-      Node& child = node.children_.emplace_back();
-      child.field_name_ = key;
-      build_node(value, depth + 1, child);
+      const simdjson::dom::element child =
+          key == "larg" ? flatten_set_operations(value, depth + 1, node) : value;
+      build_node(child, depth + 1, add_child(key, node));
     }
     if (const Node& location = node["location"]; location && location.integer_ >= 0) {
       node.position_ = location.integer_ + 1 -
@@ -154,10 +195,7 @@ class TreeBuilder {
       if (is_option && child.has_type("Integer") && child.integer_ == 0) {
         child.integer_ = read_omitted_integer(text, true);
       } else if (child.field_name_ == "ival" && child.empty()) {
-        Node& value = child.children_.emplace_back();
-        value.is_present_ = true;
-        value.field_name_ = "ival";
-        value.integer_ = read_omitted_integer(text, false);
+        add_child("ival", child).integer_ = read_omitted_integer(text, false);
       }
     }
   }

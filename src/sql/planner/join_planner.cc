@@ -27,6 +27,17 @@ void flatten_inner_joins(const FromItem& item, Planner::FromItems& inputs, Conju
   append_conjuncts(conjuncts, item.condition);
 }
 
+// Builds a balanced tree, so that a row of a long UNION passes through few operators.
+Operator plan_right_operands(Planner& planner, const FromItem& item,
+                             std::span<const std::shared_ptr<const Query>> queries) {
+  if (queries.size() == 1) {
+    return planner.plan_query(*queries[0], item.variables);
+  }
+  const size_t middle = queries.size() / 2;
+  return SetOperation{plan_right_operands(planner, item, queries.first(middle)),
+                      plan_right_operands(planner, item, queries.subspan(middle)), &item};
+}
+
 // Returns how narrowly an index restricts `item` under `conditions`; a higher result is narrower.
 std::pair<Selectivity, size_t> rate_access(const FromItem& item, const Expressions& conditions) {
   if (item.kind != FromKind::kTable) {
@@ -200,7 +211,8 @@ Operator Planner::plan_source(const FromItem& item, Conjuncts conjuncts) {
       return apply_conjuncts(CommonTableScan{&item});
     case FromKind::kSetOperation:
       return apply_conjuncts(SetOperation{plan_query(*item.query, item.variables),
-                                          plan_query(*item.right_query, item.variables), &item});
+                                          plan_right_operands(*this, item, item.right_queries),
+                                          &item});
     case FromKind::kJoin:
       return item.join_kind == JoinKind::kInner ? plan_inner_join({&item}, std::move(conjuncts))
                                                 : plan_outer_join(item, std::move(conjuncts));

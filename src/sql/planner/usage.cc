@@ -90,8 +90,8 @@ void Usage::add_part(const CommonTable& table) {
 
 void Usage::add_part(const FromItem& item) {
   stack_guard_.check_depth();
-  add_parts(item.variables, item.functions, item.rows, item.query, item.right_query, item.children,
-            item.condition);
+  add_parts(item.variables, item.functions, item.rows, item.query, item.right_queries,
+            item.children, item.condition);
   if (item.kind == FromKind::kTable && item.locks_rows) {
     row_locked_tables.insert(item.table->oid);
   } else if (item.kind == FromKind::kWorkingTable) {

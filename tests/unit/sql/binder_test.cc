@@ -158,6 +158,8 @@ TEST_F(BinderTest, DeepNestingDoesNotOverflowTheStack) {
                                                 {"", "::int"},
                                                 {"", " ISNULL"},
                                                 {"", " UNION SELECT 1"},
+                                                {"", " UNION SELECT 1 EXCEPT SELECT 1"},
+                                                {"1 UNION (SELECT ", ") UNION SELECT 1"},
                                                 {"abs(", ")"},
                                                 {"(SELECT ", ")"},
                                                 {"1 FROM (SELECT ", ") s"},
@@ -171,7 +173,7 @@ TEST_F(BinderTest, DeepNestingDoesNotOverflowTheStack) {
     for (size_t depth = 20; depth < 200'000; depth += depth / 4) {
       const SqlState state = bind_on_session_stack("SELECT " + repeat_text(prefix, depth) + "1" +
                                                    repeat_text(suffix, depth));
-      EXPECT_TRUE((state == "00000" && depth < 1000) || (state == "54001" && depth > 20))
+      EXPECT_TRUE((state == "00000" && depth < 5000) || (state == "54001" && depth > 20))
           << prefix << suffix << " at depth " << depth << ": " << state;
     }
   }

@@ -1,8 +1,11 @@
-"""Compares name resolution, type inference and semantic errors with PostgreSQL."""
+"""Runs each line of the files in sql_cases/ on Walshift and PostgreSQL, and compares outcomes."""
 
 from pathlib import Path
 
+import pytest
 from psycopg.pq import DiagnosticField, ExecStatus
+
+CASE_FILES = sorted(Path(__file__).with_name("sql_cases").glob("*.sql"))
 
 
 def read_outcome(connection, statement):
@@ -26,8 +29,9 @@ def read_outcome(connection, statement):
     }
 
 
-def test_statements_match_postgresql(connection, postgres):
-    lines = Path(__file__).with_name("binding_cases.sql").read_bytes().splitlines()
+@pytest.mark.parametrize("path", CASE_FILES, ids=lambda path: path.stem)
+def test_statements_match_postgresql(connection, postgres, path):
+    lines = path.read_bytes().splitlines()
     differences = []
     with postgres.connect() as reference:
         for statement in (line for line in lines if line and not line.startswith(b"--")):
@@ -41,3 +45,19 @@ def test_statements_match_postgresql(connection, postgres):
                     )
                     break
     assert not differences, "\n".join(differences)
+
+
+def test_union_with_one_operand_per_column_of_the_widest_table(connection):
+    union = " UNION ALL ".join(f"SELECT {number} AS n" for number in range(1600))
+    assert connection.execute(union).fetchall() == [(number,) for number in range(1600)]
+
+
+@pytest.mark.parametrize("prefix, suffix", [
+    ("", " + 1"), ("abs(", ")"), ("(SELECT ", ")"), ("* FROM (SELECT ", ") s ORDER BY 1"),
+    ("", " UNION SELECT 1 EXCEPT SELECT 2"), ("CASE WHEN 1 IN (SELECT ", ") THEN 1 END"),
+    ("(SELECT max(", "))"),
+])
+def test_deep_nesting_is_evaluated_or_refused(connection, prefix, suffix):
+    for depth in (round(20 * 1.3**step) for step in range(20)):
+        outcome = read_outcome(connection, f"SELECT {prefix * depth}1{suffix * depth}".encode())
+        assert "rows" in outcome or (depth > 20 and outcome == {"sql_state": b"54001"}), depth

@@ -1,0 +1,298 @@
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "runtime/task.h"
+#include "sql/functions/builtins.h"
+#include "types/json.h"
+#include "types/text.h"
+
+// Functions and operators that read or modify JSON values.
+namespace walshift::sql {
+namespace {
+
+using namespace types;
+using Members = std::vector<JsonMember>;
+
+// Returns `json` as `type`: json, jsonb or text.
+Value make_result(std::string_view json, Oid type) {
+  const JsonKind kind = get_json_kind(json);
+  if (type == kText && kind == JsonKind::kNull) {
+    return {};
+  }
+  return Value::from_text(type == kText && kind == JsonKind::kString ? decode_json_string(json)
+                                                                     : trim_spaces(json));
+}
+
+// Returns the array index that `step` spells, counted from the end if it is negative.
+std::optional<int64_t> parse_array_index(const Value& step, const Members& members) {
+  int32_t index = 0;
+  if (!absl::SimpleAtoi(std::string(step.get_text()), &index)) {
+    return std::nullopt;
+  }
+  return index < 0 ? index + std::ssize(members) : index;
+}
+
+// Returns the index of the last member named `key`.
+std::optional<int64_t> find_key(std::string_view key, const Members& members) {
+  const auto member = std::ranges::find(members.rbegin(), members.rend(), key, &JsonMember::key);
+  return member == members.rend() ? std::nullopt : std::optional(members.rend() - member - 1);
+}
+
+bool is_valid_index(std::optional<int64_t> index, const Members& members) {
+  return index && *index >= 0 && *index < std::ssize(members);
+}
+
+Value extract_path(const FunctionCall& call, std::span<const Value> path) {
+  std::string_view json = call[0].get_text();
+  for (const Value& step : path) {
+    if (step.is_null()) {
+      return {};
+    }
+    const Members members = list_json_members(json);
+    const auto index = get_json_kind(json) == JsonKind::kObject ? find_key(step.get_text(), members)
+                                                                : parse_array_index(step, members);
+    if (!is_valid_index(index, members)) {
+      return {};
+    }
+    json = members[*index].json;
+  }
+  return make_result(json, call.result_type.oid);
+}
+
+Value extract_member(const FunctionCall& call) {
+  const Oid step_type = call.argument_types[1].oid;
+  // PostgreSQL stores a jsonb scalar as an array of one element.
+  if (step_type == kInt4 && call.argument_types[0].oid == kJsonb &&
+      !is_json_container(call[0].get_text()) &&
+      (call[1].get_integer() == 0 || call[1].get_integer() == -1)) {
+    return extract_path(call, {});
+  }
+  if (get_json_kind(call[0].get_text()) !=
+      (step_type == kText ? JsonKind::kObject : JsonKind::kArray)) {
+    return {};
+  }
+  return extract_path(call, std::array{Value::from_text(format_text(call[1], step_type))});
+}
+
+std::string_view get_kind_name(JsonKind kind) {
+  constexpr std::string_view kNames[] = {"null", "string", "number", "boolean", "array", "object"};
+  return kNames[static_cast<size_t>(kind)];
+}
+
+Members require_members(const Value& value, JsonKind expected_kind) {
+  if (const JsonKind kind = get_json_kind(value.get_text()); kind != expected_kind) {
+    throw Error(sql_state::kInvalidParameterValue, "expected a JSON {}, but got a JSON {}",
+                get_kind_name(expected_kind), get_kind_name(kind));
+  }
+  return list_json_members(value.get_text());
+}
+
+// Adds a function that returns the members of an array or object. `columns` are "key" or "value".
+void add_expansion(FunctionRegistry& registry, std::string name, Oid type, JsonKind kind,
+                   const std::vector<FunctionColumn>& columns) {
+  const auto generate = [=](const FunctionCall& call) {
+    std::vector<Row> rows;
+    for (const JsonMember& member : require_members(call[0], kind)) {
+      Row& row = rows.emplace_back();
+      for (const FunctionColumn& column : columns) {
+        row.push_back(column.name == "key" ? Value::from_text(member.key)
+                                           : make_result(member.json, column.type));
+      }
+    }
+    return make_row_generator(std::move(rows));
+  };
+  // A list of keys is named after its function.
+  registry.add_function(
+      {.name = std::move(name),
+       .parameters = {type},
+       .result_type = columns.size() == 1 ? columns[0].type : kRecord,
+       .output_columns = columns.back().name == "key" ? std::vector<FunctionColumn>() : columns,
+       .generate = generate});
+}
+
+bool contains_nested(std::string_view json, std::string_view part) {
+  runtime::yield_if_due();
+  const JsonKind kind = get_json_kind(json);
+  if (kind != get_json_kind(part)) {
+    return false;
+  }
+  if (!is_json_container(json)) {
+    return kind == JsonKind::kNumber ? make_jsonb_sort_bytes(json) == make_jsonb_sort_bytes(part)
+                                     : json == part;
+  }
+  const Members members = list_json_members(json);
+  return std::ranges::all_of(list_json_members(part), [&](const JsonMember& expected) {
+    return std::ranges::any_of(members, [&](const JsonMember& member) {
+      return member.key == expected.key && contains_nested(member.json, expected.json);
+    });
+  });
+}
+
+// Only at the top level does an array contain a scalar.
+Value test_containment(const Value& container, const Value& part) {
+  const bool is_element_test = get_json_kind(container.get_text()) == JsonKind::kArray &&
+                               !is_json_container(part.get_text());
+  return Value::from_bool(
+      contains_nested(container.get_text(),
+                      is_element_test ? fmt::format("[{}]", part.get_text()) : part.get_text()));
+}
+
+// The string elements of an array count as its keys.
+bool matches_key(const JsonMember& member, JsonKind container_kind, std::string_view key) {
+  return container_kind == JsonKind::kObject ? member.key == key
+                                             : get_json_kind(member.json) == JsonKind::kString &&
+                                                   decode_json_string(member.json) == key;
+}
+
+// Returns the members of `json` if it has `kind`, and otherwise `json` as the only element.
+Members list_members_as(JsonKind kind, std::string_view json) {
+  return get_json_kind(json) == kind ? list_json_members(json) : Members{{"", json}};
+}
+
+Value test_keys(const Value& value, std::span<const Value> keys, bool requires_all) {
+  const JsonKind kind = std::max(get_json_kind(value.get_text()), JsonKind::kArray);
+  const Members members = list_members_as(kind, value.get_text());
+  for (const Value& key : keys) {
+    runtime::yield_if_due();
+    const auto is_match = [&](const JsonMember& member) {
+      return matches_key(member, kind, key.get_text());
+    };
+    if (!key.is_null() && std::ranges::any_of(members, is_match) != requires_all) {
+      return Value::from_bool(!requires_all);
+    }
+  }
+  return Value::from_bool(requires_all);
+}
+
+Value concatenate_values(const FunctionCall& call) {
+  const bool are_objects = get_json_kind(call[0].get_text()) == JsonKind::kObject &&
+                           get_json_kind(call[1].get_text()) == JsonKind::kObject;
+  const JsonKind kind = are_objects ? JsonKind::kObject : JsonKind::kArray;
+  Members members = list_members_as(kind, call[0].get_text());
+  std::ranges::move(list_members_as(kind, call[1].get_text()), std::back_inserter(members));
+  return parse_text(format_json_container(kind, members), kJsonb);
+}
+
+std::string_view require_container(const Value& value) {
+  if (!is_json_container(value.get_text())) {
+    throw Error(sql_state::kInvalidParameterValue, "cannot modify a member of a JSON scalar");
+  }
+  return value.get_text();
+}
+
+Value delete_member(const FunctionCall& call) {
+  const JsonKind kind = get_json_kind(call[0].get_text());
+  Members members;
+  if (call.argument_types[1].oid == kText) {
+    members = list_json_members(require_container(call[0]));
+    std::erase_if(members, [&](const JsonMember& member) {
+      return matches_key(member, kind, call[1].get_text());
+    });
+  } else {
+    members = require_members(call[0], JsonKind::kArray);
+    const int64_t index =
+        call[1].get_integer() + (call[1].get_integer() < 0 ? std::ssize(members) : 0);
+    if (is_valid_index(index, members)) {
+      members.erase(members.begin() + index);
+    }
+  }
+  return Value::from_text(format_json_container(kind, members));
+}
+
+std::string set_path(std::string_view json, std::span<const Value> path,
+                     std::string_view replacement, bool creates_member) {
+  if (path[0].is_null()) {
+    throw Error(sql_state::kNullValueNotAllowed, "path element is null");
+  }
+  if (!is_json_container(json)) {
+    return std::string(json);
+  }
+  const JsonKind kind = get_json_kind(json);
+  Members members = list_json_members(json);
+  const auto index = kind == JsonKind::kObject ? find_key(path[0].get_text(), members)
+                                               : parse_array_index(path[0], members);
+  if (kind == JsonKind::kArray && !index) {
+    throw Error(sql_state::kInvalidTextRepresentation, "path element is not an integer: \"{}\"",
+                path[0].get_text());
+  }
+  std::string child;
+  if (is_valid_index(index, members)) {
+    child = path.size() == 1
+                ? replacement
+                : set_path(members[*index].json, path.subspan(1), replacement, creates_member);
+    members[*index].json = child;
+  } else if (path.size() == 1 && creates_member) {
+    members.insert(index < 0 ? members.begin() : members.end(),
+                   {std::string(path[0].get_text()), replacement});
+  }
+  return format_json_container(kind, members);
+}
+
+void add_accessors(FunctionRegistry& registry, Oid type) {
+  const std::string prefix = format_type(type);
+  for (const Oid result_type : {type, kText}) {
+    const std::string arrow = result_type == kText ? ">>" : ">";
+    const std::string suffix = result_type == kText ? "_text" : "";
+    registry.add_scalar("-" + arrow, {type, kText}, result_type, extract_member);
+    registry.add_scalar("-" + arrow, {type, kInt4}, result_type, extract_member);
+    registry.add_scalar("#" + arrow, {type, kTextArray}, result_type, [](const FunctionCall& call) {
+      return extract_path(call, call[1].get_array().elements);
+    });
+    registry.add_function({.name = prefix + "_extract_path" + suffix,
+                           .parameters = {type, kText},
+                           .result_type = result_type,
+                           .is_variadic = true,
+                           .evaluate = [](const FunctionCall& call) {
+                             return extract_path(call, call.arguments.subspan(1));
+                           }});
+    add_expansion(registry, prefix + "_array_elements" + suffix, type, JsonKind::kArray,
+                  {{"value", result_type}});
+    add_expansion(registry, prefix + "_each" + suffix, type, JsonKind::kObject,
+                  {{"key", kText}, {"value", result_type}});
+  }
+  add_expansion(registry, prefix + "_object_keys", type, JsonKind::kObject, {{"key", kText}});
+  registry.add_scalar(prefix + "_typeof", {type}, kText, [](const FunctionCall& call) {
+    return Value::from_text(get_kind_name(get_json_kind(call[0].get_text())));
+  });
+  registry.add_scalar(prefix + "_array_length", {type}, kInt4, [](const FunctionCall& call) {
+    return Value::from_integer(std::ssize(require_members(call[0], JsonKind::kArray)));
+  });
+}
+
+}  // namespace
+
+void add_json_functions(FunctionRegistry& registry) {
+  add_accessors(registry, kJson);
+  add_accessors(registry, kJsonb);
+  registry.add_scalar("@>", {kJsonb, kJsonb}, kBool,
+                      [](const FunctionCall& call) { return test_containment(call[0], call[1]); });
+  registry.add_scalar("<@", {kJsonb, kJsonb}, kBool,
+                      [](const FunctionCall& call) { return test_containment(call[1], call[0]); });
+  registry.add_scalar("?", {kJsonb, kText}, kBool, [](const FunctionCall& call) {
+    return test_keys(call[0], call.arguments.subspan(1), true);
+  });
+  for (const bool requires_all : {false, true}) {
+    registry.add_scalar(requires_all ? "?&" : "?|", {kJsonb, kTextArray}, kBool,
+                        [=](const FunctionCall& call) {
+                          return test_keys(call[0], call[1].get_array().elements, requires_all);
+                        });
+  }
+  registry.add_scalar("||", {kJsonb, kJsonb}, kJsonb, concatenate_values);
+  registry.add_scalar("-", {kJsonb, kText}, kJsonb, delete_member);
+  registry.add_scalar("-", {kJsonb, kInt4}, kJsonb, delete_member);
+  registry.add_scalar(
+      "jsonb_set",
+      {kJsonb, kTextArray, kJsonb, {kBool, "create_if_missing", Value::from_bool(true)}}, kJsonb,
+      [](const FunctionCall& call) {
+        const std::string_view json = require_container(call[0]);
+        const Row& path = call[1].get_array().elements;
+        return path.empty()
+                   ? call[0]
+                   : parse_text(set_path(json, path, call[2].get_text(), call[3].get_bool()),
+                                kJsonb);
+      });
+}
+
+}  // namespace walshift::sql
