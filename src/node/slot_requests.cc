@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "node/slot_service.h"
 #include "transaction/database.h"
 
@@ -14,7 +16,10 @@ using slot::Scope;
 constexpr Duration kCommitTimeout = 10s;
 
 // How long a session waits for a release, which takes effect later if there is no quorum now.
-constexpr Duration kReleaseTimeout = 1s;
+constexpr Duration kReleaseTimeout = 5s;
+constexpr Duration kReleaseTimeoutAfterError = 1s;
+
+constexpr Duration kRevocationWaitTimeout = 5s;
 
 Error make_unknown_outcome_error(std::string_view name, std::string cause) {
   return Error(sql_state::kTransactionResolutionUnknown,
@@ -76,9 +81,15 @@ slot::Result SlotService::commit_command(Scope scope, const slot::Command& comma
       command.name, fmt::format("No quorum confirmed it within {} s.", kCommitTimeout / 1s));
 }
 
-void SlotService::release_slot(Scope scope, slot::SessionId session, const std::string& name) {
-  submit_command(scope, {.operation = Operation::kRelease, .session = session, .name = name})
-      ->wait_for_completion(make_deadline(kReleaseTimeout), Interrupts::kNone);
+void SlotService::release_slot(Scope scope, slot::SessionId session, const std::string& name,
+                               Duration timeout) {
+  const auto pending =
+      submit_command(scope, {.operation = Operation::kRelease, .session = session, .name = name});
+  try {
+    pending->wait_for_completion(make_deadline(timeout), Interrupts::kFatalOnly);
+  } catch (const Error&) {
+    // The session is ending, and its fatal interrupt stays pending.
+  }
 }
 
 // Other nodes do not know this node's local slots, and can give a cluster slot the same name.
@@ -125,7 +136,7 @@ slot::Slot SlotService::create_slot(int32_t process_id, const SlotCreation& crea
     runtime::pause_at_injection_point("creation_after_persist");
     return slot;
   } catch (const std::exception&) {
-    release_slot(scope, session, creation.name);
+    release_slot(scope, session, creation.name, kReleaseTimeoutAfterError);
     throw;
   }
 }
@@ -141,16 +152,33 @@ void SlotService::drop_slot(int32_t process_id, const std::string& name, bool wa
     runtime::check_interrupts();
     const slot::Result result =
         commit_command(scope, {.operation = Operation::kDrop, .session = session, .name = name});
-    if (result.outcome != Outcome::kInUse || !wait_if_active) {
+    if (!wait_for_release(result, wait_if_active)) {
       slot::unwrap_result(result);
       return;
     }
-    lock.lock();
-    state_changed_.wait_until(lock, [&] {
-      const slot::Slot* slot = state_machine_.get_slot_set(scope).find_slot(name);
-      return slot == nullptr || !slot->is_active();
-    });
   }
+}
+
+// Returns true if `result` is a refusal because the slot was in use, and it no longer is. Unless
+// `is_unlimited`, waits only for a session on an unreachable node, which is about to be revoked,
+// so that a consumer can resume on another node without retrying.
+bool SlotService::wait_for_release(const slot::Result& result, bool is_unlimited) {
+  const auto is_unreachable_holder = [&](const replication::PeerStatus& peer) {
+    return peer.id == result.slot.get_active_session().node_id && !peer.is_reachable;
+  };
+  if (result.outcome != Outcome::kInUse ||
+      (!is_unlimited &&
+       std::ranges::none_of(replicator_.get_status().peers, is_unreachable_holder))) {
+    return false;
+  }
+  const auto is_released = [&] {
+    const slot::Slot* slot =
+        state_machine_.get_slot_set(result.slot.scope).find_slot(result.slot.name);
+    return slot == nullptr || !slot->is_active();
+  };
+  std::unique_lock lock(mutex_);
+  return state_changed_.wait_until(
+      lock, is_released, is_unlimited ? kNoDeadline : make_deadline(kRevocationWaitTimeout));
 }
 
 bool SlotService::wait_for_primary(TimePoint deadline) {
@@ -202,18 +230,21 @@ SlotService::Acquisition::Acquisition(SlotService& service, int32_t process_id,
     : service_(service),
       session_{service.options_.node_id, process_id},
       slot_{.name = name, .scope = service.resolve_scope(name)} {
-  const auto pending = service_.submit_command(slot_.scope, make_command(Operation::kAcquire));
-  try {
-    pending->wait_for_completion();
-  } catch (const Error&) {
-    service_.release_slot(slot_.scope, session_, name);
-    throw;
-  }
+  std::shared_ptr<PendingResult> pending;
+  do {
+    pending = service_.submit_command(slot_.scope, make_command(Operation::kAcquire));
+    try {
+      pending->wait_for_completion();
+    } catch (const Error&) {
+      service_.release_slot(slot_.scope, session_, name, kReleaseTimeoutAfterError);
+      throw;
+    }
+  } while (service_.wait_for_release(pending->result, false));
   slot_ = slot::unwrap_result(pending->result);
 }
 
 SlotService::Acquisition::~Acquisition() {
-  service_.release_slot(slot_.scope, session_, slot_.name);
+  service_.release_slot(slot_.scope, session_, slot_.name, kReleaseTimeout);
 }
 
 slot::Command SlotService::Acquisition::make_command(Operation operation) const {

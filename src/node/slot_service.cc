@@ -14,7 +14,7 @@ constexpr std::string_view kLocalSlotsFileName = "local_slots";
 constexpr uint32_t kLocalSlotsFormatVersion = 1;
 
 constexpr Duration kMaintenanceInterval = 100ms;
-constexpr Duration kCheckpointWaitTimeout = 2s;
+constexpr Duration kCheckpointWaitTimeout = 5s;
 
 // How long a peer may be unreachable before its sessions lose their slots.
 constexpr Duration kRevocationTimeout = 1s;
@@ -33,6 +33,19 @@ std::optional<Lsn> get_end_lsn(const wal::AppendResult& result) {
 
 uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
+// The loss of local slots gives their consumers a clear error, and must not keep the node down.
+std::optional<std::string> read_local_slots(const Path& path) {
+  try {
+    return read_state_file(path, kLocalSlotsFormatVersion);
+  } catch (const Error& error) {
+    if (error.get_state() != sql_state::kDataCorrupted) {
+      throw;
+    }
+    log_warning("starting without local replication slots: {}", error.what());
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 SlotService::SlotService(SlotServiceOptions options, wal::Wal& wal, transaction::Database& database,
@@ -47,8 +60,7 @@ SlotService::SlotService(SlotServiceOptions options, wal::Wal& wal, transaction:
   if (!options_.checkpoint_state.empty()) {
     state_machine_.restore_replicated_state(options_.checkpoint_state);
   }
-  if (const auto bytes =
-          read_state_file(options_.directory / kLocalSlotsFileName, kLocalSlotsFormatVersion)) {
+  if (const auto bytes = read_local_slots(options_.directory / kLocalSlotsFileName)) {
     state_machine_.restore_local_slots(*bytes, retention_hold_->get_lsn());
   }
   is_rich_ = state_machine_.is_rich();
@@ -108,9 +120,6 @@ void SlotService::on_message_received(std::string_view payload) {
 
 void SlotService::prepare_checkpoint() {
   runtime::run_blocking([this] { run_maintenance(); });
-  if (const std::lock_guard lock(mutex_); state_machine_.is_lean_and_idle()) {
-    return;
-  }
   // The first round trip applies the invalidations, and the second one the off record they cause.
   const TimePoint deadline = make_deadline(kCheckpointWaitTimeout);
   if (wait_for_primary(deadline)) {

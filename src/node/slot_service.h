@@ -152,8 +152,10 @@ class SlotService final : private slot::Environment {
 
   std::shared_ptr<PendingResult> submit_command(slot::Scope scope, slot::Command command);
   slot::Result commit_command(slot::Scope scope, const slot::Command& command);
-  void release_slot(slot::Scope scope, slot::SessionId session, const std::string& name);
+  void release_slot(slot::Scope scope, slot::SessionId session, const std::string& name,
+                    Duration timeout);
   slot::Scope resolve_scope(const std::string& name) const;
+  bool wait_for_release(const slot::Result& result, bool is_unlimited);
   bool wait_for_primary(TimePoint deadline);
   void run_maintenance();
   slot::Limits compute_limits();

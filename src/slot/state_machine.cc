@@ -393,4 +393,21 @@ Lsn StateMachine::get_retained_lsn() const {
                    saved_restart_lsn_});
 }
 
+std::string StateMachine::encode_state_for_tests() const {
+  std::string bytes = encode_slot_set(local_slots_);
+  ByteWriter writer(bytes);
+  write_fields(writer, std::tuple(encode_replicated_state(), waiting_creations_.size(),
+                                  last_sequence_number_, primary_term_, writable_term_, phase_,
+                                  std::max(applied_lsn_, appended_status_lsn_),
+                                  std::max(applied_lsn_, appended_creation_lsn_),
+                                  appended_channels_.size()));
+  for (const auto& [node_id, channel] : appended_channels_) {
+    write_fields(writer, std::tie(node_id, channel.incarnation, channel.sequence_number));
+  }
+  for (const Request& request : unapplied_requests_) {
+    writer.write_string(encode_command(request.command));
+  }
+  return bytes;
+}
+
 }  // namespace walshift::slot

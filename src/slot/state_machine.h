@@ -92,15 +92,16 @@ class StateMachine {
   // Returns true if the last applied status record is an on record.
   bool is_rich() const { return is_rich_; }
 
-  // Returns true if the applied log is lean and this node is not activating rich mode.
-  bool is_lean_and_idle() const { return !is_rich_ && (!is_leading() || phase_ == Phase::kLean); }
-
   const SlotSet& get_slot_set(Scope scope) const {
     return scope == Scope::kCluster ? cluster_slots_ : local_slots_;
   }
 
   // Returns the oldest LSN that a slot needs now or after a crash, or kMaxLsn.
   Lsn get_retained_lsn() const;
+
+  // Two state machines with the same result behave the same, apart from completions and
+  // maintenance.
+  std::string encode_state_for_tests() const;
 
  private:
   // The last logged command of a node.

@@ -2,18 +2,23 @@
 
 import collections
 import contextlib
+import os
 import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+import pytest
 
 from bench.system import wait_until
 
+USE_FULL_COUNTS = "WALSHIFT_FULL_COUNTS" in os.environ
 SUCCESS = "00000"
 CREATE_SLOT = "SELECT lsn FROM pg_create_logical_replication_slot(%s, 'test_decoding')"
 DROP_SLOT = "SELECT pg_drop_replication_slot(%s)"
 PEEK_CHANGES = "SELECT data FROM pg_logical_slot_peek_changes(%s, NULL, NULL, 'include-xids', '0')"
+
+both_scopes = pytest.mark.parametrize("scope", ["cluster", "local"])
 
 
 def connect_with_scope(node, scope):
@@ -48,6 +53,21 @@ def drop_all_slots(cluster):
         cluster.wait_for_replay([node])
         node.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
     cluster.wait_for_wal_level("replica")
+
+
+def check_lean_mode_and_wal_removal(cluster):
+    """Checks that no slot keeps rich mode on or retains WAL on any node."""
+    cluster.wait_for_wal_level("replica")
+    segments = {node: min((node.directory / "wal").glob("0*")) for node in cluster.nodes}
+    cluster.get_primary().execute("CREATE TABLE filler (body text); INSERT INTO filler"
+                                  " VALUES (repeat('x', 17000000))")
+
+    def is_segment_removed(node):
+        node.execute("CHECKPOINT")
+        return not segments[node].exists()
+
+    for node in cluster.nodes:
+        wait_until(lambda: is_segment_removed(node), f"WAL removal on {node.name}")
 
 
 @contextlib.contextmanager
@@ -110,10 +130,10 @@ class Writers:
         position = self.get_position()
         wait_until(lambda: len(self._list_commits_after(position)) >= 10, "10 more commits")
 
-    def check_slot(self, node, name, position):
+    def check_slot(self, target, name, position):
         """Checks that the slot has every commit begun after `position`, whole and in order."""
         expected = self._list_commits_after(position)
-        lines = [line for (line,) in node.execute(PEEK_CHANGES, [name])]
+        lines = [line for (line,) in target.execute(PEEK_CHANGES, [name])]
         last_numbers = collections.Counter()
         for index in range(0, len(lines), 4):
             begin, first_row, second_row, commit = lines[index:index + 4]

@@ -1,27 +1,28 @@
 """Creations that race with cancellations, off records and promotions, under write load.
 
-WALSHIFT_ROUND_COUNT sets how often the repeated races run.
+tests/run_switch_races runs the full counts.
 """
 
 import contextlib
+import math
 import os
 import random
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from slot_support import (CREATE_SLOT, DROP_SLOT, PEEK_CHANGES, SUCCESS, Writers,
-                          capture_sql_state, connect_with_scope, create_slot, drop_all_slots,
-                          get_slot_column, hold_injection_point, list_slots)
+from slot_support import (CREATE_SLOT, DROP_SLOT, PEEK_CHANGES, SUCCESS, USE_FULL_COUNTS, Writers,
+                          both_scopes, capture_sql_state, check_lean_mode_and_wal_removal,
+                          connect_with_scope, create_slot, drop_all_slots, get_slot_column,
+                          hold_injection_point, list_slots)
 
 from bench.system import wait_until
 
-ROUND_COUNT = int(os.environ.get("WALSHIFT_ROUND_COUNT", 1))
+ROUND_COUNT = 100 if USE_FULL_COUNTS else 1
+STANDBY_EVENTS = ["off", "off_then_on", "promotion", "other_promotion"]
 ACTIVATION_POINTS = [f"activation_before_{step}" for step in ("flag", "barrier", "record")]
 DEACTIVATION_POINTS = [f"deactivation_before_{step}" for step in ("record", "barrier", "flag")]
 CREATION_POINTS = [*ACTIVATION_POINTS, "replay_before_status", "creation_before_persist"]
-
-both_scopes = pytest.mark.parametrize("scope", ["cluster", "local"])
 
 
 @pytest.fixture
@@ -70,7 +71,7 @@ def check_outcomes(cluster, writers, creations):
     slot_names = {node: list_slots(node) for node in cluster.nodes}
     for creation, state in zip(creations, states):
         if state == SUCCESS:
-            writers.check_slot(creation.node, creation.name, creation.position)
+            writers.check_slot(creation.connection, creation.name, creation.position)
         else:
             assert creation.name not in slot_names[creation.node]
 
@@ -90,9 +91,10 @@ def start_creations(cluster, executor, writers, creations):
 def test_cancelled_creations_do_not_affect_the_others(cluster, writers, scope, point):
     primary = cluster.get_primary()
     nodes = cluster.nodes if scope == "cluster" else [primary]
-    for seed in range(ROUND_COUNT):
-        with open_creations(nodes, scope, 200) as (executor, creations):
-            aborted = random.Random(seed).sample(creations, 66)
+    count = 200 if USE_FULL_COUNTS else 18
+    for seed in range(math.ceil(ROUND_COUNT / len(CREATION_POINTS))):
+        with open_creations(nodes, scope, count) as (executor, creations):
+            aborted = random.Random(seed).sample(creations, count // 3)
             cancelled, timed_out, disconnected = aborted[::3], aborted[1::3], aborted[2::3]
             for creation in timed_out:
                 creation.connection.execute("SET statement_timeout = 500")
@@ -127,6 +129,7 @@ def test_lean_mode_returns_after_the_only_creation_is_cancelled(cluster, writers
             assert creation.future.result() == "57014"
             primary.execute("CHECKPOINT")
             assert (primary.get_wal_level(), list_slots(primary)) == ("replica", set())
+    check_lean_mode_and_wal_removal(cluster)
 
 
 @both_scopes
@@ -147,11 +150,13 @@ def test_creation_and_commits_during_each_deactivation_step(cluster, writers, sc
 
 @both_scopes
 @pytest.mark.parametrize("is_cascading", [False, True])
+@pytest.mark.parametrize("events", [[event] * ROUND_COUNT for event in STANDBY_EVENTS]
+                         if USE_FULL_COUNTS else [STANDBY_EVENTS])
 def test_standby_creations_race_with_off_record_and_promotion(cluster, writers, scope,
-                                                              is_cascading):
+                                                              is_cascading, events):
     primary = cluster.nodes[0]
     upstream, standby = cluster.nodes[2:] if is_cascading else (cluster.nodes[2], cluster.nodes[1])
-    for event in ["off", "off_then_on", "promotion", "other_promotion"] * ROUND_COUNT:
+    for event in events:
         cluster.switch_primary(primary)
         create_slot(primary, "presence", "local")
         cluster.wait_for_replay()
@@ -181,33 +186,6 @@ def test_standby_creations_race_with_off_record_and_promotion(cluster, writers, 
         drop_all_slots(cluster)
 
 
-def test_transactions_encoded_before_the_barrier_are_decoded(cluster):
-    writer_count = 800
-    primary = cluster.get_primary()
-    primary.execute("CREATE TABLE items (id int PRIMARY KEY, amount int)")
-    primary.execute("INSERT INTO items SELECT id, 0 FROM generate_series(0, 800) AS id")
-    update = "UPDATE items SET amount = amount + 1 WHERE id = %s"
-    with contextlib.ExitStack() as stack, ThreadPoolExecutor(writer_count) as executor:
-        connections = [stack.enter_context(primary.connect()) for _ in range(writer_count)]
-        open_transaction = stack.enter_context(primary.connect(autocommit=False))
-        for amount in range(1, ROUND_COUNT + 2):
-            open_transaction.execute(update, [writer_count])
-            with hold_injection_point(primary, "commit_after_lean_encoding") as wait_for_hits:
-                futures = [executor.submit(connection.execute, update, [index])
-                           for index, connection in enumerate(connections)]
-                wait_for_hits(writer_count)
-                create_slot(cluster.nodes[3], "orders")
-            for future in futures:
-                future.result()
-            open_transaction.commit()
-            changes = [line for (line,) in primary.execute(PEEK_CHANGES, ["orders"])][1::3]
-            assert sorted(changes) == sorted(
-                f"table public.items: UPDATE: id[integer]:{index} amount[integer]:{amount}"
-                for index in range(writer_count + 1))
-            drop_all_slots(cluster)
-    cluster.verify_wal()
-
-
 @pytest.mark.parametrize("point", [*CREATION_POINTS, *DEACTIVATION_POINTS])
 def test_lean_mode_returns_after_the_primary_dies_in_a_switch(cluster, writers, point):
     primary = cluster.get_primary()
@@ -224,3 +202,18 @@ def test_lean_mode_returns_after_the_primary_dies_in_a_switch(cluster, writers, 
     primary.start()
     cluster.wait_for_replay()
     assert not any(list_slots(node) for node in cluster.nodes)
+
+
+@both_scopes
+@pytest.mark.parametrize("is_whole_cluster_killed", [False, True])
+def test_crash_between_the_last_drop_and_the_off_record(cluster, scope, is_whole_cluster_killed):
+    primary = cluster.get_primary()
+    create_slot(primary, "last", scope)
+    with hold_injection_point(primary, "deactivation_before_record") as wait_for_hits:
+        primary.execute(DROP_SLOT, ["last"])
+        wait_for_hits()
+        cluster.kill(cluster.nodes if is_whole_cluster_killed else [primary])
+    if not is_whole_cluster_killed:
+        cluster.get_primary()
+    cluster.start()
+    check_lean_mode_and_wal_removal(cluster)

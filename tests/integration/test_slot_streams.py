@@ -9,7 +9,7 @@ from psycopg2.extras import LogicalReplicationConnection
 from slot_support import DROP_SLOT, capture_sql_state, create_slot, get_slot_column, list_slots
 
 from bench.server import parse_lsn
-from bench.system import wait_until
+from bench.system import run_command, wait_until
 
 
 @contextlib.contextmanager
@@ -57,9 +57,24 @@ def test_consumer_resumes_elsewhere_after_the_primary_dies(cluster):
         assert capture_sql_state(standby, DROP_SLOT, ["orders"]) == "55006"
         primary.kill()
     cluster.get_primary().execute("INSERT INTO items VALUES (3)")
-    with open_stream(standby) as stream:
+    with open_cursor(standby) as stream:
+        stream.start_replication("orders", decode=True)
         assert read_transaction(stream) == second
         assert read_transaction(stream)[0] == 3
+
+
+def test_pg_recvlogical_confirms_and_resumes(node):
+    node.execute("CREATE TABLE items (id int PRIMARY KEY)")
+    command = ["pg_recvlogical", "--dbname", node.dsn, "--slot", "orders"]
+    run_command(*command, "--create-slot")
+    run_command(*command, "--create-slot", "--if-not-exists")
+    for item_id in range(3):
+        node.execute("INSERT INTO items VALUES (%s)", [item_id])
+        end_lsn = node.fetch_value("SELECT pg_current_wal_lsn()")
+        output = run_command(*command, "--start", "--no-loop", "--file=-", "--endpos", end_lsn)
+        assert output.stdout.splitlines()[1::3] == [
+            f"table public.items: INSERT: id[integer]:{item_id}"]
+    run_command(*command, "--drop-slot")
 
 
 def test_stream_continues_through_switchovers(cluster):

@@ -1,8 +1,9 @@
 """The SQL interface of slots, their durability and their limits."""
 
 import pytest
-from slot_support import (CREATE_SLOT, DROP_SLOT, PEEK_CHANGES, capture_sql_state,
-                          connect_with_scope, create_slot, get_slot_column, list_slots)
+from slot_support import (CREATE_SLOT, DROP_SLOT, PEEK_CHANGES, both_scopes, capture_sql_state,
+                          check_lean_mode_and_wal_removal, connect_with_scope, create_slot,
+                          get_slot_column, list_slots)
 
 from bench.server import format_lsn, parse_lsn
 from bench.system import wait_until
@@ -39,6 +40,7 @@ def test_checkpoint_after_the_last_drop_shows_lean_mode(cluster):
             connection.execute(DROP_SLOT, ["orders"])
             connection.execute("CHECKPOINT")
             assert connection.execute("SHOW effective_wal_level").fetchone() == ("replica",)
+    check_lean_mode_and_wal_removal(cluster)
 
 
 def test_limits_advance_and_copy_keep_transactions_whole(node):
@@ -83,13 +85,14 @@ def test_bad_requests_have_no_effect(node):
     assert node.execute("SELECT slot_name, active FROM pg_replication_slots") == [("orders", False)]
 
 
-@pytest.mark.parametrize("scope", ["cluster", "local"])
-def test_temporary_slot_ends_with_its_session(node, scope):
+@both_scopes
+def test_temporary_slot_ends_with_its_session(cluster, scope):
+    node = cluster.get_primary()
     with connect_with_scope(node, scope) as connection:
         connection.execute("SELECT pg_create_logical_replication_slot('t', 'test_decoding', true)")
         connection.execute(PEEK_CHANGES, ["t"])
         assert capture_sql_state(node, DROP_SLOT, ["t"]) == "55006"
-    node.cluster.wait_for_wal_level("replica")
+    check_lean_mode_and_wal_removal(cluster)
     assert not list_slots(node)
 
 
@@ -130,7 +133,7 @@ def test_local_slot_needs_rich_mode_and_an_unambiguous_name(cluster):
     assert get_slot_column(primary, "orders", "failover")
 
 
-@pytest.mark.parametrize("scope", ["cluster", "local"])
+@both_scopes
 @pytest.mark.parametrize("settings, reason", [
     ({"max_slot_wal_keep_size": "1MB"}, "wal_removed"),
     ({"idle_replication_slot_timeout": "1s"}, "idle_timeout"),
@@ -140,16 +143,28 @@ def test_invalidated_slot_holds_neither_wal_nor_rich_mode(start_cluster, scope, 
     primary = cluster.get_primary()
     primary.execute("CREATE TABLE documents (body text)")
     create_slot(primary, "orders", scope)
-    first_segments = [min((node.directory / "wal").glob("0*")) for node in cluster.nodes]
-    for _ in range(5):
-        primary.execute("INSERT INTO documents VALUES (repeat('x', 8000000))")
+    primary.execute("INSERT INTO documents VALUES (repeat('x', 2000000))")
     cluster.wait_for_replay()
     cluster.wait_for_wal_level("replica")
     assert primary.execute("SELECT wal_status, invalidation_reason, restart_lsn"
                            " FROM pg_replication_slots") == [("lost", reason, None)]
     assert capture_sql_state(primary, PEEK_CHANGES, ["orders"]) == "55000"
-    for node, segment in zip(cluster.nodes, first_segments):
-        wait_until(lambda: node.execute("CHECKPOINT") or not segment.exists(), "WAL removal")
+    check_lean_mode_and_wal_removal(cluster)
+
+
+def test_thousand_slots_exist_at_once(node):
+    node.execute("SELECT pg_create_logical_replication_slot('slot_' || number, 'pgoutput')"
+                 " FROM generate_series(1, 1000) AS number")
+    assert len(list_slots(node)) == 1000
+
+
+def test_corrupt_file_of_local_slots_does_not_prevent_a_start(node):
+    create_slot(node, "orders", "local")
+    node.stop()
+    path = node.directory / "local_slots"
+    path.write_bytes(path.read_bytes().replace(b"orders", b"ordert"))
+    node.start()
+    assert not list_slots(node)
 
 
 def test_large_backlog_is_retained_and_consumed_once(node):

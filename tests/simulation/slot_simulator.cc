@@ -1,7 +1,6 @@
 #include "tests/simulation/slot_simulator.h"
 
 #include <algorithm>
-#include <stdexcept>
 #include <utility>
 
 namespace walshift::simulation {
@@ -11,14 +10,7 @@ using slot::Operation;
 using slot::Outcome;
 using slot::Scope;
 
-constexpr int kStepCount = 4000;
-constexpr std::array kScopes = {Scope::kCluster, Scope::kLocal};
-
-void check_invariant(bool condition, const char* description) {
-  if (!condition) {
-    throw std::logic_error(description);
-  }
-}
+constexpr int kStepCount = 5000;  // Of one millisecond each.
 
 }  // namespace
 
@@ -44,81 +36,129 @@ SlotSimulator::SlotSimulator(uint64_t seed, Coverage& coverage)
   for (Node& node : nodes_) {
     node.simulator = this;
     node.id = ++id;
-    restart_node(node);
+    node.member = &cluster_.get_node(id);
+    start_node(node);
   }
 }
 
 void SlotSimulator::run_simulation() {
   for (int step = 0; step < kStepCount; ++step) {
+    cluster_.run_for(1ms);
+    if (draw_number(150) == 0 && draw_chance(fault_percent_)) {
+      inject_fault();
+    } else if (draw_number(500) == 0) {
+      heal_faults();
+    }
+    run_random_step();
     run_random_step();
   }
   check_convergence();
 }
 
-std::optional<Lsn> SlotSimulator::append_record(const Node& node, Record record) {
-  if (&node != primary_ || record.term != term_) {
+std::optional<Lsn> SlotSimulator::append_record(const Node& node, const Record& record) {
+  if (record.term != node.member->open_term) {
     count_event("append by a deposed primary");
     return std::nullopt;
   }
-  const auto status = std::find_if(log_.rbegin(), log_.rend(), [](const Record& entry) {
-    return entry.kind == RecordKind::kOn || entry.kind == RecordKind::kOff;
-  });
-  const bool is_rich = status != log_.rend() && status->kind == RecordKind::kOn;
-  check_invariant(record.kind != (is_rich ? RecordKind::kOn : RecordKind::kOff),
-                  "status records do not alternate");
-  check_invariant(!is_rich || record.kind != RecordKind::kLean,
-                  "a lean transaction follows an on record");
-  log_.push_back(std::move(record));
-  return log_.size();
+  std::vector<Term>& terms = node.member->disk.record_terms;
+  terms.push_back(record.term);
+  uncommitted_records_[{terms.size(), record.term}] = record;
+  return terms.size();
+}
+
+SlotSimulator::Node* SlotSimulator::find_primary() {
+  const NodeId id = cluster_.find_primary();
+  return id != kNoNode && nodes_[id - 1].is_running() ? &nodes_[id - 1] : nullptr;
 }
 
 void SlotSimulator::run_random_step() {
   ++time_;
   Node& node = nodes_[draw_number(nodes_.size())];
-  const uint64_t permille = draw_number(1000);
-  const bool is_fault_allowed = draw_chance(fault_percent_);
-  if (primary_ == nullptr ? permille < 100 : permille < 3 && is_fault_allowed) {
-    elect_primary(node);
-  } else if (permille < 7 && is_fault_allowed) {
-    restart_node(node);
-  } else if (permille < 30) {
+  if (!node.is_running()) {
+    return;
+  }
+  const Lsn catch_up_lsn = node.member->consensus->get_catch_up_lsn();
+  const uint64_t percentile = draw_number(100);
+  if (percentile < 1) {
     write_checkpoint(node);
-  } else if (permille < 50) {
+  } else if (percentile < 3) {
     step_local_save(node);
-  } else if (permille < 100) {
-    report_leadership(primary_ != nullptr && draw_chance(50) ? *primary_ : node);
-  } else if (permille < 180) {
+  } else if (percentile < 10) {
+    report_leadership(node);
+  } else if (percentile < 14) {
     run_maintenance(node);
-  } else if (permille < 280) {
-    step_writer(primary_ != nullptr ? *primary_ : node);
-  } else if (permille < 380) {
-    commit_lsn_ += draw_number(log_.size() - commit_lsn_ + 1);
-  } else if (permille < 600) {
+  } else if (percentile < 35) {
+    step_writer(node);
+  } else if (percentile < 50) {
     deliver_message();
-  } else if (permille < 780) {
-    for (uint64_t count = 1 + draw_number(16); count > 0 && node.applied_lsn < commit_lsn_;
-         --count) {
-      apply_next_record(node);
-    }
-  } else if (node.applied_lsn >= node.catch_up_lsn) {
+  } else if (percentile < 85) {
+    apply_records(node, 1 + draw_number(16));
+  } else if (catch_up_lsn != kInvalidLsn &&
+             node.member->disk.get_position(node.applied_lsn).lsn >= catch_up_lsn) {
     step_session(node, node.sessions[draw_number(node.sessions.size())]);
   }
   check_node(node);
 }
 
-void SlotSimulator::restart_node(Node& node) {
-  if (primary_ == &node) {
-    primary_ = nullptr;
+void SlotSimulator::inject_fault() {
+  Node& random_node = nodes_[draw_number(nodes_.size())];
+  Node& node = find_primary() != nullptr && draw_chance(40) ? *find_primary() : random_node;
+  switch (draw_number(10)) {
+    case 0:
+      return crash_node(node);
+    case 1:
+    case 2:
+      crash_node(node);
+      return start_node(node);
+    case 3:
+      return cluster_.isolate_node(node.id);
+    case 4:
+      node.member->is_paused = true;
+      return;
+    case 5:
+      node.member->is_disk_stalled = true;
+      return;
+    case 6:
+      cluster_.loss_percent = draw_number(20);
+      cluster_.max_delay_ms = 1U << draw_number(6);
+      return;
+    default:
+      if (random_node.is_running()) {
+        random_node.member->consensus->request_leadership();
+      }
   }
+}
+
+void SlotSimulator::heal_faults() {
+  cluster_.blocked_links.clear();
+  cluster_.loss_percent = 0;
+  cluster_.max_delay_ms = 1;
+  for (Node& node : nodes_) {
+    node.member->is_paused = node.member->is_disk_stalled = false;
+    if (!node.machine) {
+      start_node(node);
+    }
+  }
+}
+
+void SlotSimulator::crash_node(Node& node) {
+  cluster_.crash_node(node.id);
+  node.machine.reset();
   if (const auto bytes = std::exchange(node.unfinished_save, std::nullopt);
       bytes && draw_chance(50)) {
     count_event("crash during a save of local slots");
     node.disk.local_slots = *bytes;
   }
+}
+
+void SlotSimulator::start_node(Node& node) {
+  if (!node.member->consensus) {
+    cluster_.start_node(node.id);
+  }
+  node.reported_leadership = {};
   node.sessions = {};
   node.encoded_transactions.clear();
   node.applied_lsn = node.disk.checkpoint_lsn;
-  node.catch_up_lsn = commit_lsn_;
   node.writable_term = 0;
   node.log_logical_info = node.has_barrier = false;
   node.machine.emplace(node.id, random_() | 1, node);
@@ -130,77 +170,87 @@ void SlotSimulator::restart_node(Node& node) {
   }
 }
 
-void SlotSimulator::elect_primary(Node& node) {
-  for (const size_t size = commit_lsn_ + draw_number(log_.size() - commit_lsn_ + 1);
-       log_.size() > size; log_.pop_back()) {
-    count_event("failover loses an on record", log_.back().kind == RecordKind::kOn);
-    count_event("failover loses an off record", log_.back().kind == RecordKind::kOff);
-    count_event("failover loses a slot record", log_.back().kind == RecordKind::kSlot);
-  }
-  primary_ = &node;
-  node.encoded_transactions.clear();
-  log_.push_back({RecordKind::kTermStart, ++term_});
-}
-
 void SlotSimulator::report_leadership(Node& node) {
-  node.machine->change_leadership(&node == primary_ ? term_ : 0);
+  const consensus::Consensus& consensus = *node.member->consensus;
+  const std::pair leadership(consensus.get_term(), consensus.get_primary_id());
+  if (std::exchange(node.reported_leadership, leadership) != leadership) {
+    node.machine->change_leadership(consensus.is_primary() ? consensus.get_term() : 0);
+  }
 }
 
-void SlotSimulator::apply_next_record(Node& node) {
-  const Record record = log_[node.applied_lsn++];
-  const slot::SlotSet& slots = node.machine->get_slot_set(Scope::kCluster);
-  if (record.kind == RecordKind::kTermStart) {
-    node.machine->apply_term_start(record.term, node.applied_lsn);
-    check_invariant(std::ranges::all_of(slots.get_slots(),
-                                        [](const auto& entry) {
-                                          return entry.second.state == slot::State::kReady;
-                                        }),
-                    "an unfinished slot survived a term change");
-  } else if (record.kind == RecordKind::kOn || record.kind == RecordKind::kOff) {
-    check_invariant(record.kind == RecordKind::kOn || !slots.has_valid_slot(),
-                    "an off record follows a valid cluster slot");
-    node.machine->apply_status_record(record.kind == RecordKind::kOn, node.applied_lsn);
-  } else if (record.kind == RecordKind::kSlot) {
-    const slot::Command command = slot::decode_command(record.payload);
-    const slot::Slot before =
-        slots.find_slot(command.name) != nullptr ? *slots.find_slot(command.name) : slot::Slot();
-    node.machine->apply_slot_record(record.payload, node.applied_lsn);
-    const slot::Slot* after = slots.find_slot(command.name);
-    if (after == nullptr) {
-      creations_[before.plugin].is_dropped |= command.operation == Operation::kDrop;
-    } else if (before.state == slot::State::kReady &&
-               after->confirmed_lsn != before.confirmed_lsn) {
-      check_invariant(
-          after->confirmed_lsn > before.confirmed_lsn && before.holder == command.session,
-          "a slot moved backward, or for a session that does not hold it");
+void SlotSimulator::commit_record(Term term) {
+  const Lsn lsn = log_.get_end_lsn() + 1;
+  Record record{lsn == 1 || log_.get_record(lsn - 1).term != term ? RecordKind::kTermStart
+                                                                  : RecordKind::kOther,
+                term};
+  while (!uncommitted_records_.empty() && uncommitted_records_.begin()->first.first <= lsn) {
+    const Record candidate = uncommitted_records_.extract(uncommitted_records_.begin()).mapped();
+    if (candidate.term == term) {
+      record = candidate;
+    } else {
+      count_event("failover loses an on record", candidate.kind == RecordKind::kOn);
+      count_event("failover loses an off record", candidate.kind == RecordKind::kOff);
+      count_event("failover loses a slot record", candidate.kind == RecordKind::kSlot);
     }
   }
-  check_node(node);
+  log_.add_record(std::move(record));
+}
+
+void SlotSimulator::apply_records(Node& node, uint64_t max_count) {
+  const Lsn limit_lsn = std::min({node.applied_lsn + max_count, node.member->committed_count,
+                                  node.member->disk.flushed_count});
+  while (node.applied_lsn < limit_lsn) {
+    if (node.applied_lsn == log_.get_end_lsn()) {
+      commit_record(node.member->disk.record_terms[node.applied_lsn]);
+    }
+    if (log_.get_record(++node.applied_lsn).kind == RecordKind::kSlot) {
+      apply_slot_record(node);
+    } else {
+      log_.apply_record(*node.machine, node.applied_lsn);
+    }
+    check_node(node);
+  }
+}
+
+void SlotSimulator::apply_slot_record(Node& node) {
+  const slot::SlotSet& slots = node.machine->get_slot_set(Scope::kCluster);
+  const slot::Command command = slot::decode_command(log_.get_record(node.applied_lsn).payload);
+  const slot::Slot before =
+      slots.find_slot(command.name) != nullptr ? *slots.find_slot(command.name) : slot::Slot();
+  log_.apply_record(*node.machine, node.applied_lsn);
+  const slot::Slot* after = slots.find_slot(command.name);
+  if (after == nullptr) {
+    creations_[before.plugin].is_dropped |= command.operation == Operation::kDrop;
+  } else if (before.state == slot::State::kReady && after->confirmed_lsn != before.confirmed_lsn) {
+    check_invariant(after->confirmed_lsn > before.confirmed_lsn && before.holder == command.session,
+                    "a slot moved backward, or for a session that does not hold it");
+  }
 }
 
 void SlotSimulator::deliver_message() {
   if (messages_.empty()) {
     return;
   }
+  Node* primary = find_primary();
   // Mostly in order, in bursts, as over TCP.
   for (uint64_t count = 1 + draw_number(messages_.size()); count > 0; --count) {
     const size_t index = draw_chance(10) ? draw_number(messages_.size()) : 0;
     const std::string payload = std::move(messages_[index]);
     messages_.erase(messages_.begin() + index);
-    if (primary_ != nullptr && draw_chance(95)) {
-      primary_->machine->receive_message(payload);
+    if (primary != nullptr && draw_chance(95)) {
+      primary->machine->receive_message(payload);
     }
     if (draw_chance(10)) {
       delayed_messages_.push_back(payload);
     }
   }
-  if (primary_ != nullptr && !delayed_messages_.empty()) {
-    primary_->machine->receive_message(delayed_messages_[draw_number(delayed_messages_.size())]);
+  if (primary != nullptr && !delayed_messages_.empty()) {
+    primary->machine->receive_message(delayed_messages_[draw_number(delayed_messages_.size())]);
   }
 }
 
 void SlotSimulator::step_writer(Node& node) {
-  if (&node != primary_ || node.writable_term != term_) {
+  if (node.writable_term == 0 || node.writable_term != node.member->open_term) {
     return;
   }
   if (node.encoded_transactions.empty() || draw_chance(50)) {
@@ -214,7 +264,7 @@ void SlotSimulator::step_writer(Node& node) {
     check_invariant(node.log_logical_info, "a rejected writer would encode lean again");
     count_event("barrier rejects a transaction");
   } else {
-    append_record(node, {kind, term_});
+    append_record(node, {kind, node.writable_term});
   }
 }
 
@@ -326,50 +376,50 @@ void SlotSimulator::check_node(const Node& node) const {
     for (const auto& [name, slot] : node.machine->get_slot_set(scope).get_slots()) {
       check_invariant(slot.state != slot::State::kReady || !creations_.at(slot.plugin).has_failed,
                       "a creation that reported an error left a slot");
-      if (!slot.is_valid() || slot.state == slot::State::kRequested) {
-        continue;
-      }
-      check_invariant(slot.restart_lsn >= node.disk.oldest_wal_lsn, "a valid slot lost its WAL");
-      check_invariant(slot.activation_lsn != kInvalidLsn &&
-                          slot.activation_lsn <= slot.restart_lsn &&
-                          log_[slot.activation_lsn - 1].kind == RecordKind::kOn,
-                      "a valid slot starts before its on record");
-      for (Lsn lsn = slot.activation_lsn; lsn < node.applied_lsn; ++lsn) {
-        check_invariant(log_[lsn].kind != RecordKind::kOff, "a valid slot spans an off record");
-      }
     }
   }
+  log_.check_slots(*node.machine, node.applied_lsn, node.disk.oldest_wal_lsn);
 }
 
 void SlotSimulator::run_until_quiescent() {
-  constexpr int kRoundCount = 8;
-  for (int round = 0; round < kRoundCount; ++round) {
-    commit_lsn_ = log_.size();
+  constexpr int kMaxRoundCount = 2000;
+  constexpr int kIdleRoundCount = 3;  // Enough for a stalled command to be retransmitted.
+  Lsn target_lsn = log_.get_end_lsn();
+  for (int round = 0, idle_round_count = 0; idle_round_count < kIdleRoundCount; ++round) {
+    check_invariant(round < kMaxRoundCount, "the cluster does not become quiescent");
+    cluster_.run_for(20ms);
+    Node* primary = find_primary();
+    const bool was_busy = primary == nullptr ||
+                          primary->writable_term != primary->member->open_term ||
+                          !uncommitted_records_.empty();
     for (Node& node : nodes_) {
-      while (node.applied_lsn < commit_lsn_) {
-        apply_next_record(node);
-      }
+      report_leadership(node);
+      apply_records(node, node.member->committed_count);
       node.machine->run_maintenance({});
       step_local_save(node);
     }
+    if (was_busy || !uncommitted_records_.empty() || !messages_.empty()) {
+      target_lsn = log_.get_end_lsn();
+      idle_round_count = 0;
+    } else if (std::ranges::min_element(nodes_, {}, &Node::applied_lsn)->applied_lsn >=
+               target_lsn) {
+      ++idle_round_count;
+    }
     for (const std::string& payload : std::exchange(messages_, {})) {
-      primary_->machine->receive_message(payload);
+      if (primary != nullptr) {
+        primary->machine->receive_message(payload);
+      }
     }
   }
-  check_invariant(commit_lsn_ == log_.size(), "the log still grows without requests");
 }
 
 void SlotSimulator::check_convergence() {
   are_faults_enabled_ = false;
-  if (primary_ == nullptr) {
-    elect_primary(nodes_.front());
-  }
-  std::ranges::for_each(nodes_, [this](Node& node) { report_leadership(node); });
+  heal_faults();
   run_until_quiescent();
-  check_invariant(primary_->writable_term == term_, "the primary does not accept writes");
 
   const slot::SlotSet::Map cluster_slots =
-      primary_->machine->get_slot_set(Scope::kCluster).get_slots();
+      nodes_[0].machine->get_slot_set(Scope::kCluster).get_slots();
   for (const auto& creation : creations_) {
     check_invariant(!creation.second.is_permanent_success || creation.second.is_dropped ||
                         std::ranges::any_of(cluster_slots,
@@ -380,8 +430,8 @@ void SlotSimulator::check_convergence() {
   }
   for (Node& node : nodes_) {
     check_invariant(
-        node.machine->encode_replicated_state() == primary_->machine->encode_replicated_state(),
-        "nodes differ at the same LSN");
+        node.machine->encode_replicated_state() == nodes_[0].machine->encode_replicated_state(),
+        "the nodes do not converge");
     for (Session& session : node.sessions) {
       check_invariant(!session.result || *session.result, "a command never completed");
       for (const Scope scope : kScopes) {
@@ -401,7 +451,7 @@ void SlotSimulator::check_convergence() {
     }
   }
   run_until_quiescent();
-  check_invariant(!primary_->log_logical_info && !primary_->has_barrier,
+  check_invariant(!find_primary()->log_logical_info && !find_primary()->has_barrier,
                   "writers are rich without a slot");
   for (const Node& node : nodes_) {
     check_invariant(!node.machine->is_rich() && node.machine->get_retained_lsn() == kMaxLsn,

@@ -7,16 +7,16 @@
 #include <string>
 #include <vector>
 
-#include "slot/state_machine.h"
+#include "tests/simulation/slot_model.h"
+#include "tests/unit/consensus/simulated_cluster.h"
 
 namespace walshift::simulation {
 
 // How often each race was reached.
 using Coverage = std::map<std::string_view, uint64_t>;
 
-// Runs the production slot state machine on four nodes. The replicated log is a model of what
-// consensus guarantees: a committed prefix, and a tail that a failover can lose. The network, disk,
-// clock, writers and sessions are drawn from the seed.
+// Runs the production consensus and slot state machines on four nodes. The network, disks, clock,
+// writers and sessions are simulated, and drawn from the seed.
 class SlotSimulator {
  public:
   SlotSimulator(uint64_t seed, Coverage& coverage);
@@ -25,15 +25,6 @@ class SlotSimulator {
   void run_simulation();
 
  private:
-  enum class RecordKind { kTermStart, kLean, kRich, kOn, kOff, kSlot };
-
-  // The record at index i ends at LSN i + 1.
-  struct Record {
-    RecordKind kind;
-    Term term = 0;
-    std::string payload;
-  };
-
   enum class SessionState { kIdle, kCreating, kPersisting, kConsuming };
 
   // Follows the protocol of node::SlotService.
@@ -56,21 +47,26 @@ class SlotSimulator {
     std::optional<Lsn> append_slot_record(Term term, std::string_view payload) override;
     void set_log_logical_info(bool is_set) override { log_logical_info = is_set; }
     void set_barrier(bool is_set) override { has_barrier = is_set; }
-    void enable_writes(Term term) override { writable_term = term; }
+    void enable_writes(Term term) override {
+      writable_term = term;
+      encoded_transactions.clear();
+    }
     void send_to_primary(std::string payload) override;
     Lsn get_applied_lsn() override { return applied_lsn; }
     WallTime get_current_time() override { return simulator->time_; }
     bool is_held(std::string_view) override;
+    bool is_running() const { return machine && !member->is_paused; }
 
     SlotSimulator* simulator = nullptr;
     NodeId id = kNoNode;
+    consensus::SimulatedCluster::Node* member = nullptr;
+    std::pair<Term, NodeId> reported_leadership;
     Disk disk;
     std::optional<slot::StateMachine> machine;
     std::optional<std::string> unfinished_save;
     std::array<Session, 3> sessions;
     std::vector<RecordKind> encoded_transactions;
     Lsn applied_lsn = 0;
-    Lsn catch_up_lsn = 0;
     Term writable_term = 0;
     bool log_logical_info = false;
     bool has_barrier = false;
@@ -82,12 +78,17 @@ class SlotSimulator {
     coverage_[name] += has_occurred;
   }
 
-  std::optional<Lsn> append_record(const Node& node, Record record);
+  std::optional<Lsn> append_record(const Node& node, const Record& record);
+  Node* find_primary();
   void run_random_step();
-  void restart_node(Node& node);
-  void elect_primary(Node& node);
+  void inject_fault();
+  void heal_faults();
+  void crash_node(Node& node);
+  void start_node(Node& node);
   void report_leadership(Node& node);
-  void apply_next_record(Node& node);
+  void apply_records(Node& node, uint64_t max_count);
+  void apply_slot_record(Node& node);
+  void commit_record(Term term);
   void deliver_message();
   void step_writer(Node& node);
   void step_local_save(Node& node);
@@ -111,10 +112,11 @@ class SlotSimulator {
   bool are_faults_enabled_ = true;
   WallTime time_ = 0;
   std::array<Node, 4> nodes_;
-  std::vector<Record> log_;
-  Lsn commit_lsn_ = 0;
-  Term term_ = 0;
-  Node* primary_ = nullptr;
+  consensus::SimulatedCluster cluster_{nodes_.size(), random_()};
+
+  // The simulated disks hold only terms. By log matching, an LSN and a term identify a record.
+  std::map<std::pair<Lsn, Term>, Record> uncommitted_records_;
+  CommittedLog log_;
   std::vector<std::string> messages_;
   std::vector<std::string> delayed_messages_;  // Duplicates that can arrive at any later time.
 

@@ -1,15 +1,13 @@
 #include "node/node.h"
 #include "server/logical/registration.h"
 #include "server/session.h"
+#include "sql/system/system_catalog.h"
 #include "transaction/database.h"
 
 namespace walshift::server {
 namespace {
 
 using types::Value;
-
-// The OID of the database "postgres" in PostgreSQL.
-constexpr Oid kDatabaseOid = 5;
 
 Value make_nullable(bool has_value, Value value) { return has_value ? std::move(value) : Value(); }
 
@@ -35,7 +33,7 @@ types::Row make_slot_row(Session& session, const slot::Slot& slot) {
       Value::from_text(slot.name),
       Value::from_text(slot.plugin),
       Value::from_text("logical"),
-      Value::from_integer(kDatabaseOid),
+      Value::from_integer(sql::kDatabaseOid),
       Value::from_text(session.get_database_name()),
       Value::from_bool(slot.is_temporary),
       Value::from_bool(slot.is_active()),

@@ -184,6 +184,10 @@ class WalSender final : private decoding::MessageSink {
       status_.replay_lsn = reader.read_big_endian<Lsn>();
       confirmed_lsn_ =
           std::max(confirmed_lsn_, std::min<Lsn>(status_.flush_lsn, reader_.get_lsn()));
+      reader.read_big_endian<WallTime>();
+      if (const bool is_reply_requested = reader.read_fixed<bool>(); is_reply_requested) {
+        write_keepalive(last_reply_time_, false);
+      }
     } else if (type != kHotStandbyFeedback) {
       throw Error(sql_state::kProtocolViolation, "invalid feedback message type {}", int{type})
           .mark_fatal();

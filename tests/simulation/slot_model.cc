@@ -1,0 +1,61 @@
+#include "tests/simulation/slot_model.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace walshift::simulation {
+
+void check_invariant(bool condition, const char* description) {
+  if (!condition) {
+    throw std::logic_error(description);
+  }
+}
+
+void CommittedLog::add_record(Record record) {
+  const bool is_rich = status_lsns_.size() % 2 == 1;
+  check_invariant(!is_rich || record.kind != RecordKind::kLean,
+                  "a lean transaction follows an on record");
+  if (record.kind == RecordKind::kOn || record.kind == RecordKind::kOff) {
+    check_invariant(is_rich == (record.kind == RecordKind::kOff),
+                    "status records do not alternate");
+    status_lsns_.push_back(get_end_lsn() + 1);
+  }
+  records_.push_back(std::move(record));
+}
+
+void CommittedLog::apply_record(slot::StateMachine& machine, Lsn end_lsn) const {
+  const Record& record = get_record(end_lsn);
+  const slot::SlotSet& slots = machine.get_slot_set(slot::Scope::kCluster);
+  if (record.kind == RecordKind::kTermStart) {
+    machine.apply_term_start(record.term, end_lsn);
+    for (const auto& [name, slot] : slots.get_slots()) {
+      check_invariant(slot.state == slot::State::kReady,
+                      "an unfinished slot survived a term change");
+    }
+  } else if (record.kind == RecordKind::kOn || record.kind == RecordKind::kOff) {
+    check_invariant(record.kind == RecordKind::kOn || !slots.has_valid_slot(),
+                    "an off record follows a valid cluster slot");
+    machine.apply_status_record(record.kind == RecordKind::kOn, end_lsn);
+  } else if (record.kind == RecordKind::kSlot) {
+    machine.apply_slot_record(record.payload, end_lsn);
+  }
+}
+
+void CommittedLog::check_slots(const slot::StateMachine& machine, Lsn applied_lsn,
+                               Lsn oldest_wal_lsn) const {
+  for (const slot::Scope scope : kScopes) {
+    for (const auto& [name, slot] : machine.get_slot_set(scope).get_slots()) {
+      if (!slot.is_valid() || slot.state == slot::State::kRequested) {
+        continue;
+      }
+      check_invariant(slot.restart_lsn >= oldest_wal_lsn, "a valid slot lost its WAL");
+      const auto next_status = std::ranges::upper_bound(status_lsns_, slot.restart_lsn);
+      check_invariant((next_status - status_lsns_.begin()) % 2 == 1,
+                      "a valid slot starts in lean WAL");
+      check_invariant(next_status == status_lsns_.end() || *next_status > applied_lsn,
+                      "a valid slot spans an off record");
+    }
+  }
+}
+
+}  // namespace walshift::simulation

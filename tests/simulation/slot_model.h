@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "slot/state_machine.h"
+
+// The records and invariants that the random and the exhaustive simulation share.
+namespace walshift::simulation {
+
+inline constexpr slot::Scope kScopes[] = {slot::Scope::kCluster, slot::Scope::kLocal};
+
+// Throws std::logic_error unless `condition` holds.
+void check_invariant(bool condition, const char* description);
+
+enum class RecordKind : uint8_t { kOther, kTermStart, kLean, kRich, kOn, kOff, kSlot };
+
+struct Record {
+  RecordKind kind = RecordKind::kOther;
+  Term term = 0;
+  std::string payload;
+};
+
+// The record at index i ends at LSN i + 1.
+class CommittedLog {
+ public:
+  // Checks that status records alternate and that no lean transaction follows an on record.
+  void add_record(Record record);
+
+  Lsn get_end_lsn() const { return records_.size(); }
+  const Record& get_record(Lsn end_lsn) const { return records_[end_lsn - 1]; }
+
+  // Dispatches a record as the replayer does, and checks its effect on the cluster slots.
+  void apply_record(slot::StateMachine& machine, Lsn end_lsn) const;
+
+  // Checks that each valid slot of `machine` can decode the log up to `applied_lsn`.
+  void check_slots(const slot::StateMachine& machine, Lsn applied_lsn, Lsn oldest_wal_lsn) const;
+
+ private:
+  std::vector<Record> records_;
+  std::vector<Lsn> status_lsns_;  // The on records are at the even indexes.
+};
+
+}  // namespace walshift::simulation
