@@ -14,3 +14,8 @@ has not been measured against late release.
 | What happens to locks at a term change? | Cleaning a shared table while old transactions still use it. | Each term has its own lock table and sequence ranges. |
 | How does `REPEATABLE READ` detect a conflict? | Comparing row bytes: it misses `SET x = x`, which applications use to force a conflict. | Each stored value starts with the LSN that wrote it. The applier adds it, so it costs no WAL. |
 | A waiting `UPDATE` finds that its row's primary key has changed | Treating the row as deleted: the update is silently lost, where PostgreSQL follows the row. | An in-memory log of key updates, kept while an older snapshot exists. |
+
+**Found by comparison with PostgreSQL** (`tests/integration/test_isolation.py`). The first version let
+`REPEATABLE READ` insert a key that its snapshot still had, on the assumption that the own write just
+hides the old row. It does in the table, but the snapshot's secondary index entries then lead to the
+new row. A store clustered by primary key cannot show both rows, so that insert now gets 40001.

@@ -86,6 +86,9 @@ std::optional<Transaction::LockedKey> Transaction::try_lock_key(std::string_view
   }
   if (version.value) {
     version.value = workspace.copy_bytes(*version.value);
+  } else if (is_repeatable_read() && is_in_snapshot(key)) {
+    // Also for an insert: the snapshot's index entries would lead to the new row.
+    throw_concurrent_write("delete");
   }
   return LockedKey{.key = workspace.copy_bytes(key),
                    .value = version.value,
@@ -133,9 +136,8 @@ std::optional<LockedRow> Transaction::lock_row(const catalog::Table& table, std:
     return make_locked_row(table, *locked);
   }
   release_lock(locked->new_lock);
-  if (is_repeatable_read() && workspace_->get_write_set().find_write(key) == nullptr &&
-      is_in_snapshot(key)) {
-    throw_concurrent_write(locked->value ? "update" : "delete");
+  if (locked->value && is_in_snapshot(key)) {
+    throw_concurrent_write("update");
   }
   return std::nullopt;
 }

@@ -1,0 +1,201 @@
+"""Runs schedules of concurrent sessions on Walshift and PostgreSQL, and compares each step."""
+
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import product
+
+import psycopg
+import pytest
+
+STEP_TIMEOUT_SECONDS = 60
+
+SETUP = """
+    DROP TABLE IF EXISTS t;
+    CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE, amount int CHECK (amount >= 0));
+    CREATE INDEX ON t (amount);
+    INSERT INTO t VALUES (1, 1, 10), (2, 2, 20)"""
+
+READ = "SELECT * FROM t ORDER BY id"
+INCREMENT = "UPDATE t SET amount = amount + 1 WHERE id = 1"
+DELETE = "DELETE FROM t WHERE id = 1"
+INSERT = "INSERT INTO t VALUES (3, 3, 30)"
+UPDATE_CODE = "UPDATE t SET code = 3 WHERE id = 1"
+UPDATE_ID = "UPDATE t SET id = 3 WHERE id = 1"
+INSERTS_OF_ID_1 = [
+    "INSERT INTO t VALUES (1, 4, 0)",
+    "INSERT INTO t VALUES (1, 4, 0) ON CONFLICT (id) DO UPDATE SET amount = t.amount + 1",
+]
+INSERTS_OF_CODE_1 = [
+    "INSERT INTO t VALUES (4, 1, 0)",
+    "INSERT INTO t VALUES (4, 1, 0) ON CONFLICT (code) DO UPDATE SET amount = t.amount + 1",
+]
+
+# Under REPEATABLE READ, Walshift refuses to insert a key that the snapshot still has. PostgreSQL
+# accepts it, and then shows the transaction two rows with that key.
+KEY_REUSE_PAIRS = [*product([DELETE, UPDATE_ID], INSERTS_OF_ID_1),
+                   *product([DELETE, UPDATE_CODE], INSERTS_OF_CODE_1)]
+
+# Session a runs a first statement and stays open while session b runs a second one.
+FIRST_STATEMENTS = [
+    INCREMENT,
+    DELETE,
+    INSERT,
+    "UPDATE t SET amount = amount WHERE id = 1",
+    "UPDATE t SET amount = 0 WHERE id = 1",
+    UPDATE_CODE,
+    UPDATE_ID,
+    "SELECT * FROM t WHERE id = 1 FOR UPDATE",
+]
+SECOND_STATEMENTS = [
+    READ,
+    INSERT,
+    INCREMENT + " RETURNING *",
+    DELETE + " RETURNING *",
+    "UPDATE t SET amount = amount - 10 WHERE id = 1",
+    "UPDATE t SET amount = amount - 10 WHERE id = 1 AND amount >= 10",
+    "UPDATE t SET amount = amount + 1 WHERE id = 3",
+    "UPDATE t SET amount = amount + 1 WHERE code = 1",
+    "UPDATE t SET amount = amount * 2",
+    "DELETE FROM t WHERE amount = 10",
+    "INSERT INTO t VALUES (4, 3, 0)",
+    INSERT + " ON CONFLICT DO NOTHING",
+    INSERT + " ON CONFLICT (id) DO UPDATE SET amount = t.amount + 1",
+    *INSERTS_OF_ID_1,
+    *INSERTS_OF_CODE_1,
+    "SELECT * FROM t WHERE amount = 10 FOR UPDATE",
+    "SELECT * FROM t WHERE id = 1 FOR UPDATE NOWAIT",
+    READ + " FOR UPDATE SKIP LOCKED",
+]
+
+# Each step is "session: statement".
+SCHEDULES = {
+    "read_skew": [f"a: {READ}", "b: UPDATE t SET amount = 15", "b: COMMIT", f"a: {READ}"],
+    "phantom": ["a: SELECT count(*) FROM t WHERE amount > 5", f"b: {INSERT}", "b: COMMIT",
+                "a: SELECT count(*) FROM t WHERE amount > 5", "a: DELETE FROM t WHERE id = 3"],
+    "lost_update": [f"a: {READ}", f"b: {INCREMENT}", "b: COMMIT", f"a: {INCREMENT}"],
+    "write_skew": [f"a: {READ}", f"b: {READ}", f"a: {INCREMENT}", "b: DELETE FROM t WHERE id = 2"],
+    "queue_order": [f"a: {INCREMENT}", "b: UPDATE t SET amount = amount * 2 WHERE id = 1",
+                    "a: COMMIT", f"c: {INCREMENT}", "b: COMMIT", f"c: {READ}"],
+    "savepoint_releases_lock": ["a: SAVEPOINT s", f"a: {DELETE}", f"b: {INCREMENT}",
+                                "a: ROLLBACK TO s", "b: COMMIT", f"a: {READ}"],
+    "error_releases_lock": [f"a: {DELETE}", f"b: {INCREMENT}", "a: SELECT 1 / 0"],
+    "drop_beside_writers": [f"a: {INCREMENT}", "b: ALTER TABLE t DROP COLUMN amount",
+                            f"c: {INCREMENT}", "a: COMMIT", "b: COMMIT"],
+    "truncate_beside_writers": [f"a: {INSERT}", "b: TRUNCATE t", f"c: {INSERT}", "a: COMMIT",
+                                "b: COMMIT"],
+    "added_column": ["a: ALTER TABLE t ADD COLUMN extra int DEFAULT 7",
+                     f"b: {INCREMENT} RETURNING *", "a: COMMIT"],
+    "check_sees_concurrent_commit": ["b: SELECT 1", f"a: {INSERT}",
+                                     "b: ALTER TABLE t ADD CHECK (amount < 25)", "a: COMMIT"],
+    "concurrent_index_builds": ["a: CREATE INDEX first ON t (code)",
+                                "b: CREATE INDEX second ON t (code)", "a: COMMIT", "b: COMMIT",
+                                "c: DROP INDEX first, second"],
+    "index_sees_concurrent_commit": ["a: INSERT INTO t VALUES (3, 3, 10)",
+                                     "b: CREATE UNIQUE INDEX ON t (amount)", "a: COMMIT"],
+    "lock_table": ["a: LOCK t IN SHARE MODE", f"b: {READ}", "c: LOCK t NOWAIT", f"b: {INSERT}",
+                   "a: COMMIT"],
+}
+
+
+@pytest.fixture(params=["READ COMMITTED", "REPEATABLE READ"])
+def level(request):
+    return request.param
+
+
+def execute_step(connection, statement):
+    try:
+        cursor = connection.execute(statement, prepare=False)
+    except psycopg.Error as error:
+        return error.sqlstate
+    return cursor.statusmessage, cursor.fetchall() if cursor.description else None
+
+
+class ScheduleRunner:
+    def __init__(self, server, stack):
+        self.pool = stack.enter_context(ThreadPoolExecutor())
+        self.monitor = stack.enter_context(server.connect())
+        self.sessions = {name: stack.enter_context(server.connect()) for name in "abc"}
+
+    def wait_until_idle_or_blocked(self, futures):
+        deadline = time.monotonic() + STEP_TIMEOUT_SECONDS
+        while running := {self.sessions[name].info.backend_pid
+                          for name, future in futures.items() if not future.done()}:
+            blocked = self.monitor.execute(self.blocked_query)
+            if running <= {pid for (pid,) in blocked}:
+                return
+            assert time.monotonic() < deadline, f"sessions {running} neither end nor block"
+
+    def run_schedule(self, level, steps):
+        """Returns the result of each step, and the final rows."""
+        self.monitor.execute(SETUP)
+        names = sorted({step[0] for step in steps})
+        for name in names:
+            self.sessions[name].execute(f"BEGIN ISOLATION LEVEL {level}")
+        last_futures = {}
+        history = []
+        for step in steps + [f"{name}: COMMIT" for name in names]:
+            name, statement = step.split(": ", 1)
+            if name in last_futures:
+                last_futures[name].result(STEP_TIMEOUT_SECONDS)
+            last_futures[name] = self.pool.submit(execute_step, self.sessions[name], statement)
+            history.append((step, last_futures[name]))
+            self.wait_until_idle_or_blocked(last_futures)
+        results = [(step, future.result(STEP_TIMEOUT_SECONDS)) for step, future in history]
+        return results, execute_step(self.monitor, READ)
+
+
+class WalshiftRunner(ScheduleRunner):
+    blocked_query = "SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+
+
+class PostgresRunner(ScheduleRunner):
+    # PostgreSQL's wait event stays set between the grant and the wakeup of the process.
+    blocked_query = "SELECT pid FROM pg_locks WHERE NOT granted"
+
+
+@pytest.fixture(scope="module")
+def runners(shared_node, postgres):
+    with contextlib.ExitStack() as stack:
+        yield WalshiftRunner(shared_node, stack), PostgresRunner(postgres, stack)
+
+
+def compare_schedules(runners, level, schedules):
+    differences = []
+    for steps in schedules:
+        actual, expected = (runner.run_schedule(level, steps) for runner in runners)
+        if actual != expected:
+            differences.append(f"actual:   {actual}\nexpected: {expected}")
+    if differences:
+        pytest.fail("\n".join(differences), pytrace=False)
+
+
+@pytest.mark.parametrize("first", FIRST_STATEMENTS)
+def test_statement_pairs_match_postgres(runners, level, first):
+    endings = ["COMMIT", "ROLLBACK"] if first in (INSERT, DELETE) else ["COMMIT"]
+    compare_schedules(runners, level, [
+        [f"a: {first}", f"b: {second}", f"a: {ending}", f"b: {READ}"]
+        for second in SECOND_STATEMENTS for ending in endings
+        if level == "READ COMMITTED" or (first, second) not in KEY_REUSE_PAIRS])
+
+
+@pytest.mark.parametrize("first, second", KEY_REUSE_PAIRS)
+def test_repeatable_read_refuses_key_reuse(runners, first, second):
+    results, _ = runners[0].run_schedule("REPEATABLE READ", [f"a: {first}", f"b: {second}"])
+    assert results[1] == (f"b: {second}", "40001")
+
+
+@pytest.mark.parametrize("name", SCHEDULES)
+def test_schedule_matches_postgres(runners, level, name):
+    compare_schedules(runners, level, [SCHEDULES[name]])
+
+
+@pytest.mark.parametrize("statement", ["UPDATE t SET amount = 0 WHERE id = {}",
+                                       "INSERT INTO t VALUES (10 + {}, NULL, 0) "
+                                       "ON CONFLICT DO NOTHING"])
+def test_deadlock_aborts_one_session(runners, level, statement):
+    steps = [f"{name}: {statement.format(key)}" for name, key in zip("abab", [1, 2, 2, 1])]
+    results, _ = runners[0].run_schedule(level, steps)
+    outcomes = [result for _, result in results]
+    assert outcomes.count("40P01") == 1
+    assert sorted(outcomes[-2:]) == [("COMMIT", None), ("ROLLBACK", None)]
