@@ -13,12 +13,15 @@ from bench.system import run_command, wait_until
 
 DIRECTORY = Path(__file__).parent
 SLOT_NAME = "consumer"
+# The last two shorten the start of a short-lived JVM.
+JAVA_OPTIONS = ["--class-path=/usr/share/java/postgresql.jar", "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC"]
 
 
 def run_java(program_name, node, *arguments):
     url = f"jdbc:postgresql://127.0.0.1:{node.port}/postgres?user=postgres&password={node.password}"
-    return run_command("java", "--class-path", "/usr/share/java/postgresql.jar",
-                       DIRECTORY / f"{program_name}.java", url, *arguments, timeout=200).stdout
+    return run_command("java", *JAVA_OPTIONS, DIRECTORY / f"{program_name}.java", url, *arguments,
+                       timeout=200).stdout
 
 
 # Each of these returns the changes up to the commit at end_lsn as text, and confirms them.

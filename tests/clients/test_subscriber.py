@@ -65,6 +65,7 @@ def test_subscription_with_row_filter_and_added_table(cluster, order_load, make_
     options = "WITH (origin = none, failover = true)" if has_new_options else ""
     subscriber.execute(f"CREATE SUBSCRIPTION part CONNECTION '{make_cluster_dsn(primary)}' "
                        f"PUBLICATION part {options}")
+    wait_for_table_copies(subscriber)
     primary.execute("ALTER PUBLICATION part ADD TABLE events")
     subscriber.execute("ALTER SUBSCRIPTION part REFRESH PUBLICATION")
     wait_for_table_copies(subscriber)

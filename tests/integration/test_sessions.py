@@ -70,6 +70,7 @@ def test_invalid_message_ends_only_its_session(shared_node, connection, message)
     "COPY (SELECT 1) TO 'output.csv'",
     "SET standard_conforming_strings = off",
     "SET DateStyle = German",
+    "SET ROLE other",
     "LISTEN a",
 ])
 def test_unsupported_statement_is_refused(connection, statement):
@@ -174,8 +175,8 @@ def test_asyncpg_pool(shared_node):
 
 def test_promotion_disconnects_sessions_of_former_primary(cluster):
     primary, standbys = cluster.get_primary(), cluster.get_standbys()
-    assert primary.execute("SELECT application_name FROM pg_stat_replication ORDER BY 1") == [
-        (standby.name,) for standby in standbys]
+    wait_until(lambda: primary.execute("SELECT application_name FROM pg_stat_replication")
+               == [(standby.name,) for standby in standbys], "all standbys in pg_stat_replication")
     with pytest.raises(errors.ObjectNotInPrerequisiteState):
         primary.execute("SELECT pg_promote()")
     with pytest.raises(psycopg.OperationalError, match="read-only"):
