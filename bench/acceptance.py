@@ -10,15 +10,13 @@ from bench.cluster import Cluster, Node, start_walshift
 from bench.consumer import PLUGINS, Consumer
 from bench.experiment import Experiment, insert_marker, wait_for_write
 from bench.program import add_count_option, create_parser, print_progress, run_program
-from bench.workload import PgbenchRun, compute_latency_ms
+from bench.workload import UNLIMITED_SECONDS, PgbenchRun, compute_latency_ms
 
 MAX_ATTACH_DELAY_SECONDS = 0.2
 MAX_STREAMING_SECONDS = 0.5
 LEAN_SECONDS = 0.3
 # Long enough for a consumer to confirm a position.
 SECONDS_BEFORE_FAULT = 2
-# For traffic that a fault ends.
-UNLIMITED_SECONDS = 3600
 
 
 class AcceptanceRun:

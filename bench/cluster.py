@@ -155,6 +155,9 @@ class Cluster(BaseCluster):
     def get_running_nodes(self) -> list[Node]:
         return [node for node in self.nodes if node.pid is not None]
 
+    def get_pids(self) -> list[int]:
+        return [node.pid for node in self.nodes if node.pid is not None]
+
     def wait_for_replay(self, nodes: Sequence[Server] | None = None, timeout: float = 60) -> None:
         super().wait_for_replay(self.get_running_nodes() if nodes is None else nodes, timeout)
 

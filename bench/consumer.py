@@ -46,11 +46,10 @@ class Consumer:
         self._process: subprocess.Popen[bytes] | None = None
         with server.connect(replication="database") as connection:
             request_time = time.time()
-            [(_, start_lsn, _, _)] = connection.execute(
-                f"CREATE_REPLICATION_SLOT {slot_name} LOGICAL {plugin} (SNAPSHOT 'nothing')"
-            ).fetchall()
+            [row] = connection.execute(
+                f"CREATE_REPLICATION_SLOT {slot_name} LOGICAL {plugin} (SNAPSHOT 'nothing')")
             creation_interval = request_time, time.time()
-        self.stream = Stream(slot_name, plugin, parse_lsn(start_lsn), creation_interval)
+        self.stream = Stream(slot_name, plugin, parse_lsn(row[1]), creation_interval)
 
     def start(self, server: Server | None = None) -> None:
         """Streams from the slot's confirmed position, on `server` or on the previous node."""

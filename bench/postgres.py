@@ -63,6 +63,10 @@ class PostgresCluster(BaseCluster):
     def get_primary(self) -> PostgresNode:
         return self.nodes[0]
 
+    def get_pids(self) -> list[int]:
+        return [int((node.directory / "postmaster.pid").read_text().split()[0])
+                for node in self.nodes]
+
     def _create_node(self, node: PostgresNode) -> None:
         if upstream := self._upstreams.get(node):
             self._run_tool("pg_basebackup", "--pgdata", node.directory, "--dbname", upstream.dsn,

@@ -1,12 +1,14 @@
 """What Walshift and PostgreSQL have in common: SQL access to a node, and a cluster of nodes."""
 
 import abc
+import os
 from collections.abc import Sequence
 from typing import Any, TypeVar
 
 import psycopg
 
-from bench.system import wait_until
+from bench.system import (list_process_trees, read_anonymous_memory_kib, read_process_fields,
+                          wait_until)
 
 Row = tuple[Any, ...]
 Connection = psycopg.Connection[Row]
@@ -74,6 +76,19 @@ class BaseCluster(abc.ABC):
     @abc.abstractmethod
     def get_primary(self) -> Server:
         """Returns the node that accepts writes."""
+
+    @abc.abstractmethod
+    def get_pids(self) -> list[int]:
+        """Returns the main process of each running node."""
+
+    def measure_cpu_seconds(self) -> float:
+        """Returns the CPU time of all server processes, including those that have exited."""
+        clock_ticks = sum(int(field) for pid in list_process_trees(self.get_pids())
+                          for field in read_process_fields(pid)[11:15])
+        return clock_ticks / os.sysconf("SC_CLK_TCK")
+
+    def measure_memory_kib(self) -> int:
+        return sum(map(read_anonymous_memory_kib, list_process_trees(self.get_pids())))
 
     def get_wal_lsn(self) -> int:
         return parse_lsn(self.get_primary().fetch_value("SELECT pg_current_wal_lsn()"))

@@ -1,4 +1,4 @@
-"""Polling, subprocesses, temporary directories and port reservation."""
+"""Polling, processes, temporary directories and port reservation."""
 
 import contextlib
 import os
@@ -60,6 +60,18 @@ def is_process_running(pid: int) -> bool:
     fields = read_process_fields(pid)
     # The files of a zombie stay open until its last thread has exited.
     return bool(fields) and (fields[0] not in "ZX" or int(fields[17]) > 1)
+
+
+def list_process_trees(pids: list[int]) -> list[int]:
+    """Returns `pids` and their children."""
+    all_pids = (int(path.name) for path in Path("/proc").glob("[0-9]*"))
+    return pids + [pid for pid in all_pids
+                   if (fields := read_process_fields(pid)) and int(fields[1]) in pids]
+
+
+def read_anonymous_memory_kib(pid: int) -> int:
+    """Returns the process's proportional share of resident anonymous memory."""
+    return int(Path(f"/proc/{pid}/smaps_rollup").read_text().split("Pss_Anon:")[1].split()[0])
 
 
 def send_signal(pid: int, signal_number: int) -> None:

@@ -18,6 +18,10 @@ SCAN_WEIGHTS = {SCAN: 1}
 PGBENCH_THREAD_COUNT = 4
 # How long pgbench may run past its duration before the server counts as hung.
 PGBENCH_EXIT_TIMEOUT = 180
+# For traffic that a fault ends.
+UNLIMITED_SECONDS = 3600
+# pgbench's duration includes connecting, which SCRAM's key derivation limits to about this rate.
+CONNECTIONS_PER_SECOND = 250
 
 
 class LogEntry(NamedTuple):
@@ -63,15 +67,15 @@ class PgbenchRun:
         self.start_time = time.time()
         self.was_interrupted = False
         self.entries: list[LogEntry] = []
-        self._seconds = seconds
+        self._seconds = seconds + session_count // CONNECTIONS_PER_SECOND
         self._output_directory = output_directory
         output_directory.mkdir()
         with (output_directory / "output").open("w") as output:
             self.process = subprocess.Popen(
-                ["pgbench", server.dsn, "--no-vacuum", "--protocol=prepared", f"--time={seconds}",
+                ["pgbench", server.dsn, "--no-vacuum", "--protocol=prepared",
                  f"--client={session_count}", f"--jobs={PGBENCH_THREAD_COUNT}",
                  f"--define=parcel_count={parcel_count}", f"--random-seed={self.seed}",
-                 "--log", f"--log-prefix={output_directory}/log",
+                 f"--time={self._seconds}", "--log", f"--log-prefix={output_directory}/log",
                  *([f"--rate={rate}"] if rate else []),
                  *(f"--file={SQL_DIRECTORY / name}.sql@{weights[name]}" for name in weights)],
                 stdout=output, stderr=output)
@@ -82,12 +86,18 @@ class PgbenchRun:
             path.stat().st_size for path in self._output_directory.glob("log.*")),
             "pgbench's first commits")
 
-    def wait_for_exit(self, allow_disconnect: bool = False) -> list[LogEntry]:
-        """Returns the acknowledged transactions. Raises CommandError if a statement failed."""
-        status = self.process.wait(self._seconds + PGBENCH_EXIT_TIMEOUT)
+    def wait_for_process(self) -> int:
+        """Returns pgbench's exit status, without reading its log."""
+        return self.process.wait(self._seconds + PGBENCH_EXIT_TIMEOUT)
+
+    def wait_for_exit(self, allow_disconnect: bool = False,
+                      allow_errors: bool = False) -> list[LogEntry]:
+        """Returns the acknowledged transactions. Raises CommandError if a session failed."""
+        status = self.wait_for_process()
         output = (self._output_directory / "output").read_text()
         self.was_interrupted = status != 0
-        if ((self.was_interrupted and not allow_disconnect) or "ERROR:" in output
+        if ((self.was_interrupted and not allow_disconnect)
+                or ("ERROR:" in output and not allow_errors)
                 or "number of failed transactions: 0 " not in output):
             raise CommandError(f"pgbench failed with status {status}:\n{output[:2000]}")
         for path in self._output_directory.glob("log.*"):

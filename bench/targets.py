@@ -1,0 +1,206 @@
+"""The measurements. Each runs on a newly loaded cluster and leaves its consumers drained."""
+
+import itertools
+import time
+from collections.abc import Callable, Mapping
+from contextlib import ExitStack
+from dataclasses import dataclass
+from functools import partial
+from typing import NamedTuple
+
+from bench.checker.streams import read_transactions
+from bench.cluster import Cluster
+from bench.experiment import Experiment, wait_for_write
+from bench.system import wait_until
+from bench.workload import (MIX_WEIGHTS, SCAN_WEIGHTS, UNLIMITED_SECONDS, LogEntry, PgbenchRun,
+                            compute_latency_ms, compute_percentile)
+
+# pgbench prepares each session's statements synchronously during its first transactions.
+MAX_WARMUP_SECONDS = 2
+SWITCH_INTERVAL_SECONDS = 1
+SWITCH_WINDOW_EXTENSION_SECONDS = 0.1
+CREATION_INTERVAL_SECONDS = 0.25
+PEAK_CONSUMER_COUNT = 3
+
+# By label. The first one decides which of PostgreSQL's session counts is the better.
+Figures = dict[str, float]
+
+
+@dataclass(frozen=True)
+class Load:
+    session_count: int
+    seconds: int
+    target_rate: int
+    equal_rate: int  # A rate that both servers sustain.
+    consumer_count: int
+    max_session_count: int
+
+
+def exclude_warmup(entries: list[LogEntry]) -> list[LogEntry]:
+    start_times = [entry.start_time for entry in entries]
+    first, last = min(start_times), max(start_times)
+    warmup_end = first + min(MAX_WARMUP_SECONDS, (last - first) / 4)
+    return [entry for entry in entries if entry.start_time >= warmup_end]
+
+
+def compute_throughput(entries: list[LogEntry]) -> float:
+    return len(entries) / (max(entry.end_time for entry in entries)
+                           - min(entry.start_time for entry in entries))
+
+
+def switch_modes(cluster: Cluster, experiment: Experiment,
+                 traffic: PgbenchRun) -> list[tuple[float, float]]:
+    """Attaches and detaches a consumer on each node in turn. Returns each switch's interval."""
+    intervals = []
+    nodes = itertools.cycle(cluster.nodes)
+    switch_times = itertools.count(time.time() + SWITCH_INTERVAL_SECONDS, SWITCH_INTERVAL_SECONDS)
+    with cluster.get_primary().connect() as connection:
+        while traffic.process.poll() is None:
+            time.sleep(max(0, next(switch_times) - time.time()))
+            consumer = experiment.attach_consumer(next(nodes))
+            time.sleep(max(0, next(switch_times) - time.time()))
+            experiment.drain_consumers(consumer)
+            request_time = time.time()
+            consumer.drop_slot()
+            wait_until(
+                lambda: connection.execute("SHOW effective_wal_level").fetchone() == ("replica",),
+                "lean mode")
+            intervals += [consumer.stream.creation_interval, (request_time, time.time())]
+    return intervals
+
+
+def measure_latency(experiment: Experiment, load: Load) -> Figures:
+    traffic = experiment.start_traffic(load.session_count, load.seconds, load.target_rate)
+    cluster = experiment.cluster
+    switches = switch_modes(cluster, experiment, traffic) if isinstance(cluster, Cluster) else []
+    entries = exclude_warmup(traffic.wait_for_exit())
+    figures = {"commit p99.9, ms": compute_latency_ms(entries, 99.9),
+               "commit maximum, ms": compute_latency_ms(entries, 100),
+               "commits/s": compute_throughput(entries)}
+    if switches:
+        window_ms = {instant for start, end in switches for instant in range(
+            int(start * 1000), int((end + SWITCH_WINDOW_EXTENSION_SECONDS) * 1000))}
+        for label, is_in_window in ("in", True), ("between", False):
+            figures[f"p99.9 {label} switches, ms"] = compute_latency_ms(
+                (entry for entry in entries
+                 if (int(entry.scheduled_time * 1000) in window_ms) == is_in_window), 99.9)
+    return figures
+
+
+def measure_peak(weights: Mapping[str, int], experiment: Experiment, load: Load) -> Figures:
+    primary = experiment.cluster.get_primary()
+    consumers = [experiment.attach_consumer(primary) for _ in range(PEAK_CONSUMER_COUNT)]
+    traffic = experiment.start_traffic(load.session_count, load.seconds, weights=weights)
+    traffic.wait_for_process()
+    end_time = time.monotonic()
+    experiment.drain_consumers(*consumers)
+    experiment.cluster.wait_for_replay(timeout=600)
+    catch_up_seconds = time.monotonic() - end_time
+    return {"commits/s": compute_throughput(exclude_warmup(traffic.wait_for_exit())),
+            "catch-up time, s": catch_up_seconds}
+
+
+def measure_slot_creation(experiment: Experiment, load: Load) -> Figures:
+    cluster = experiment.cluster
+    # On a standby, PostgreSQL waits for the primary's periodic record of running transactions.
+    nodes = itertools.cycle(cluster.nodes[:None if isinstance(cluster, Cluster) else 1])
+    traffic = experiment.start_traffic(load.session_count, load.seconds, load.equal_rate)
+    durations_ms = []
+    while traffic.process.poll() is None:
+        consumer = experiment.attach_consumer(next(nodes))
+        request_time, response_time = consumer.stream.creation_interval
+        durations_ms.append((response_time - request_time) * 1000)
+        experiment.detach_consumers(consumer)
+        time.sleep(CREATION_INTERVAL_SECONDS)
+    return {"p99, ms": compute_percentile(durations_ms, 99),
+            "p50, ms": compute_percentile(durations_ms, 50),
+            "commit p99, ms": compute_latency_ms(exclude_warmup(traffic.wait_for_exit()), 99)}
+
+
+def measure_backlog_drain(experiment: Experiment, load: Load) -> Figures:
+    consumer = experiment.create_consumer(experiment.cluster.get_primary())
+    entries = experiment.start_traffic(load.session_count, load.seconds).wait_for_exit()
+    experiment.cluster.wait_for_replay(timeout=600)
+    start_time = time.monotonic()
+    consumer.start()
+    experiment.drain_consumers(consumer)
+    return {"transactions/s": len(entries) / (time.monotonic() - start_time)}
+
+
+def measure_fan_out(experiment: Experiment, load: Load) -> Figures:
+    cluster = experiment.cluster
+    primary = cluster.get_primary()
+    consumers = [experiment.attach_consumer(primary) for _ in range(load.consumer_count)]
+    initial_cpu_seconds = cluster.measure_cpu_seconds()
+    experiment.start_traffic(load.session_count, load.seconds, load.equal_rate).wait_for_exit()
+    experiment.drain_consumers(*consumers)
+    cpu_seconds = cluster.measure_cpu_seconds() - initial_cpu_seconds
+    row_count = sum(len(each.changes) for each in read_transactions(consumers[0].stream))
+    return {"server CPU/row, us": cpu_seconds * 1e6 / (row_count * len(consumers))}
+
+
+def measure_wal_bytes(is_rich: bool, experiment: Experiment, load: Load) -> Figures:
+    consumers = [experiment.attach_consumer(experiment.cluster.get_primary())] if is_rich else []
+    _, wal_bytes = experiment.measure_traffic(load.session_count, load.seconds, load.equal_rate)
+    experiment.drain_consumers(*consumers)
+    return {"bytes/transaction": wal_bytes}
+
+
+def measure_write_gaps(experiment: Experiment, load: Load) -> Figures:
+    cluster = experiment.cluster
+    assert isinstance(cluster, Cluster)
+    figures = {}
+    for fault in "switchover", "SIGKILL", "SIGSTOP":
+        primary, standbys = cluster.get_primary(), cluster.get_standbys()
+        traffic = experiment.start_traffic(load.session_count, UNLIMITED_SECONDS)
+        time.sleep(load.seconds / 3)
+        fault_time = time.monotonic()
+        if fault == "switchover":
+            cluster.switch_primary(standbys[0])
+        elif fault == "SIGKILL":
+            primary.kill()
+        else:
+            primary.pause()
+        wait_for_write(standbys)
+        figures[f"{fault}, ms"] = (time.monotonic() - fault_time) * 1000
+        primary.kill()
+        traffic.wait_for_exit(allow_disconnect=True, allow_errors=fault == "switchover")
+        cluster.start()
+    return figures
+
+
+def measure_many_sessions(experiment: Experiment, load: Load) -> Figures:
+    cluster = experiment.cluster
+    primary = cluster.get_primary()
+    initial_kib = cluster.measure_memory_kib()
+    with ExitStack() as stack:
+        for _ in range(load.max_session_count):
+            stack.enter_context(primary.connect()).execute("SELECT 1")
+        session_kib = (cluster.measure_memory_kib() - initial_kib) / load.max_session_count
+    figures = {"KiB/idle session": session_kib}
+    for session_count in load.session_count, load.max_session_count:
+        entries = experiment.start_traffic(session_count, load.seconds).wait_for_exit()
+        figures[f"commits/s at {session_count}"] = compute_throughput(exclude_warmup(entries))
+    return figures
+
+
+class Target(NamedTuple):
+    name: str
+    title: str
+    measure: Callable[[Experiment, Load], Figures]
+    is_higher_better: bool = False
+    postgres_wal_level: str | None = "logical"  # None if PostgreSQL is not measured.
+
+
+TARGETS = [
+    Target("T1", "fixed rate", measure_latency),
+    Target("T2", "peak mix", partial(measure_peak, MIX_WEIGHTS), is_higher_better=True),
+    Target("T3", "peak scan", partial(measure_peak, SCAN_WEIGHTS), is_higher_better=True),
+    Target("T4", "slot creation", measure_slot_creation),
+    Target("T5", "backlog drain", measure_backlog_drain, is_higher_better=True),
+    Target("T6", "fan-out", measure_fan_out),
+    Target("T7", "lean WAL", partial(measure_wal_bytes, False), postgres_wal_level="replica"),
+    Target("T7", "rich WAL", partial(measure_wal_bytes, True)),
+    Target("T8", "write gap", measure_write_gaps, postgres_wal_level=None),
+    Target("T9", "sessions", measure_many_sessions, postgres_wal_level=None),
+]
