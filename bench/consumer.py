@@ -11,8 +11,8 @@ from pathlib import Path
 from bench.server import Server, parse_lsn
 from bench.system import CommandError, wait_until
 
-PLUGIN_OPTIONS = {"pgoutput": ["proto_version=1", "publication_names=all_tables"],
-                  "test_decoding": []}
+PLUGIN_OPTIONS: dict[str, list[str]] = {
+    "pgoutput": ["proto_version=1", "publication_names=all_tables"], "test_decoding": []}
 PLUGINS = list(PLUGIN_OPTIONS)
 # What follows a marker's text up to the end of its transaction.
 COMMIT_PATTERNS = {"pgoutput": rb"\nC.{25}\n", "test_decoding": rb"'\nCOMMIT \d+\n"}
@@ -46,10 +46,11 @@ class Consumer:
         self._process: subprocess.Popen[bytes] | None = None
         with server.connect(replication="database") as connection:
             request_time = time.time()
-            [row] = connection.execute(
+            cursor = connection.execute(
                 f"CREATE_REPLICATION_SLOT {slot_name} LOGICAL {plugin} (SNAPSHOT 'nothing')")
             creation_interval = request_time, time.time()
-        self.stream = Stream(slot_name, plugin, parse_lsn(row[1]), creation_interval)
+            start_lsn = parse_lsn(cursor.fetchall()[0][1])
+        self.stream = Stream(slot_name, plugin, start_lsn, creation_interval)
 
     def start(self, server: Server | None = None) -> None:
         """Streams from the slot's confirmed position, on `server` or on the previous node."""

@@ -3,7 +3,7 @@
 import itertools
 import time
 from collections.abc import Callable, Mapping
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
@@ -175,7 +175,8 @@ def measure_many_sessions(experiment: Experiment, load: Load) -> Figures:
     initial_kib = cluster.measure_memory_kib()
     with ExitStack() as stack:
         for _ in range(load.max_session_count):
-            stack.enter_context(primary.connect()).execute("SELECT 1")
+            # psycopg's execute() waits with select(), which fails above 1,024 descriptors.
+            stack.enter_context(closing(primary.connect())).pgconn.exec_(b"SELECT 1")
         session_kib = (cluster.measure_memory_kib() - initial_kib) / load.max_session_count
     figures = {"KiB/idle session": session_kib}
     for session_count in load.session_count, load.max_session_count:

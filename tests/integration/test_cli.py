@@ -103,7 +103,8 @@ def test_credentials_are_private(shared_cluster):
         assert stat.S_IMODE((shared_cluster.directory / "cluster1" / name).stat().st_mode) == 0o600
 
 
-@pytest.mark.parametrize("arguments", [["up", "--node"], ["down", "--node"], ["switchover", "--to"]])
+@pytest.mark.parametrize("arguments",
+                         [["up", "--node"], ["down", "--node"], ["switchover", "--to"]])
 def test_reports_unknown_node(shared_cluster, arguments):
     assert_failure(shared_cluster.run_command(*arguments, "node9", check=False),
                    'node "node9" does not exist')

@@ -20,7 +20,7 @@ def run_module(walshift_binary):
 
 
 def test_demo_shows_smaller_wal_in_lean_mode(run_module):
-    output = run_module("bench.demo", "--seconds=2").stdout
+    output = run_module("bench.demo", "--seconds=3").stdout
     phases = re.findall(r"^[a-z ]+ (replica|logical) +[\d,]+ +(\d+) ", output, re.MULTILINE)
     assert [level for level, _ in phases] == ["replica", "logical", "logical", "replica"]
     sizes = [int(size) for _, size in phases]
@@ -50,7 +50,7 @@ def test_acceptance_run_passes(run_module):
 
 
 def test_benchmark_compares_with_postgres(run_module, postgres_binary_directory):
-    result = run_module("bench", "--targets=T2", "--seconds=2", "--sessions=8",
+    result = run_module("bench", "--targets=T2", "--seconds=3", "--sessions=8",
                         "--pooled-sessions=8", "--postgres-binary-directory",
                         postgres_binary_directory)
     summary = re.search(r"^T2 peak mix: commits/s(.*)", result.stdout, re.MULTILINE)[1]
