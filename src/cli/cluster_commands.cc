@@ -4,6 +4,7 @@
 
 #include "cli/cluster_status.h"
 #include "cli/node_process.h"
+#include "replication/vote_file.h"
 #include "server/http_server.h"
 
 namespace walshift::cli {
@@ -67,6 +68,44 @@ Json fetch_node_status(const NodeLayout& node) {
   return fetch_status({node})["clusters"][0]["nodes"][0];
 }
 
+NodeLayout select_one_node(const Path& data_directory, std::string_view node_name) {
+  const std::vector<NodeLayout> nodes = select_nodes(load_nodes(data_directory), node_name);
+  if (nodes.size() > 1) {
+    throw Error(sql_state::kAmbiguousParameter, "--to \"{}\" matches {} nodes", node_name,
+                nodes.size())
+        .with_hint(fmt::format("Name the cluster too, as in --to {}.",
+                               nodes.front().get_qualified_name()));
+  }
+  return nodes.front();
+}
+
+wal::LogPosition get_flush_position(const Json& node) {
+  return {node["flush_term"], parse_lsn(node["flush_lsn"].get<std::string>()).value()};
+}
+
+// Throws unless the cluster has no primary and `target` has the newest log of the running nodes.
+void check_forced_primary(const Json& nodes, const Json& target) {
+  const auto make_error = [&](const Json& node, std::string_view cause) {
+    return Error(sql_state::kObjectNotInPrerequisiteState,
+                 "cannot force {} to be the primary: {} {}", target["name"].get<std::string>(),
+                 node["name"].get<std::string>(), cause);
+  };
+  if (target["role"] == "down") {
+    throw make_error(target, "is down").with_hint("Start every node that still has its data.");
+  }
+  if (get_flush_position(target).term == 0) {
+    throw make_error(target, "has no data");
+  }
+  for (const Json& node : nodes) {
+    if (node["role"] == "primary") {
+      throw make_error(node, "is the primary").with_hint("Use walshift cluster switchover.");
+    }
+    if (node["role"] != "down" && get_flush_position(node) > get_flush_position(target)) {
+      throw make_error(node, "has newer WAL").with_hint("Force that node instead.");
+    }
+  }
+}
+
 }  // namespace
 
 void start_cluster(const Path& data_directory, const ClusterOptions& options,
@@ -113,13 +152,7 @@ void print_cluster_status(const Path& data_directory, bool as_json) {
 }
 
 void switch_primary(const Path& data_directory, std::string_view node_name) {
-  const std::vector<NodeLayout> nodes = select_nodes(load_nodes(data_directory), node_name);
-  const NodeLayout& node = nodes.front();
-  if (nodes.size() > 1) {
-    throw Error(sql_state::kAmbiguousParameter, "--to \"{}\" matches {} nodes", node_name,
-                nodes.size())
-        .with_hint(fmt::format("Name the cluster too, as in --to {}.", node.get_qualified_name()));
-  }
+  const NodeLayout node = select_one_node(data_directory, node_name);
   const auto make_error = [&](std::string_view cause) {
     return Error(sql_state::kObjectNotInPrerequisiteState, "cannot switch over to {}: {}",
                  node.get_qualified_name(), cause);
@@ -145,6 +178,42 @@ void switch_primary(const Path& data_directory, std::string_view node_name) {
     std::this_thread::sleep_for(kPollInterval);
   }
   fmt::print("{} is the primary.\n", node.get_qualified_name());
+}
+
+void force_primary(const Path& data_directory, std::string_view node_name, bool accepts_data_loss) {
+  const NodeLayout node = select_one_node(data_directory, node_name);
+  const server::Configuration& configuration = node.configuration;
+  std::vector<NodeLayout> members = load_nodes(data_directory);
+  std::erase_if(members, [&](const NodeLayout& member) {
+    return member.configuration.cluster_name != configuration.cluster_name;
+  });
+  const Json status = fetch_status(members);
+  const Json& nodes = status["clusters"][0]["nodes"];
+  const Json& target = find_by_name(nodes, configuration.node_name);
+  print_status_table(status);
+  check_forced_primary(nodes, target);
+  fmt::print(
+      "\nThe WAL of {} ends at {}. Every commit and slot change after that position will be lost,\n"
+      "even if it was acknowledged or delivered to a consumer. Nodes that are down must never "
+      "start\n"
+      "again with their old data.\n",
+      configuration.node_name, format_lsn(get_flush_position(target).lsn));
+  std::fflush(stdout);
+  if (!accepts_data_loss) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState, "nothing was changed")
+        .with_hint("Repeat the command with --accept-data-loss.");
+  }
+  Term highest_term = 0;
+  for (const Json& member : nodes) {
+    highest_term = std::max(highest_term, member.value("term", Term{0}));
+  }
+  stop_node_processes({node});
+  replication::force_primary_at_next_start(
+      configuration.data_directory, server::get_member(configuration, configuration.node_name).id,
+      highest_term);
+  start_cluster(data_directory, {}, node.get_qualified_name());
+  fmt::print("\n{} is forced. Start any missing members with empty data directories.\n",
+             node.get_qualified_name());
 }
 
 void stop_cluster(const Path& data_directory, std::string_view node_name) {

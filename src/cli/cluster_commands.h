@@ -9,6 +9,11 @@ void start_cluster(const Path& data_directory, const ClusterOptions& options,
                    std::string_view node_name);
 void print_cluster_status(const Path& data_directory, bool as_json);
 void switch_primary(const Path& data_directory, std::string_view node_name);
+
+// Recovers from the permanent loss of an election quorum. Prints what may be lost, and changes
+// nothing unless `accepts_data_loss`.
+void force_primary(const Path& data_directory, std::string_view node_name, bool accepts_data_loss);
+
 void stop_cluster(const Path& data_directory, std::string_view node_name);
 
 }  // namespace walshift::cli

@@ -17,6 +17,7 @@ struct Arguments {
   std::string node_name;
   ClusterOptions cluster;
   bool as_json = false;
+  bool accepts_data_loss = false;
 };
 
 void add_serve_command(CLI::App& app, Arguments& arguments) {
@@ -77,6 +78,16 @@ void add_cluster_commands(CLI::App& app, Arguments& arguments) {
       ->required()
       ->type_name("[CLUSTER/]NAME");
   switchover->callback([&] { switch_primary(arguments.path, arguments.node_name); });
+
+  CLI::App* force =
+      add_command("force-primary", "Recover from the permanent loss of an election quorum");
+  force->add_option("--to", arguments.node_name, "The surviving node with the newest WAL")
+      ->required()
+      ->type_name("[CLUSTER/]NAME");
+  force->add_flag("--accept-data-loss", arguments.accepts_data_loss,
+                  "Proceed; without it, only print what may be lost");
+  force->callback(
+      [&] { force_primary(arguments.path, arguments.node_name, arguments.accepts_data_loss); });
 
   CLI::App* down = add_command("down", "Stop the nodes and keep their data");
   down->add_option("--node", arguments.node_name, "Stop only this node")

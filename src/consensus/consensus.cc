@@ -53,6 +53,9 @@ void Consensus::handle_flush(TimePoint now) {
 }
 
 void Consensus::handle_timer(TimePoint now) {
+  if (state_.is_primary_forced) {
+    become_forced_primary(now);
+  }
   if (now < timer_deadline_) {
     return;
   }

@@ -33,6 +33,8 @@ struct DurableState {
   NodeId voted_for = kNoNode;
   // The disk may lack votes or WAL that this node once confirmed. True for an empty disk.
   bool is_recovering = true;
+  // Set by an operator: the node starts as the primary, without an election, once.
+  bool is_primary_forced = false;
 
   bool operator==(const DurableState&) const = default;
 };
@@ -136,6 +138,10 @@ class Consensus {
   bool is_voter() const { return is_voter_; }
   const std::vector<MemberState>& get_members() const { return members_; }
 
+  // Returns false if the other members are known to form an election quorum, or this one cannot
+  // vote.
+  bool is_vote_needed() const;
+
   // Returns the first commit LSN that this node learned, as a voter, from a primary with a lease.
   // kInvalidLsn until then.
   Lsn get_catch_up_lsn() const { return catch_up_lsn_; }
@@ -172,6 +178,8 @@ class Consensus {
   void set_recovery_target(Lsn primary_end_lsn);
   void try_become_voter(TimePoint now);
   bool is_disk_verified() const;
+  void become_forced_primary(TimePoint now);
+  void forget_lost_commits(Lsn primary_end_lsn);
 
   // election.cc
   void process_message(MemberState& sender, const VoteRequest& request, TimePoint now);
@@ -193,6 +201,7 @@ class Consensus {
   void send_heartbeats(TimePoint now);
   void evaluate_quorum(TimePoint now);
   bool is_commit_current(TimePoint now) const;
+  uint32_t count_voters(TimePoint now) const;
   void begin_transfer(NodeId successor_id, TimePoint now);
   void continue_transfer(TimePoint now);
 
@@ -219,6 +228,7 @@ class Consensus {
 
   const TimePoint started_at_;
   bool is_voter_ = false;
+  std::optional<Term> forced_term_;         // The latest term that a forced primary has reported.
   std::optional<Lsn> recovery_target_lsn_;  // In the log of the current term's primary.
 
   bool is_candidate_ = false;
@@ -228,6 +238,8 @@ class Consensus {
   TimePoint lease_expiry_ = kNever;
   Term announced_term_ = 0;  // The latest term whose first commit this node has announced.
   std::optional<Transfer> transfer_;
+  bool is_forced_primary_ = false;
+  uint32_t voter_count_ = 0;  // As of the latest heartbeat, sent or received.
 
   bool is_upstream_lagging_ = false;
   TimePoint heartbeat_sent_at_ = kNever;     // On the primary's clock.

@@ -27,8 +27,11 @@ struct ProbeReply {
   Term term = 0;
   bool is_recovering = false;
   Lsn highest_durable_lsn = kInvalidLsn;  // Committed WAL that the recipient once had on disk.
+  bool is_forced_primary = false;
 
-  auto get_fields() { return std::tie(probe_sent_at, term, is_recovering, highest_durable_lsn); }
+  auto get_fields() {
+    return std::tie(probe_sent_at, term, is_recovering, highest_durable_lsn, is_forced_primary);
+  }
 };
 
 enum class VoteKind : uint8_t {
@@ -63,10 +66,11 @@ struct Heartbeat {
   bool is_upstream_lagging = false;  // Refers to the recipient's configured upstream.
   wal::TermHistory history;
   std::vector<Lsn> durable_lsns;  // For each member, in ascending order of id.
+  uint32_t voter_count = 0;       // The responsive voters, including the primary.
 
   auto get_fields() {
     return std::tie(term, sent_at, end_lsn, commit_lsn, is_commit_current, is_upstream_lagging,
-                    history, durable_lsns);
+                    history, durable_lsns, voter_count);
   }
 };
 

@@ -46,6 +46,7 @@ void Consensus::step_down(TimePoint now) {
   environment_.publish_lease_expiry(lease_expiry_);
   primary_id_ = kNoNode;
   transfer_.reset();
+  is_forced_primary_ = false;
   for (MemberState& member : members_) {
     member.progress = {};
   }
@@ -58,7 +59,9 @@ void Consensus::run_primary_timer(TimePoint now) {
   const TimePoint stall_threshold = now - 2 * configuration_.election_timeout;
   const size_t responsive_peer_count = count_peers(
       [&](const MemberState& peer) { return peer.progress.acknowledged_at > stall_threshold; });
-  if (1 + responsive_peer_count < get_commit_quorum(members_.size())) {
+  voter_count_ = count_voters(now);
+  is_forced_primary_ &= voter_count_ < get_election_quorum(members_.size());
+  if (!is_forced_primary_ && 1 + responsive_peer_count < get_commit_quorum(members_.size())) {
     step_down(now);
     return;
   }
@@ -97,7 +100,8 @@ void Consensus::send_heartbeats(TimePoint now) {
                       .end_lsn = environment_.get_insert_position().lsn,
                       .commit_lsn = commit_lsn_,
                       .is_commit_current = is_commit_current(now),
-                      .history = primary_history_};
+                      .history = primary_history_,
+                      .voter_count = voter_count_};
   for (const MemberState& member : members_) {
     heartbeat.durable_lsns.push_back(member.durable_lsn);
   }
@@ -171,13 +175,17 @@ void Consensus::process_message(MemberState& sender, const TransferRequest& requ
   }
 }
 
+uint32_t Consensus::count_voters(TimePoint now) const {
+  const auto is_responsive_voter = [&](const MemberState& peer) {
+    return peer.is_connected && peer.progress.acknowledgment.is_voter &&
+           peer.progress.acknowledged_at + get_lease_duration() > now;
+  };
+  return 1 + count_peers(is_responsive_voter);
+}
+
 void Consensus::begin_transfer(NodeId successor_id, TimePoint now) {
   // A commit quorum can be too small to elect the successor. Resigning would then stop all writes.
-  const size_t voter_count = 1 + count_peers([&](const MemberState& peer) {
-                               return peer.is_connected && peer.progress.acknowledgment.is_voter &&
-                                      peer.progress.acknowledged_at + get_lease_duration() > now;
-                             });
-  if (!transfer_ && voter_count >= get_election_quorum(members_.size())) {
+  if (!transfer_ && count_voters(now) >= get_election_quorum(members_.size())) {
     transfer_ = {successor_id, environment_.get_insert_position().lsn, now + get_lease_duration()};
   }
 }

@@ -7,13 +7,14 @@ namespace walshift::consensus {
 
 void Consensus::process_message(MemberState& sender, const Probe& probe, TimePoint /*now*/) {
   send_message(sender.id, ProbeReply{probe.sent_at, state_.term, state_.is_recovering,
-                                     sender.highest_durable_lsn});
+                                     sender.highest_durable_lsn, is_forced_primary_});
 }
 
 void Consensus::process_message(MemberState& sender, const ProbeReply& reply, TimePoint now) {
   observe_term(reply.term, now);
   // Committed WAL is never truncated, so a shorter log means an older disk.
-  if (reply.highest_durable_lsn > environment_.get_flush_position().lsn && !state_.is_recovering) {
+  if (reply.highest_durable_lsn > environment_.get_flush_position().lsn && !is_forced_primary_ &&
+      !state_.is_recovering) {
     step_down(now);
     state_.is_recovering = true;
     is_voter_ = false;
@@ -21,6 +22,9 @@ void Consensus::process_message(MemberState& sender, const ProbeReply& reply, Ti
     save_state();
   }
   sender.has_replied = true;
+  if (reply.is_forced_primary) {
+    forced_term_ = std::max(forced_term_.value_or(0), reply.term);
+  }
   sender.has_reported_term_zero |= reply.term == 0;
   // A forgotten vote can be counted for one election timeout (count_votes). After that, the term
   // of any election that it helped to win is known to the other voters of that election.
@@ -33,15 +37,17 @@ void Consensus::set_recovery_target(Lsn primary_end_lsn) {
   const bool intersects_every_election =
       count_peers([](const MemberState& peer) { return peer.has_confirmed_term; }) >
       members_.size() - get_election_quorum(members_.size());
-  if (state_.is_recovering && !recovery_target_lsn_ && intersects_every_election) {
+  if (state_.is_recovering && !recovery_target_lsn_ &&
+      (intersects_every_election || forced_term_ == state_.term)) {
     recovery_target_lsn_ = primary_end_lsn;
   }
 }
 
 bool Consensus::is_disk_verified() const {
   if (!state_.is_recovering || members_.size() == 1) {
-    return 1 + count_peers([](const MemberState& peer) { return peer.has_replied; }) >=
-           get_election_quorum(members_.size());
+    return forced_term_ == state_.term ||
+           1 + count_peers([](const MemberState& peer) { return peer.has_replied; }) >=
+               get_election_quorum(members_.size());
   }
   if (state_.term == 0) {
     // In a new cluster there is nothing to forget. Only all members together can prove that.
@@ -65,6 +71,31 @@ void Consensus::try_become_voter(TimePoint now) {
   const bool defers_to_first_member =
       state_.term == 0 && get_member_index(configuration_.node_id) > 0;
   schedule_election(defers_to_first_member ? now + configuration_.election_timeout : now);
+}
+
+bool Consensus::is_vote_needed() const {
+  return is_voter_ &&
+         (primary_id_ == kNoNode || voter_count_ <= get_election_quorum(members_.size()));
+}
+
+// Until an election quorum has recovered, a forced primary never steps down for lack of peers, and
+// members that start accept its term alone. Commits need the usual quorum.
+void Consensus::become_forced_primary(TimePoint now) {
+  observe_term(state_.term + 1, now);
+  state_ = {.term = state_.term, .voted_for = configuration_.node_id, .is_recovering = false};
+  save_state();
+  is_voter_ = true;
+  is_forced_primary_ = true;
+  forget_lost_commits(environment_.get_insert_position().lsn);
+  become_primary(now);
+}
+
+// Only a forced primary can lack WAL that was committed.
+void Consensus::forget_lost_commits(Lsn primary_end_lsn) {
+  for (MemberState& member : members_) {
+    member.durable_lsn = std::min(member.durable_lsn, primary_end_lsn);
+    member.highest_durable_lsn = std::min(member.highest_durable_lsn, primary_end_lsn);
+  }
 }
 
 }  // namespace walshift::consensus

@@ -15,10 +15,12 @@ void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat,
     WALSHIFT_CHECK(primary_id_ == kNoNode);
     step_down(now);
     follow_primary(sender.id, heartbeat.history);
+    forget_lost_commits(heartbeat.end_lsn);
   }
   heartbeat_sent_at_ = std::max(heartbeat_sent_at_, heartbeat.sent_at);
   granted_lease_expiry_ = now + get_lease_duration();
   primary_timeout_at_ = now + configuration_.election_timeout;
+  voter_count_ = heartbeat.voter_count;
   is_upstream_lagging_ = heartbeat.is_upstream_lagging;
   if (heartbeat.durable_lsns.size() == members_.size()) {
     for (size_t index = 0; index < members_.size(); ++index) {
@@ -47,7 +49,12 @@ void Consensus::follow_primary(NodeId primary_id, const wal::TermHistory& histor
   const Lsn common_end_lsn =
       environment_.get_term_history().find_common_end(end_lsn, history, kMaxLsn);
   if (common_end_lsn < end_lsn) {
-    WALSHIFT_CHECK(common_end_lsn >= commit_lsn_);
+    if (common_end_lsn < commit_lsn_) {
+      log_fatal(
+          "this node has committed WAL from {} to {} that the primary lacks; if that primary was "
+          "forced, move this node's data directory away and start it again",
+          format_lsn(common_end_lsn), format_lsn(commit_lsn_));
+    }
     environment_.truncate_log(common_end_lsn);
   }
 }

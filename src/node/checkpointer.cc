@@ -35,10 +35,22 @@ void Checkpointer::take_checkpoint() {
   database_.discard_catalog_history(wal_.get_retention().get_oldest_lsn());
 }
 
+void Checkpointer::request_checkpoint() {
+  request_watermark_.advance_to(database_.get_applied_watermark().get_lsn());
+}
+
 void Checkpointer::run_schedule() {
   while (true) {
-    database_.get_applied_watermark().wait_for(redo_hold_->get_lsn() + options_.max_wal_size,
-                                               make_deadline(options_.timeout));
+    const runtime::Watermark& applied_watermark = database_.get_applied_watermark();
+    const Lsn redo_lsn = redo_hold_->get_lsn();
+    const Lsn due_lsn = redo_lsn + options_.max_wal_size;
+    const runtime::Watermark::Alarm size_alarm(applied_watermark, due_lsn);
+    const runtime::Watermark::Alarm request_alarm(request_watermark_, redo_lsn + 1);
+    runtime::Task::get_current().wait_until(
+        [&] {
+          return request_watermark_.get_lsn() > redo_lsn || applied_watermark.get_lsn() >= due_lsn;
+        },
+        make_deadline(options_.timeout));
     try {
       take_checkpoint();
     } catch (const Error& error) {

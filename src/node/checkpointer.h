@@ -22,6 +22,9 @@ class Checkpointer {
   // that nothing needs. Blocks the thread, but no commit.
   void take_checkpoint();
 
+  // Starts a checkpoint in the background.
+  void request_checkpoint();
+
  private:
   void run_schedule();
 
@@ -34,6 +37,7 @@ class Checkpointer {
   Replayer& replayer_;
   const std::unique_ptr<wal::RetentionHold> redo_hold_;
   std::mutex checkpoint_mutex_;
+  runtime::Watermark request_watermark_;  // The applied LSN at the latest request.
   runtime::Worker worker_;
 };
 

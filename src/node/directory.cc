@@ -52,26 +52,21 @@ void write_control(const Path& directory, const Control& control) {
 
 void quarantine_data(const Path& directory) {
   const File lock_file = lock_directory(directory);
-  const Path quarantine_directory = directory / "corrupt";
-  if (std::filesystem::exists(quarantine_directory)) {
-    throw Error(
-        sql_state::kDataCorrupted,
-        "data_directory is corrupt, and \"{}\" still holds the files of an earlier corruption",
-        quarantine_directory.native())
-        .with_hint("Check the disk, remove that directory, and start the node again.");
-  }
-  const Path temporary_directory = directory / "corrupt.tmp";
-  std::filesystem::create_directory(temporary_directory);
-  // The vote goes first: without it the node no longer trusts its disk, wherever a crash occurs.
-  for (const Path& path : {replication::get_vote_path(directory), directory / kControlFileName,
-                           get_store_directory(directory), get_wal_directory(directory)}) {
-    if (std::filesystem::exists(path)) {
-      std::filesystem::rename(path, temporary_directory / path.filename());
-      sync_directory(directory);
+  // This comes first, so that the node distrusts its disk wherever a crash occurs. A nonzero term
+  // keeps members that have all lost their data from starting a new, empty cluster.
+  replication::save_vote_file(directory, {.term = 1, .is_recovering = true});
+  const Path quarantine_directory = get_quarantine_directory(directory);
+  std::filesystem::create_directory(quarantine_directory);
+  for (const Path& path : {directory / kControlFileName, get_store_directory(directory),
+                           get_wal_directory(directory)}) {
+    const Path target_path = quarantine_directory / path.filename();
+    if (std::filesystem::exists(target_path)) {
+      std::filesystem::remove_all(path);  // An unfinished recovery copied it from a peer.
+    } else if (std::filesystem::exists(path)) {
+      std::filesystem::rename(path, target_path);
     }
+    sync_directory(directory);
   }
-  std::filesystem::rename(temporary_directory, quarantine_directory);
-  sync_directory(directory);
   log_warning("moved the corrupt files to \"{}\"; recovering from the other members",
               quarantine_directory.native());
 }

@@ -10,6 +10,7 @@ namespace walshift::node {
 inline Path get_lock_path(const Path& directory) { return directory / "lock"; }
 inline Path get_wal_directory(const Path& directory) { return directory / "wal"; }
 inline Path get_store_directory(const Path& directory) { return directory / "store"; }
+inline Path get_quarantine_directory(const Path& directory) { return directory / "corrupt"; }
 
 // Where recovery starts. The row store durably has at least the WAL before `redo_lsn`.
 struct Checkpoint {
@@ -29,8 +30,8 @@ struct Control {
 std::optional<Control> read_control(const Path& directory);
 void write_control(const Path& directory, const Control& control);
 
-// Moves the vote, the control file, the row store and the WAL to the subdirectory "corrupt", which
-// only an operator removes. Throws XX001 if that exists already.
+// Moves the control file, the row store and the WAL to the quarantine directory, where they stay
+// until the node has recovered from its peers.
 void quarantine_data(const Path& directory);
 
 // A node's directory, locked against other processes while this object lives.

@@ -1,6 +1,8 @@
 #include "node/node.h"
 
+#include "common/corruption.h"
 #include "common/log.h"
+#include "storage/verification.h"
 #include "wal/reader.h"
 
 namespace walshift::node {
@@ -61,11 +63,13 @@ void Node::start() {
                     slot_service_);
   checkpointer_.emplace(options_.checkpoint, directory_, wal_, *store_, database_, slot_service_,
                         *replayer_);
+  disk_monitor_.emplace(options_, *this, *replayer_, *checkpointer_);
   replicator_.start();
   slot_service_.start();
 }
 
 void Node::stop() {
+  disk_monitor_.reset();
   checkpointer_.reset();
   replayer_.reset();
   slot_service_.stop();
@@ -113,17 +117,24 @@ void Node::export_seed(const Path& output_directory, NodeId recipient_id) {
   store_->export_checkpoint(get_store_directory(output_directory));
 }
 
+void Node::verify_seed_file(const Path& path) { storage::verify_store_file(path); }
+
 std::unique_ptr<Node> open_node(const NodeOptions& options) {
-  try {
+  if (!options.can_recover_from_peers()) {
     return std::make_unique<Node>(options);
+  }
+  try {
+    if (!has_checksum_failure()) {
+      return std::make_unique<Node>(options);
+    }
   } catch (const Error& error) {
-    // With fewer than three members, the others cannot elect a primary to recover from.
-    if (error.get_state() != sql_state::kDataCorrupted || options.replication.members.size() < 3) {
+    if (error.get_state() != sql_state::kDataCorrupted) {
       throw;
     }
     log_warning("{}", error.what());
   }
   quarantine_data(options.directory);
+  clear_checksum_failure();
   return std::make_unique<Node>(options);
 }
 

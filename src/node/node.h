@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "node/checkpointer.h"
+#include "node/disk_monitor.h"
 #include "replication/replicator.h"
 
 namespace walshift::node {
@@ -27,8 +28,12 @@ struct NodeOptions {
   // Called after get_writable_term has changed. Must not block.
   std::function<void()> on_writable_term_changed;
 
-  // Asks the owner to destroy the node and open it again, which installs a seed. Must not block.
+  // Asks the owner to destroy the node and call open_node, which replaces its files. Must not
+  // block.
   std::function<void()> on_reopen_required = [] {};
+
+  // With fewer than three members, the others cannot elect a primary.
+  bool can_recover_from_peers() const { return replication.members.size() >= 3; }
 };
 
 // One member of a cluster, without its clients: the WAL, the tables, replication and the slots.
@@ -73,6 +78,7 @@ class Node final : private replication::Listener {
   void on_message_received(NodeId sender_id, std::string_view payload) override;
   void on_seed_received() override { options_.on_reopen_required(); }
   void export_seed(const Path& output_directory, NodeId recipient_id) override;
+  void verify_seed_file(const Path& path) override;
 
   const NodeOptions options_;
   const Directory directory_;
@@ -86,6 +92,7 @@ class Node final : private replication::Listener {
   SlotService slot_service_;
   std::optional<Replayer> replayer_;
   std::optional<Checkpointer> checkpointer_;
+  std::optional<DiskMonitor> disk_monitor_;
 };
 
 // Constructs a Node. If its files are corrupt (XX001) and it has enough peers to recover from, it

@@ -1,5 +1,7 @@
 #include "node/replayer.h"
 
+#include "common/corruption.h"
+#include "common/log.h"
 #include "wal/reader.h"
 
 namespace walshift::node {
@@ -16,7 +18,17 @@ Replayer::Replayer(const Checkpoint& checkpoint, const wal::Wal& wal,
       slot_service_(slot_service),
       is_rich_(checkpoint.is_rich) {
   database_.publish(checkpoint.redo_lsn);
-  worker_.emplace("replay", [this, redo_lsn = checkpoint.redo_lsn] { replay_records(redo_lsn); });
+  worker_.emplace("replay", [this, redo_lsn = checkpoint.redo_lsn] {
+    try {
+      replay_records(redo_lsn);
+    } catch (const Error& error) {
+      if (error.is_fatal() || !has_checksum_failure()) {
+        throw;
+      }
+      log_warning("replay has stopped: {}", error.what());
+      has_failed_ = true;
+    }
+  });
 }
 
 Checkpoint Replayer::capture_checkpoint() {

@@ -20,6 +20,9 @@ class Replayer {
   // Returns the applied LSN with the slot state at exactly that LSN. Thread-safe.
   Checkpoint capture_checkpoint();
 
+  // Returns whether replay has stopped at stored data with a wrong checksum. Thread-safe.
+  bool has_failed() const { return has_failed_; }
+
  private:
   void replay_records(Lsn redo_lsn);
   void apply_control_record(const wal::Record& record);
@@ -30,6 +33,7 @@ class Replayer {
   SlotService& slot_service_;
   std::mutex control_record_mutex_;  // Held while the slot state is behind the applied LSN.
   bool is_rich_;                     // Guarded by control_record_mutex_.
+  std::atomic<bool> has_failed_ = false;
   std::optional<runtime::Worker> worker_;
 };
 

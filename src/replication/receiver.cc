@@ -63,7 +63,9 @@ void Receiver::run_reseed() {
   std::vector<Member> sources = options_.members;
   std::erase_if(sources, [&](const Member& member) { return member.id == options_.node_id; });
   // The primary comes last, to keep the load off it.
-  std::ranges::partition(sources, [&](const Member& member) { return member.id != primary_id_; });
+  std::ranges::sort(sources, {}, [&](const Member& member) {
+    return std::pair(member.id == primary_id_, member.id);
+  });
   for (const Member& source : sources) {
     FailureLog failure_log;
     const Lsn end_lsn = wal_.get_insert_position().lsn;

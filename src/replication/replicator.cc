@@ -13,6 +13,7 @@ namespace walshift::replication {
 namespace {
 
 constexpr size_t kMaxHandshakeCount = 64;
+constexpr uint64_t kMinPeerWalKeepSize = uint64_t{16} << 20;
 
 // The first byte of a frame on a control channel.
 enum class ControlTag : char { kConsensus = 'c', kApplication = 'a' };
@@ -258,6 +259,12 @@ class Replicator::Implementation final : private consensus::Environment {
     publish_status(leadership, upstream_id);
     catch_up_lsn_.store(consensus_.get_catch_up_lsn(), std::memory_order_release);
     advance_peer_hold();
+    const bool is_recovering = consensus_.is_recovering() && leadership.term > 0;
+    if (std::exchange(is_recovering_, is_recovering) != is_recovering) {
+      log_info("{}", is_recovering ? "the local disk is empty or outdated; not voting until it has "
+                                     "caught up with a primary"
+                                   : "the local disk is current; voting again");
+    }
     if (consensus_.get_timer_deadline() < timer_deadline_) {
       timer_task_->unpark();
     }
@@ -275,6 +282,7 @@ class Replicator::Implementation final : private consensus::Environment {
       status_changed_.notify_all();
     }
     status_.upstream_id = upstream_id;
+    status_.is_vote_needed = consensus_.is_vote_needed();
     status_.is_voter = consensus_.is_voter();
     auto peer = status_.peers.begin();
     for (const consensus::MemberState& member : consensus_.get_members()) {
@@ -321,6 +329,7 @@ class Replicator::Implementation final : private consensus::Environment {
   std::shared_ptr<runtime::Task> timer_task_;
   TimePoint timer_deadline_ = consensus::kNever;  // When timer_task_ wakes by itself.
   Lsn handled_flush_lsn_ = kInvalidLsn;
+  bool is_recovering_ = false;
   size_t handshake_count_ = 0;
   FailureLog accept_failure_log_;
   std::string frame_buffer_;
@@ -358,6 +367,11 @@ bool Replicator::wait_for_lease() const {
   const auto is_deposed = [&] { return !leadership.is_primary || leadership.term != term; };
   implementation_->status_changed_.wait_until(lock, [&] { return has_lease() || is_deposed(); });
   return !is_deposed();
+}
+
+void Replicator::release_peer_wal() {
+  const Lsn commit_lsn = get_commit_watermark().get_lsn();
+  implementation_->peer_hold_->advance_to(commit_lsn - std::min(commit_lsn, kMinPeerWalKeepSize));
 }
 
 Status Replicator::get_status() const {

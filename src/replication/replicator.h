@@ -63,6 +63,7 @@ struct Status {
   Leadership leadership;
   NodeId upstream_id = kNoNode;  // The node that this one receives WAL from.
   bool is_voter = false;         // False until peers have confirmed that the local disk is current.
+  bool is_vote_needed = true;    // Whether an election could fail for lack of this voter.
   std::vector<PeerStatus> peers;
 };
 
@@ -88,6 +89,9 @@ class Listener {
   // which `recipient_id` can recover with this node's retained WAL. Unlike the callbacks, it runs
   // on the I/O pool, possibly concurrently, and may block and throw.
   virtual void export_seed(const Path& output_directory, NodeId recipient_id) = 0;
+
+  // Throws if an exported file is corrupt. Runs like export_seed, just before the file is sent.
+  virtual void verify_seed_file(const Path& path) = 0;
 };
 
 // Elects the primary and keeps the local WAL a copy of the primary's. It starts and ends the
@@ -116,6 +120,9 @@ class Replicator {
   // Like has_lease, but waits while an overload delays the renewal. Returns false once this node
   // is not the primary. Lock-free while the lease is valid; otherwise interruptible.
   bool wait_for_lease() const;
+
+  // Stops retaining the WAL of members that lag far behind, to free disk space. They will reseed.
+  void release_peer_wal();
 
   Status get_status() const;
   Incarnation get_incarnation() const;

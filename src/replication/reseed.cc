@@ -221,6 +221,7 @@ void send_seed(Channel& channel, const Options& options, wal::Wal& wal,
   SeedSender sender(channel, options, wal);
   for (const auto& [relative_path, size] : manifest.file_sizes) {
     const Path path = output_directory / relative_path;
+    run_blocking([&] { listener.verify_seed_file(path); });
     sender.send_file(path, size);
     run_file_operation([&] {
       fs::remove(path);

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "common/bytes.h"
+#include "common/corruption.h"
 #include "storage/nonblocking_read.h"
 
 namespace walshift::storage {
@@ -86,6 +87,10 @@ rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
 void check_status(const rocksdb::Status& status, std::string_view operation) {
   if (status.ok()) {
     return;
+  }
+  // RocksDB has no subcode for this; a failed merge, for example, is also a corruption status.
+  if (status.IsCorruption() && status.ToString().find("checksum mismatch") != std::string::npos) {
+    record_checksum_failure();
   }
   const SqlState state = status.IsNoSpace()      ? sql_state::kDiskFull
                          : status.IsCorruption() ? sql_state::kDataCorrupted

@@ -74,7 +74,12 @@ class Store::Writer {
     }
     rocksdb::WriteOptions options;
     options.disableWAL = true;
-    check_status(database_.Write(options, &output), "write");
+    rocksdb::Status status;
+    // After a flush has failed for lack of space, RocksDB rejects writes until it finds space.
+    while ((status = database_.Write(options, &output)).IsNoSpace()) {
+      runtime::sleep_for(200ms);
+    }
+    check_status(status, "write");
     batch.visit_keys(
         [&](std::span<const Mutation> mutations) { cache_.apply_mutations(mutations, patcher_); });
     cache_.erase_ranges(batch.get_erased_ranges());

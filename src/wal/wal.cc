@@ -1,6 +1,7 @@
 #include "wal/wal.h"
 
 #include "common/check.h"
+#include "common/corruption.h"
 #include "wal/segment_store.h"
 #include "wal/tail_cache.h"
 
@@ -89,6 +90,11 @@ AppendResult Wal::append(RecordType type, std::string_view payload, Term term) {
   const std::lock_guard lock(mutex_);
   if (open_term_ == 0 || term != open_term_) {
     return {AppendStatus::kWrongTerm};
+  }
+  if ((is_space_exhausted_ || is_disk_full_) && !is_control_record(type)) [[unlikely]] {
+    throw Error(sql_state::kDiskFull, "cannot write WAL: the disk of \"{}\" is full",
+                directory_.native())
+        .with_hint("Free disk space; writes then resume without a restart.");
   }
   if (is_barrier_raised_ && type == RecordType::kLeanTransaction) {
     ++barrier_rejection_count_;
@@ -201,12 +207,20 @@ Batch Wal::fetch_batch(Lsn start_lsn, Lsn limit_lsn, size_t disk_read_size) cons
   }
   std::optional<Batch> batch = tail_->find_batch(start_lsn, limit_lsn);
   const Lsn file_limit_lsn = std::min(limit_lsn, flush_watermark_.get_lsn());
+  const uint64_t truncation_count = truncation_count_;
   lock.unlock();
   if (!batch) {
-    runtime::run_blocking([&] {
-      batch =
-          segments_->read_records(start_lsn, std::min(disk_read_size, file_limit_lsn - start_lsn));
-    });
+    try {
+      runtime::run_blocking([&] {
+        batch = segments_->read_records(start_lsn,
+                                        std::min(disk_read_size, file_limit_lsn - start_lsn));
+      });
+    } catch (const Error& error) {
+      if (error.get_state() == sql_state::kDataCorrupted && truncation_count == truncation_count_) {
+        record_checksum_failure();
+      }
+      throw;
+    }
   }
   return *std::move(batch);
 }

@@ -85,8 +85,9 @@ class Wal {
   bool has_lost_durable_records() const;
   void clear_lost_durable_records();
 
-  // Whether the last write failed for lack of space. The flusher retries it.
-  bool is_disk_full() const { return is_disk_full_; }
+  // While this is set, or the flusher is retrying a write that failed for lack of space, append
+  // throws 53100 for transactions and sequence reservations.
+  void set_space_exhausted(bool is_exhausted) { is_space_exhausted_ = is_exhausted; }
 
   // Returns the records from `start_lsn` up to `limit_lsn` or the end of the log, flushed or not:
   // at most `max_size` bytes, but at least one record if there is any. Both LSNs are record
@@ -128,6 +129,7 @@ class Wal {
 
   std::atomic<bool> log_logical_info_ = false;
   std::atomic<bool> is_disk_full_ = false;
+  std::atomic<bool> is_space_exhausted_ = false;
   std::atomic<uint64_t> barrier_rejection_count_ = 0;
   std::atomic<uint64_t> truncation_count_ = 0;
   runtime::Watermark insert_watermark_;

@@ -69,9 +69,10 @@ def remove_first_segment(cluster):
 
 
 def flip_bit(path, offset):
-    contents = bytearray(path.read_bytes())
-    contents[offset] ^= 1
-    path.write_bytes(contents)
+    with path.open("r+b") as file:
+        original_byte = file.read(offset + 1)[offset]
+        file.seek(offset)
+        file.write(bytes([original_byte ^ 1]))
 
 
 def test_failovers_and_switchovers_lose_no_commit(cluster):
@@ -161,3 +162,112 @@ def test_single_node_keeps_its_corrupt_files(node):
     flip_bit(node.directory / "control", 20)
     assert node.cluster.run_command("up", check=False).returncode != 0
     assert not (node.directory / "corrupt").exists()
+
+
+def corrupt_table_file(node):
+    node.execute("CHECKPOINT")
+    path = max(node.directory.glob("store/*.sst"), key=lambda path: path.stat().st_size)
+    flip_bit(path, path.stat().st_size // 2)
+
+
+def create_numbers(cluster):
+    primary = cluster.get_primary()
+    primary.execute("CREATE TABLE numbers (id int PRIMARY KEY)")
+    primary.execute("INSERT INTO numbers SELECT id FROM generate_series(1, 50000) id")
+    cluster.wait_for_replay()
+
+
+def wait_for_repair(node):
+    wait_until(lambda: "removed the corrupt files" in node.read_log(), f"the repair of {node.name}")
+
+
+def test_corrupt_table_file_is_repaired_when_its_vote_is_not_needed(cluster):
+    create_numbers(cluster)
+    node = cluster.get_primary()
+    stopped_node = cluster.get_standbys()[0]
+    stopped_node.kill()
+    wait_until(lambda: node.get_status()["is_vote_needed"], "the primary to notice the failure")
+    corrupt_table_file(node)
+    with pytest.raises(psycopg.errors.DataCorrupted):
+        node.execute("SELECT count(*) FROM numbers")
+    wait_until(lambda: "stored data is corrupt" in node.read_log(), "the corruption to be logged")
+    node.execute("CREATE TABLE still_writable (id int)")
+    stopped_node.start()
+    wait_for_repair(node)
+    assert node.fetch_value("SELECT count(*) FROM numbers") == 50000
+
+
+def test_corrupt_table_file_is_not_used_as_a_seed(cluster):
+    remove_first_segment(cluster)
+    create_numbers(cluster)
+    *sources, recipient = cluster.get_standbys()
+    corrupt_table_file(sources[0])
+    recipient.kill()
+    shutil.rmtree(recipient.directory)
+    recipient.start()
+    assert recipient.fetch_value("SELECT count(*) FROM numbers") == 50000
+    wait_for_repair(sources[0])
+
+
+def test_corrupt_wal_of_a_slot_is_repaired(cluster):
+    primary = cluster.get_primary()
+    node = cluster.get_standbys()[0]
+    primary.execute("SELECT pg_create_logical_replication_slot('orders', 'test_decoding')")
+    create_numbers(cluster)
+    node.execute("CHECKPOINT")
+    node.restart()
+    flip_bit(node.directory / "wal/0000000001000000.wal", 10000)
+    with pytest.raises(psycopg.Error):
+        node.execute(PEEK_CHANGES)
+    wait_for_repair(node)
+    assert node.execute(PEEK_CHANGES + " OFFSET 49990") == primary.execute(
+        PEEK_CHANGES + " OFFSET 49990") != []
+
+
+def test_full_disk_refuses_writes_until_there_is_space(cluster):
+    primary = cluster.get_primary()
+    primary.execute("CREATE TABLE counter (value int)")
+    primary.execute("INSERT INTO counter VALUES (0)")
+    primary.execute("SELECT pg_create_logical_replication_slot('orders', 'test_decoding')")
+    outcomes = []
+
+    def try_increment():
+        try:
+            primary.execute("UPDATE counter SET value = value + 1")
+            outcomes.append(True)
+        except psycopg.errors.DiskFull:
+            outcomes.append(False)
+        return outcomes[-1]
+
+    primary.execute("SELECT injection_points_attach('disk_full', 'hold')")
+    wait_until(lambda: not try_increment(), "a refused write")
+    primary.execute("SELECT pg_drop_replication_slot('orders')")
+    primary.execute("SELECT injection_points_detach('disk_full')")
+    wait_until(try_increment, "an accepted write")
+    assert primary.fetch_value("SELECT value FROM counter") == sum(outcomes)
+
+
+def test_forced_primary_restores_a_lost_quorum(cluster):
+    def force_primary(node, *arguments):
+        return cluster.run_command("force-primary", "--to", node.name, *arguments, check=False)
+
+    primary = cluster.get_primary()
+    older_survivor, survivor, lost_standby = cluster.get_standbys()
+    assert "is the primary" in force_primary(survivor, "--accept-data-loss").stderr
+    older_survivor.kill()
+    create_numbers(cluster)
+    cluster.kill([primary, lost_standby])
+    older_survivor.start()
+    assert "has newer WAL" in force_primary(older_survivor, "--accept-data-loss").stderr
+    result = force_primary(survivor)
+    assert "will be lost" in result.stdout and "nothing was changed" in result.stderr
+
+    assert force_primary(survivor, "--accept-data-loss").returncode == 0
+    survivor.pid = survivor.get_status()["pid"]
+    assert cluster.get_primary() == survivor
+    with run_writers(cluster):
+        for node in (primary, lost_standby):
+            shutil.rmtree(node.directory)
+        cluster.start()
+        survivor.kill()
+    assert primary.fetch_value("SELECT count(*) FROM numbers") == 50000

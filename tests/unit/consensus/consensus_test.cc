@@ -130,5 +130,31 @@ TEST_P(ScenarioTest, StandbysDetectAnOlderDisk) {
   EXPECT_TRUE(cluster.run_until([&] { return get_consensus(2).is_voter(); }, 2s));
 }
 
+TEST_P(ScenarioTest, ForcedPrimaryRestoresThreeEmptyDisks) {
+  for (const NodeId id : {2, 3, 4}) {
+    replace_disk(id, {});
+  }
+  cluster.run_for(1s);
+  EXPECT_FALSE(cluster.run_until_commit(5s));
+  SimulatedDisk disk = cluster.get_node(1).disk;
+  disk.state.is_primary_forced = true;
+  cluster.isolate_node(1);
+  replace_disk(1, disk);
+  EXPECT_FALSE(cluster.run_until_commit(5s));
+  cluster.blocked_links.clear();
+  EXPECT_TRUE(cluster.run_until_commit(2s));
+  cluster.run_for(1s);
+  cluster.crash_node(1);
+  EXPECT_TRUE(cluster.run_until_commit(1s));
+}
+
+TEST_P(ScenarioTest, VoteIsNeededOnceAnotherMemberIsDown) {
+  EXPECT_FALSE(get_consensus(2).is_vote_needed());
+  cluster.crash_node(3);
+  cluster.run_for(200ms);
+  EXPECT_TRUE(get_consensus(1).is_vote_needed());
+  EXPECT_TRUE(get_consensus(2).is_vote_needed());
+}
+
 }  // namespace
 }  // namespace walshift::consensus

@@ -1,0 +1,76 @@
+#include "node/disk_monitor.h"
+
+#include "common/corruption.h"
+#include "common/log.h"
+#include "node/disk_space.h"
+#include "node/node.h"
+
+namespace walshift::node {
+
+constexpr Duration kDiskCheckInterval = 200ms;
+
+DiskMonitor::DiskMonitor(const NodeOptions& options, Node& node, const Replayer& replayer,
+                         Checkpointer& checkpointer)
+    : options_(options),
+      node_(node),
+      replayer_(replayer),
+      checkpointer_(checkpointer),
+      worker_("disk-monitor", [this] { run_checks(); }) {}
+
+void DiskMonitor::run_checks() {
+  const Path quarantine_directory = get_quarantine_directory(options_.directory);
+  bool has_quarantine = std::filesystem::exists(quarantine_directory);
+  while (!has_requested_reopen_) {
+    check_free_space();
+    check_corruption();
+    if (has_quarantine && node_.get_role() != Role::kRecovering) {
+      std::filesystem::remove_all(quarantine_directory);
+      has_quarantine = false;
+      log_info("recovered from the other members; removed the corrupt files");
+    }
+    runtime::sleep_for(kDiskCheckInterval);
+  }
+}
+
+void DiskMonitor::check_free_space() {
+  wal::Wal& wal = node_.get_wal();
+  const DiskSpace space = get_disk_space(options_.directory);
+  if (space.available_size < space.reserve_size &&
+      wal.get_flush_watermark().get_lsn() >
+          wal.get_retention().get_oldest_lsn() + wal::WalOptions().segment_size) {
+    checkpointer_.request_checkpoint();
+    node_.get_replicator().release_peer_wal();
+    wal.remove_unretained_segments();
+  }
+  // The last quarter of the reserve is for the checkpoints and slot records that free space.
+  const bool is_space_exhausted = space.available_size < space.reserve_size / 4;
+  if (std::exchange(is_space_exhausted_, is_space_exhausted) != is_space_exhausted) {
+    wal.set_space_exhausted(is_space_exhausted);
+    log_warning("{} bytes of disk space are available; {} transactions", space.available_size,
+                is_space_exhausted ? "refusing" : "accepting");
+  }
+}
+
+void DiskMonitor::check_corruption() {
+  if (!has_checksum_failure()) {
+    return;
+  }
+  if (!std::exchange(has_logged_corruption_, true)) {
+    log_warning(
+        "stored data is corrupt; the node will replace it once the other members form an "
+        "election quorum");
+  }
+  if (!options_.can_recover_from_peers()) {
+    if (replayer_.has_failed()) {
+      log_fatal("cannot replay WAL: stored data is corrupt");
+    }
+    return;
+  }
+  // An empty node cannot vote, so one that still works keeps its files while its vote is needed.
+  if (replayer_.has_failed() || !node_.get_replicator().get_status().is_vote_needed) {
+    has_requested_reopen_ = true;
+    options_.on_reopen_required();
+  }
+}
+
+}  // namespace walshift::node
