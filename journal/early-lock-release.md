@@ -19,3 +19,8 @@ has not been measured against late release.
 `REPEATABLE READ` insert a key that its snapshot still had, on the assumption that the own write just
 hides the old row. It does in the table, but the snapshot's secondary index entries then lead to the
 new row. A store clustered by primary key cannot show both rows, so that insert now gets 40001.
+
+**Found by the history checker.** A standby can apply a commit before the primary does, so a read on
+the primary missed rows that a consumer had already received (79 of 5,652 reads on an overloaded
+machine). The commit LSN at the start of a statement now counts as a dependency: snapshot reads wait
+for it, and writes by key still do not.

@@ -34,6 +34,10 @@ class Database {
   Database(wal::Wal& wal, storage::Store& store);
   ~Database();
 
+  // Makes reads on the primary wait for all records that were committed when their statement began,
+  // which a standby may already show. Call before the first transaction.
+  void set_commit_watermark(const runtime::Watermark& watermark) { commit_watermark_ = &watermark; }
+
   std::unique_ptr<Transaction> begin(const TransactionOptions& options);
 
   // For the applier thread. apply_record takes the committed records in log order, and skips those
@@ -72,6 +76,7 @@ class Database {
   catalog::History catalog_history_;
   const std::unique_ptr<Applier> applier_;
   runtime::Watermark applied_watermark_;
+  const runtime::Watermark* commit_watermark_ = &applied_watermark_;
   std::atomic<uint64_t> catalog_version_ = 0;  // Of snapshot_.
 
   mutable std::mutex mutex_;

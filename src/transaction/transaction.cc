@@ -95,12 +95,18 @@ void Transaction::set_snapshot(SnapshotPtr snapshot) {
 
 void Transaction::begin_statement(bool is_query) {
   is_snapshot_fixed_ = is_repeatable_read() && has_run_query_;
+  view_.dependency_lsn = dependency_lsn_;
   if (!is_snapshot_fixed_) {
+    if (options_.term != 0) {
+      view_.dependency_lsn = std::max(dependency_lsn_, database_.commit_watermark_->get_lsn());
+    }
+    if (is_query && is_repeatable_read()) {
+      database_.applied_watermark_.wait_for(view_.dependency_lsn);
+    }
     set_snapshot(database_.get_snapshot());
   }
   has_run_query_ |= is_query;
   view_.write_count = workspace_ == nullptr ? 0 : workspace_->get_write_set().get_write_count();
-  view_.dependency_lsn = dependency_lsn_;
 }
 
 const catalog::CatalogPtr& Transaction::get_catalog() {
@@ -126,10 +132,9 @@ const Snapshot& Transaction::use_snapshot() {
   return *view_.snapshot;
 }
 
-// A statement must see all of each commit on which an earlier statement has built.
 const StatementView& Transaction::prepare_read() {
   if (use_snapshot().lsn < view_.dependency_lsn && !is_snapshot_fixed_) {
-    primary_state_->wait_until_visible(view_.dependency_lsn);
+    get_primary_state().wait_until_visible(view_.dependency_lsn);
     view_.snapshot = database_.get_snapshot();
   }
   return view_;

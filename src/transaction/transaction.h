@@ -53,6 +53,7 @@ struct LockedRow {
 struct StatementView {
   SnapshotPtr snapshot;
   size_t write_count = 0;
+  // Reads must include the commits up to here. Writes by key see them through the lock table.
   Lsn dependency_lsn = kInvalidLsn;
 };
 
@@ -89,6 +90,10 @@ class Transaction {
   // Takes the statement's snapshot. Pass false for a statement that does not fix the snapshot of
   // REPEATABLE READ, such as LOCK TABLE.
   void begin_statement(bool is_query = true);
+
+  // Waits for the view's dependency_lsn, and advances its snapshot that far. The first read does
+  // this, so only a portal that reads later than it is opened needs to call it.
+  const StatementView& prepare_read();
 
   // A portal saves its view when it is suspended, and restores it when it continues.
   const StatementView& get_view() const { return view_; }
@@ -204,7 +209,6 @@ class Transaction {
   }
   void set_snapshot(SnapshotPtr snapshot);
   const Snapshot& use_snapshot();
-  const StatementView& prepare_read();
   bool acquire_object_lock(uint64_t object_id, LockMode mode, WaitPolicy policy);
   TimePoint get_lock_deadline() const;
   void add_keyless_write(EntryType type, std::string_view value);

@@ -30,6 +30,21 @@ TEST_F(ConcurrencyTest, WriterBuildsOnPendingVersionButReadsOnlyAfterItsCommit) 
   EXPECT_EQ(read.get(), "00000");
 }
 
+TEST_F(ConcurrencyTest, PrimaryReadWaitsForCommittedRecords) {
+  database->set_commit_watermark(wal.get_insert_watermark());
+  is_apply_paused = true;
+  add_amount(*first, 1, 10);
+  auto commit = start_commit(*first);
+  add_amount(*second, 2, 1);
+  std::vector<std::future<SqlState>> reads;
+  for (const auto level : {IsolationLevel::kReadCommitted, IsolationLevel::kRepeatableRead}) {
+    reads.push_back(start_task(
+        [&, level] { EXPECT_EQ(scan_items(*begin_transaction(level))[0], (Item{1, 1, 10})); }));
+    EXPECT_TRUE(is_blocked(reads.back()));
+  }
+  is_apply_paused = false;
+}
+
 TEST_F(ConcurrencyTest, TermChangeFailsOnlyTruncatedCommitsAndTheirDependents) {
   is_apply_paused = true;
   add_amount(*first, 1, 10);
