@@ -1,27 +1,21 @@
 """Each replication client streams, confirms, disconnects and resumes on another node."""
 
-import os
 import re
 from contextlib import closing
-from pathlib import Path
 
 import psycopg2.extras
 import pytest
 
 from bench.server import parse_lsn
 from bench.system import run_command, wait_until
+from tests.clients.programs import DIRECTORY, JAVA_COMMAND, make_environment, make_jdbc_url
 
-DIRECTORY = Path(__file__).parent
 SLOT_NAME = "consumer"
-# The last two shorten the start of a short-lived JVM.
-JAVA_OPTIONS = ["--class-path=/usr/share/java/postgresql.jar", "-XX:TieredStopAtLevel=1",
-                "-XX:+UseSerialGC"]
 
 
 def run_java(program_name, node, *arguments):
-    url = f"jdbc:postgresql://127.0.0.1:{node.port}/postgres?user=postgres&password={node.password}"
-    return run_command("java", *JAVA_OPTIONS, DIRECTORY / f"{program_name}.java", url, *arguments,
-                       timeout=200).stdout
+    return run_command(*JAVA_COMMAND, DIRECTORY / f"{program_name}.java", make_jdbc_url(node),
+                       *arguments, timeout=200).stdout
 
 
 # Each of these returns the changes up to the commit at end_lsn as text, and confirms them.
@@ -54,10 +48,8 @@ def consume_with_pgjdbc(node, end_lsn):
 
 
 def consume_with_npm_client(node, end_lsn):
-    environment = {**os.environ, "PGHOST": "127.0.0.1", "PGPORT": str(node.port),
-                   "PGUSER": "postgres", "PGPASSWORD": node.password}
     return run_command("node", DIRECTORY / "consume_changes.js", SLOT_NAME, end_lsn,
-                       env=environment, timeout=200).stdout
+                       env=make_environment(node), timeout=200).stdout
 
 
 @pytest.mark.parametrize("consume_changes, plugin", [

@@ -1,0 +1,19 @@
+"""What the Java and Node.js client programs need to start and connect."""
+
+import os
+from pathlib import Path
+
+DIRECTORY = Path(__file__).parent
+# The last two options shorten the start of a short-lived JVM.
+JAVA_COMMAND = ["java", "--class-path=/usr/share/java/postgresql.jar", "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC"]
+
+
+def make_jdbc_url(node):
+    address = f"127.0.0.1:{node.port}"
+    return f"jdbc:postgresql://{address}/postgres?user=postgres&password={node.password}"
+
+
+def make_environment(node):
+    return {**os.environ, "PGHOST": "127.0.0.1", "PGPORT": str(node.port), "PGUSER": "postgres",
+            "PGPASSWORD": node.password}

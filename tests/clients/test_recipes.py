@@ -1,0 +1,75 @@
+"""Runs the code blocks of docs/clients.md."""
+
+import os
+import re
+import shlex
+import subprocess
+import sys
+
+import pytest
+
+from bench.cluster import REPOSITORY
+from bench.system import run_command, wait_until
+from tests.clients.programs import DIRECTORY, JAVA_COMMAND, make_environment, make_jdbc_url
+
+JAVA_TEMPLATE = """
+import java.nio.charset.StandardCharsets;
+import org.postgresql.PGConnection;
+import org.postgresql.replication.PGReplicationStream;
+
+class Recipe {
+  public static void main(String[] arguments) throws Exception {
+    var connection = java.sql.DriverManager.getConnection(arguments[0]);
+    %s
+  }
+}
+"""
+
+
+def read_recipe(heading, pattern=r"```\w+\n(.*?)```"):
+    page = (REPOSITORY / "docs/clients.md").read_text()
+    return re.search(f"^## {heading}.*?{pattern}", page, re.M | re.S)[1]
+
+
+@pytest.fixture
+def publisher(node):
+    node.execute("CREATE TABLE parcels (label text); CREATE PUBLICATION all_tables FOR ALL TABLES")
+    return node
+
+
+def assert_streams_insert(publisher, *command):
+    publisher.execute("INSERT INTO parcels VALUES ('parcel-1')")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, cwd=DIRECTORY,
+                          env=make_environment(publisher)) as process:
+        try:
+            assert any("parcel-1" in line for line in process.stdout)
+            assert any("commit" in line.lower() for line in process.stdout)
+        finally:
+            process.kill()
+
+
+def test_pg_recvlogical_recipe(publisher):
+    create_command, stream_command, drop_command = map(
+        shlex.split, read_recipe("pg_recvlogical").replace("$DSN", publisher.dsn).splitlines())
+    run_command(*create_command)
+    assert_streams_insert(publisher, *stream_command)
+    wait_until(lambda: publisher.fetch_value("SELECT NOT active FROM pg_replication_slots"))
+    run_command(*drop_command)
+
+
+def test_psycopg2_recipe(publisher):
+    publisher.execute("SELECT pg_create_logical_replication_slot('audit', 'test_decoding')")
+    assert_streams_insert(publisher, sys.executable, "-uc",
+                          f"dsn = {publisher.dsn!r}\n{read_recipe('psycopg2')}")
+
+
+def test_pgjdbc_recipe(publisher, tmp_path):
+    publisher.execute("SELECT pg_create_logical_replication_slot('audit', 'test_decoding')")
+    (tmp_path / "Recipe.java").write_text(JAVA_TEMPLATE % read_recipe("pgjdbc"))
+    assert_streams_insert(publisher, *JAVA_COMMAND, tmp_path / "Recipe.java",
+                          f"{make_jdbc_url(publisher)}&{read_recipe('pgjdbc', '`(.*?)`')}")
+
+
+def test_npm_client_recipe(publisher):
+    publisher.execute(read_recipe("pg-logical-replication", "`(.*?)`"))
+    assert_streams_insert(publisher, "node", "--eval", read_recipe("pg-logical-replication"))
