@@ -47,6 +47,10 @@ def test_statements_match_postgresql(connection, postgres, path):
     assert not differences, "\n".join(differences)
 
 
+def test_substring_pattern_is_not_read_as_a_position(connection):
+    assert read_outcome(connection, b"SELECT substring('abc' FROM '2')") == {"sql_state": b"0A000"}
+
+
 def test_union_with_one_operand_per_column_of_the_widest_table(connection):
     union = " UNION ALL ".join(f"SELECT {number} AS n" for number in range(1600))
     assert connection.execute(union).fetchall() == [(number,) for number in range(1600)]

@@ -118,6 +118,12 @@ void add_pattern_operators(FunctionRegistry& registry) {
   add_match_operators(registry, "~~", match_like_pattern);
   add_match_operators(registry, "~", match_regular_expression);
   registry.add_scalar("like_escape", {kText, kText}, kText, convert_like_escape);
+  // Without these overloads, the pattern in substring(a FROM '2') would be read as a position.
+  for (const size_t parameter_count : {2, 3}) {
+    registry.add_scalar(
+        "substring", std::vector<FunctionParameter>(parameter_count, {kText}), kText,
+        [](const FunctionCall&) -> Value { throw_unsupported("substring with a pattern"); });
+  }
 }
 
 }  // namespace walshift::sql
