@@ -13,7 +13,8 @@ class ExecutorTest : public SqlFixture {
  protected:
   ExecutorTest() {
     execute_sql(
-        "CREATE TABLE t (id int PRIMARY KEY, amount int CHECK (amount >= 0), name text NOT NULL DEFAULT 'x');"
+        "CREATE TABLE t (id int PRIMARY KEY, amount int CHECK (amount >= 0), name text NOT NULL "
+        "DEFAULT 'x');"
         "INSERT INTO t VALUES (1, 10, 'a'), (2, NULL, 'b'), (3, 10, 'c')");
   }
 
@@ -33,7 +34,9 @@ class ExecutorTest : public SqlFixture {
 TEST_F(ExecutorTest, SortsAndLimits) {
   EXPECT_EQ(execute_sql("SELECT id FROM t ORDER BY amount DESC, name DESC"), "2;3;1");
   EXPECT_EQ(execute_sql("SELECT DISTINCT ON (amount) id FROM t ORDER BY amount, id DESC"), "3;2");
-  EXPECT_EQ(execute_sql("SELECT i FROM generate_series(1, 2000) i ORDER BY i % 1000, -i LIMIT 3 OFFSET 1"), "1000;1001;1");
+  EXPECT_EQ(execute_sql(
+                "SELECT i FROM generate_series(1, 2000) i ORDER BY i % 1000, -i LIMIT 3 OFFSET 1"),
+            "1000;1001;1");
   EXPECT_EQ(execute_sql("SELECT id FROM t ORDER BY name LIMIT 9223372036854775807 OFFSET 2"), "3");
   EXPECT_EQ(session.capture_state("SELECT 1 LIMIT -1"), sql_state::kInvalidRowCountInLimitClause);
 }
@@ -47,7 +50,10 @@ TEST_F(ExecutorTest, EvaluatesVolatileOutputsInResultOrder) {
 TEST_F(ExecutorTest, Aggregates) {
   EXPECT_EQ(execute_sql("SELECT count(*), sum(amount), count(DISTINCT amount) FROM t"), "3,20,1");
   EXPECT_EQ(execute_sql("SELECT count(*), max(id) FROM t WHERE false"), "0,NULL");
-  EXPECT_EQ(execute_sql("SELECT amount, string_agg(name, '' ORDER BY id DESC) FROM t GROUP BY 1 ORDER BY 1"), "10,ca;NULL,b");
+  EXPECT_EQ(
+      execute_sql(
+          "SELECT amount, string_agg(name, '' ORDER BY id DESC) FROM t GROUP BY 1 ORDER BY 1"),
+      "10,ca;NULL,b");
 }
 
 TEST_F(ExecutorTest, AdvancesSetReturningFunctionsTogether) {
@@ -56,9 +62,15 @@ TEST_F(ExecutorTest, AdvancesSetReturningFunctionsTogether) {
 }
 
 TEST_F(ExecutorTest, EvaluatesRecursiveQueriesOnDemand) {
-  EXPECT_EQ(execute_sql("WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n FROM r LIMIT 3"), "1;2;3");
-  EXPECT_EQ(execute_sql("WITH RECURSIVE r (n) AS (SELECT 0 UNION SELECT (n + 1) % 3 FROM r) SELECT count(*) FROM r a, r b"), "9");
-  EXPECT_EQ(execute_sql("SELECT (WITH RECURSIVE r (n) AS (SELECT id UNION ALL SELECT n - 1 FROM r WHERE n > 0) SELECT sum(n) FROM r) FROM t"), "1;3;6");
+  EXPECT_EQ(execute_sql("WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n "
+                        "FROM r LIMIT 3"),
+            "1;2;3");
+  EXPECT_EQ(execute_sql("WITH RECURSIVE r (n) AS (SELECT 0 UNION SELECT (n + 1) % 3 FROM r) SELECT "
+                        "count(*) FROM r a, r b"),
+            "9");
+  EXPECT_EQ(execute_sql("SELECT (WITH RECURSIVE r (n) AS (SELECT id UNION ALL SELECT n - 1 FROM r "
+                        "WHERE n > 0) SELECT sum(n) FROM r) FROM t"),
+            "1;3;6");
 }
 
 TEST_F(ExecutorTest, RejectsScalarSubqueryWithSeveralRows) {
@@ -92,15 +104,20 @@ TEST_F(ExecutorTest, ChecksConstraints) {
 TEST_F(ExecutorTest, ResolvesConflicts) {
   const std::string action = " ON CONFLICT (id) DO UPDATE SET amount = t.amount + excluded.amount";
   EXPECT_EQ(execute_sql("INSERT INTO t VALUES (1), (4), (4) ON CONFLICT DO NOTHING"), "INSERT 0 1");
-  EXPECT_EQ(execute_sql("INSERT INTO t VALUES (1, 5), (5, 5)" + action + " RETURNING id, amount"), "1,15;5,5");
-  EXPECT_EQ(execute_sql("INSERT INTO t VALUES (1, 5)" + action + " WHERE t.amount < 15"), "INSERT 0 0");
-  EXPECT_EQ(session.capture_state("INSERT INTO t VALUES (6, 1), (6, 1)" + action), sql_state::kCardinalityViolation);
+  EXPECT_EQ(execute_sql("INSERT INTO t VALUES (1, 5), (5, 5)" + action + " RETURNING id, amount"),
+            "1,15;5,5");
+  EXPECT_EQ(execute_sql("INSERT INTO t VALUES (1, 5)" + action + " WHERE t.amount < 15"),
+            "INSERT 0 0");
+  EXPECT_EQ(session.capture_state("INSERT INTO t VALUES (6, 1), (6, 1)" + action),
+            sql_state::kCardinalityViolation);
 }
 
 TEST_F(ExecutorTest, StatementDoesNotSeeItsOwnWrites) {
   EXPECT_EQ(execute_sql("INSERT INTO t SELECT id + 3 FROM t"), "INSERT 0 3");
   EXPECT_EQ(execute_sql("UPDATE t SET id = id + 100"), "UPDATE 6");
-  EXPECT_EQ(execute_sql("UPDATE t SET amount = t.amount + 1 FROM t u WHERE t.id = 101 RETURNING t.amount"), "11");
+  EXPECT_EQ(execute_sql(
+                "UPDATE t SET amount = t.amount + 1 FROM t u WHERE t.id = 101 RETURNING t.amount"),
+            "11");
 }
 
 TEST_F(ExecutorTest, RejectsWritesInReadOnlyTransaction) {
@@ -110,23 +127,39 @@ TEST_F(ExecutorTest, RejectsWritesInReadOnlyTransaction) {
 }
 
 TEST_F(ExecutorTest, ReadCommittedRechecksNewestVersion) {
-  EXPECT_EQ(execute_after_lock_wait("UPDATE t SET amount = 11 WHERE id = 1", "UPDATE t SET name = 'z' WHERE amount = 10 RETURNING id"), "3");
-  EXPECT_EQ(execute_after_lock_wait("UPDATE t SET amount = 20 WHERE id = 1", "UPDATE t SET amount = amount + 1 WHERE name = 'a' RETURNING amount"), "21");
-  EXPECT_EQ(execute_after_lock_wait("UPDATE t SET amount = 0 WHERE id = 1", "UPDATE t SET amount = amount - 1 WHERE id = 1 AND amount > 0"), "UPDATE 0");
-  EXPECT_EQ(execute_after_lock_wait("UPDATE t SET amount = 1 WHERE id = 1", "DELETE FROM t USING (VALUES (0)) v (n) WHERE amount = n"), "DELETE 0");
-  EXPECT_EQ(execute_after_lock_wait("UPDATE t SET id = 9 WHERE id = 1", "DELETE FROM t WHERE name = 'a' RETURNING id"), "9");
+  EXPECT_EQ(execute_after_lock_wait("UPDATE t SET amount = 11 WHERE id = 1",
+                                    "UPDATE t SET name = 'z' WHERE amount = 10 RETURNING id"),
+            "3");
+  EXPECT_EQ(
+      execute_after_lock_wait("UPDATE t SET amount = 20 WHERE id = 1",
+                              "UPDATE t SET amount = amount + 1 WHERE name = 'a' RETURNING amount"),
+      "21");
+  EXPECT_EQ(execute_after_lock_wait("UPDATE t SET amount = 0 WHERE id = 1",
+                                    "UPDATE t SET amount = amount - 1 WHERE id = 1 AND amount > 0"),
+            "UPDATE 0");
+  EXPECT_EQ(execute_after_lock_wait("UPDATE t SET amount = 1 WHERE id = 1",
+                                    "DELETE FROM t USING (VALUES (0)) v (n) WHERE amount = n"),
+            "DELETE 0");
+  EXPECT_EQ(execute_after_lock_wait("UPDATE t SET id = 9 WHERE id = 1",
+                                    "DELETE FROM t WHERE name = 'a' RETURNING id"),
+            "9");
 }
 
 TEST_F(ExecutorTest, LimitCountsOnlyRowsThatPassRecheck) {
-  EXPECT_EQ(execute_after_lock_wait("UPDATE t SET amount = 0 WHERE id = 1", "SELECT id FROM t WHERE amount = 10 ORDER BY name LIMIT 1 FOR UPDATE"), "3");
+  EXPECT_EQ(execute_after_lock_wait(
+                "UPDATE t SET amount = 0 WHERE id = 1",
+                "SELECT id FROM t WHERE amount = 10 ORDER BY name LIMIT 1 FOR UPDATE"),
+            "3");
 }
 
 TEST_F(ExecutorTest, AppliesWaitPolicy) {
   other_session.begin_transaction();
   other_session.execute_sql("SELECT FROM t WHERE id = 1 FOR UPDATE");
   EXPECT_EQ(execute_sql("SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"), "2");
-  EXPECT_EQ(session.capture_state("SELECT FROM t WHERE id = 1 FOR UPDATE NOWAIT"), sql_state::kLockNotAvailable);
-  EXPECT_EQ(session.capture_state("SELECT FROM t LEFT JOIN t u ON true FOR UPDATE"), sql_state::kFeatureNotSupported);
+  EXPECT_EQ(session.capture_state("SELECT FROM t WHERE id = 1 FOR UPDATE NOWAIT"),
+            sql_state::kLockNotAvailable);
+  EXPECT_EQ(session.capture_state("SELECT FROM t LEFT JOIN t u ON true FOR UPDATE"),
+            sql_state::kFeatureNotSupported);
 }
 
 TEST_F(ExecutorTest, DoesNotWaitForRowThatFailsConditionInSnapshot) {
@@ -152,7 +185,8 @@ TEST_F(ExecutorTest, OnlyReturnedDataWaitsForUnconfirmedCommit) {
   EXPECT_EQ(execute_sql("UPDATE t SET amount = amount + 1 WHERE id = 1"), "UPDATE 1");
   EXPECT_EQ(execute_sql("UPDATE t SET amount = 0 WHERE id = 2 AND amount = 20"), "UPDATE 1");
   EXPECT_EQ(execute_sql("INSERT INTO t VALUES (4) RETURNING id"), "4");
-  auto task = start_task([&] { EXPECT_EQ(execute_sql("DELETE FROM t WHERE id = 1 RETURNING amount"), "21"); });
+  auto task = start_task(
+      [&] { EXPECT_EQ(execute_sql("DELETE FROM t WHERE id = 1 RETURNING amount"), "21"); });
   EXPECT_TRUE(is_blocked(task));
   is_apply_paused = false;
   EXPECT_EQ(task.get(), sql_state::kSuccessfulCompletion);
@@ -179,7 +213,8 @@ TEST_F(ExecutorTest, CachesPlansUntilCatalogOrSearchPathChanges) {
   session.search_path = {"s"};
   EXPECT_EQ(session.execute_plan(plan), "7");
   execute_sql("DROP TABLE t; CREATE TABLE t (id text)");
-  EXPECT_EQ(capture_sql_state([&] { session.execute_plan(plan); }), sql_state::kFeatureNotSupported);
+  EXPECT_EQ(capture_sql_state([&] { session.execute_plan(plan); }),
+            sql_state::kFeatureNotSupported);
 }
 
 TEST_F(ExecutorTest, EvictsLeastRecentlyUsedPlans) {

@@ -8,10 +8,13 @@ namespace {
 class PlannerTest : public SqlFixture {
  protected:
   PlannerTest() {
-    engine.get_functions().add_scalar("visit", {types::kInt8}, types::kBool, [this](const FunctionCall&) {
+    engine.get_functions().add_scalar(
+        "visit", {types::kInt8}, types::kBool,
+        [this](const FunctionCall&) {
           ++visit_count_;
           return types::Value::from_bool(true);
-        }, Volatility::kStable);
+        },
+        Volatility::kStable);
     execute_sql(
         "CREATE TABLE t (id int PRIMARY KEY, tens smallint, ones bigint, name varchar(8) UNIQUE);"
         "CREATE INDEX ON t (tens, ones);"
@@ -24,7 +27,9 @@ class PlannerTest : public SqlFixture {
     return visit_count_;
   }
 
-  int count_scanned_rows(const std::string& clauses) { return count_visits("SELECT * FROM t WHERE visit(id) " + clauses); }
+  int count_scanned_rows(const std::string& clauses) {
+    return count_visits("SELECT * FROM t WHERE visit(id) " + clauses);
+  }
 
  private:
   int visit_count_ = 0;
@@ -65,9 +70,13 @@ TEST_F(PlannerTest, UsesIndexOrder) {
 TEST_F(PlannerTest, SkipsScanForFalseCondition) { EXPECT_EQ(count_scanned_rows("AND 1 = 0"), 0); }
 
 TEST_F(PlannerTest, JoinsThroughIndexOrHashTable) {
-  EXPECT_EQ(count_visits("SELECT FROM t a, t b WHERE visit(a.id) AND a.id = b.ones AND b.id = 5"), 1);
-  EXPECT_EQ(count_visits("SELECT FROM t a JOIN t b ON visit(a.id + b.id) AND a.id + 1 = b.id + 1"), 100);
-  EXPECT_EQ(count_visits("UPDATE t SET ones = 0 FROM (VALUES (1), (2)) v (i) WHERE visit(id) AND id = i"), 2);
+  EXPECT_EQ(count_visits("SELECT FROM t a, t b WHERE visit(a.id) AND a.id = b.ones AND b.id = 5"),
+            1);
+  EXPECT_EQ(count_visits("SELECT FROM t a JOIN t b ON visit(a.id + b.id) AND a.id + 1 = b.id + 1"),
+            100);
+  EXPECT_EQ(
+      count_visits("UPDATE t SET ones = 0 FROM (VALUES (1), (2)) v (i) WHERE visit(id) AND id = i"),
+      2);
 }
 
 TEST_F(PlannerTest, EvaluatesUncorrelatedSubqueriesOnce) {
@@ -77,7 +86,9 @@ TEST_F(PlannerTest, EvaluatesUncorrelatedSubqueriesOnce) {
 }
 
 TEST_F(PlannerTest, HashesTableThatCorrelatedSubqueryRescans) {
-  EXPECT_LE(count_visits("SELECT FROM t a WHERE NOT EXISTS (SELECT FROM t b WHERE visit(b.id) AND b.ones = a.id + 10)"), 500);
+  EXPECT_LE(count_visits("SELECT FROM t a WHERE NOT EXISTS (SELECT FROM t b WHERE visit(b.id) AND "
+                         "b.ones = a.id + 10)"),
+            500);
 }
 
 }  // namespace

@@ -18,7 +18,8 @@ inline std::string fetch_rows(Cursor& cursor, const Plan& plan, size_t max_row_c
     for (size_t i = 0; i < cursor.get_row().size(); ++i) {
       const types::Value& value = cursor.get_row()[i];
       text += i > 0 ? "," : "";
-      text += value.is_null() ? "NULL" : types::format_text(value, plan.get_result_columns()[i].type.oid);
+      text += value.is_null() ? "NULL"
+                              : types::format_text(value, plan.get_result_columns()[i].type.oid);
     }
   }
   return text;
@@ -27,9 +28,11 @@ inline std::string fetch_rows(Cursor& cursor, const Plan& plan, size_t max_row_c
 // A session without a connection. Outside begin_transaction, each call commits by itself.
 class SqlSession : public SessionContext {
  public:
-  SqlSession(Engine& engine, transaction::Database& database, Term term) : engine_(engine), database_(database), term_(term) {}
+  SqlSession(Engine& engine, transaction::Database& database, Term term)
+      : engine_(engine), database_(database), term_(term) {}
 
-  void begin_transaction(transaction::IsolationLevel level = transaction::IsolationLevel::kReadCommitted) {
+  void begin_transaction(
+      transaction::IsolationLevel level = transaction::IsolationLevel::kReadCommitted) {
     transaction_ = database_.begin({term_, level});
   }
   void commit() { std::exchange(transaction_, nullptr)->commit(); }
@@ -57,7 +60,9 @@ class SqlSession : public SessionContext {
   }
 
   // These two need an open transaction.
-  PlanPtr prepare_sql(std::string_view text) { return engine_.prepare(parse_sql(text).at(0), {}, *this); }
+  PlanPtr prepare_sql(std::string_view text) {
+    return engine_.prepare(parse_sql(text).at(0), {}, *this);
+  }
   std::string execute_plan(PlanPtr& plan, types::Row parameters = {}) {
     const auto cursor = engine_.open_cursor(plan, std::move(parameters), *this);
     return plan->returns_rows() ? fetch_rows(*cursor, *plan) : cursor->get_command_tag();
@@ -69,7 +74,9 @@ class SqlSession : public SessionContext {
     const auto entry = settings_.find(name);
     return entry == settings_.end() ? std::nullopt : std::optional(entry->second);
   }
-  void set_setting(std::string_view name, std::string_view value, bool) override { settings_[std::string(name)] = value; }
+  void set_setting(std::string_view name, std::string_view value, bool) override {
+    settings_[std::string(name)] = value;
+  }
   const std::vector<std::string>& get_search_path() const override { return search_path; }
   const types::FormatOptions& get_format_options() const override { return format_options_; }
   const std::string& get_user_name() const override { return name_; }
@@ -77,7 +84,9 @@ class SqlSession : public SessionContext {
   int32_t get_process_id() const override { return 1; }
   WallTime get_transaction_start_time() const override { return 0; }
   WallTime get_statement_start_time() const override { return 0; }
-  void send_notice(NoticeSeverity, const Error& notice) override { notices.push_back(notice.get_message()); }
+  void send_notice(NoticeSeverity, const Error& notice) override {
+    notices.push_back(notice.get_message());
+  }
 
   std::vector<std::string> search_path{"public"};
   std::vector<std::string> notices;
