@@ -1,9 +1,8 @@
 #include "decoding/json_writer.h"
 
-#include <fmt/core.h>
-
-#include <algorithm>
 #include <utility>
+
+#include "types/json.h"
 
 namespace walshift::decoding {
 
@@ -18,24 +17,8 @@ JsonWriter& JsonWriter::write_key(std::string_view key) {
 }
 
 void JsonWriter::write_string(std::string_view text) {
-  constexpr std::string_view kSpecialCharacters = "\"\\\b\f\n\r\t";
-  constexpr std::string_view kEscapeLetters = "\"\\bfnrt";
-  const auto needs_escape = [](unsigned char byte) {
-    return byte < ' ' || byte == '"' || byte == '\\';
-  };
-  write_token("\"");
-  while (true) {
-    const size_t plain_size = std::ranges::find_if(text, needs_escape) - text.begin();
-    output_ += text.substr(0, plain_size);
-    if (plain_size == text.size()) {
-      break;
-    }
-    const size_t index = kSpecialCharacters.find(text[plain_size]);
-    output_ += index == std::string_view::npos ? fmt::format("\\u{:04x}", int{text[plain_size]})
-                                               : std::string{'\\', kEscapeLetters[index]};
-    text.remove_prefix(plain_size + 1);
-  }
-  output_ += '"';
+  begin_value();
+  types::append_json_string(output_, text);
 }
 
 void JsonWriter::write_token(std::string_view token) {

@@ -142,6 +142,15 @@ CREATE SEQUENCE s OWNED BY t.a
 SELECT pg_get_serial_sequence('t', 'a')
 DROP TABLE t, t
 
+-- time_zone_of_stored_constants
+SET TimeZone = 'Asia/Tokyo'
+CREATE TABLE t (a timestamptz DEFAULT '2024-01-01' CHECK (a BETWEEN '2024-01-01' AND '2024-01-02'))
+CREATE PUBLICATION p FOR TABLE t WHERE (a > '2024-01-01'::timestamptz)
+SET TimeZone = 'UTC'
+INSERT INTO t DEFAULT VALUES RETURNING a::text
+INSERT INTO t VALUES ('2024-01-01 20:00')
+DROP PUBLICATION p
+
 -- schemas
 CREATE SCHEMA s
 CREATE SCHEMA s
@@ -174,6 +183,7 @@ SAVEPOINT before_drop
 DROP TABLE t
 ROLLBACK TO before_drop
 COMMIT
+LOCK t
 VACUUM ANALYZE t
 ANALYZE missing
 SELECT * FROM t WHERE b >= 'x' ORDER BY b

@@ -82,6 +82,30 @@ def test_concurrent_ddl_loses_no_change(node):
         FROM pg_class WHERE relname = 'common'""") == [(session_count,) * 3]
 
 
+def test_index_builds_and_rewrites_miss_no_concurrent_write(node):
+    writer_count, insert_count = 4, 150
+
+    def insert_rows():
+        with node.connect() as session:
+            for _ in range(insert_count):
+                session.execute("INSERT INTO t (b) VALUES (1)", prepare=True)
+                session.execute("UPDATE t SET b = b + 1 WHERE a = 0", prepare=True)
+
+    node.execute("CREATE TABLE t (a serial PRIMARY KEY, b int); INSERT INTO t VALUES (0, 0)")
+    with ThreadPoolExecutor(writer_count) as executor, node.connect() as session:
+        writers = [executor.submit(insert_rows) for _ in range(writer_count)]
+        for type_name in ["numeric", "int"] * 10:
+            session.execute(f"ALTER TABLE t ALTER b TYPE {type_name}")
+            session.execute("CREATE INDEX i ON t (b)")
+            assert get_outcome(session, "SELECT count(*) - (SELECT count(*) FROM t WHERE b >= 0) "
+                                        "FROM t") == [(0,)]
+            session.execute("DROP INDEX i")
+        for writer in writers:
+            writer.result()
+    row_count = writer_count * insert_count
+    assert node.execute("SELECT count(*), sum(b) FROM t") == [(row_count + 1, row_count * 2)]
+
+
 def test_repeatable_read_validates_rows_newer_than_its_snapshot(node):
     node.execute("CREATE TABLE t (a int)")
     for concurrent_statement, expected_state in [("INSERT INTO t VALUES (NULL)", "23502"),

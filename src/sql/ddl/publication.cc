@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/ddl/statements.h"
+#include "sql/ddl/time_literals.h"
 #include "sql/functions/function.h"
 #include "types/cast.h"
 #include "types/identifier.h"
@@ -44,7 +45,7 @@ void apply_options(Publication& publication, const Node& options) {
 // A filter must give the same result on every node and in every replay.
 bool is_mutable_node(const Expression& node) {
   return (node.function != nullptr && node.function->volatility != Volatility::kImmutable) ||
-         (node.kind == ExpressionKind::kCast &&
+         (node.kind == ExpressionKind::kCast && !is_time_literal(node) &&
           !types::is_immutable_cast(node.arguments[0].type.oid, node.type.oid));
 }
 
@@ -69,7 +70,8 @@ PublicationTable read_table_entry(const Node& specification, Context& context) {
       throw Error(sql_state::kFeatureNotSupported, "invalid publication WHERE expression")
           .with_detail("Mutable functions and casts are not allowed.");
     }
-    entry.row_filter = format_expression(filter);
+    entry.row_filter =
+        resolve_time_literals(format_expression(filter), bound.expression, context.get_session());
     entry.row_filter_columns = bound.columns;
   }
   return entry;

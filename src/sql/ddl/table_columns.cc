@@ -2,6 +2,7 @@
 
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/ddl/time_literals.h"
 #include "sql/functions/function.h"
 #include "sql/parser/parser.h"
 #include "types/cast.h"
@@ -98,9 +99,12 @@ void TableEditor::check_not_identity(const catalog::Column& column) const {
   }
 }
 
-StandaloneExpression TableEditor::bind_default(const catalog::Column& column) {
-  return bind_default_expression(*parse_expression(column.default_expression), column,
-                                 context_.make_bind_environment());
+StandaloneExpression TableEditor::bind_default(catalog::Column& column) {
+  std::string& text = column.default_expression;
+  StandaloneExpression bound =
+      bind_default_expression(*parse_expression(text), column, context_.make_bind_environment());
+  text = resolve_time_literals(text, bound.expression, context_.get_session());
+  return bound;
 }
 
 std::vector<const Node*> TableEditor::add_column(const Node& definition, bool is_duplicate_ok) {

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "sql/ddl/table_editor.h"
+#include "sql/ddl/time_literals.h"
 
 namespace walshift::sql::ddl {
 namespace {
@@ -67,10 +68,11 @@ void TableEditor::add_constraint(const Node& constraint, const std::string& colu
 
 void TableEditor::add_check(const Node& constraint) {
   const Node& expression = constraint["raw_expr"];
-  catalog::CheckConstraint check{.oid = context_.allocate_oid(),
-                                 .name = constraint["conname"].get_string(),
-                                 .columns = bind_check(expression).columns};
-  check.expression = format_expression(expression);
+  const StandaloneExpression bound = bind_check(expression);
+  catalog::CheckConstraint check{context_.allocate_oid(), constraint["conname"].get_string(),
+                                 resolve_time_literals(format_expression(expression),
+                                                       bound.expression, context_.get_session()),
+                                 bound.columns};
   if (check.name.empty()) {
     check.name = generate_name(
         table_.name, check.columns.size() == 1 ? table_.get_column(check.columns[0]).name : "",

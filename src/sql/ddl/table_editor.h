@@ -51,7 +51,8 @@ class TableEditor {
   catalog::Index make_index(const std::string& name, const std::vector<std::string>& column_names,
                             std::string_view label);
   StandaloneExpression bind_check(const Node& expression);
-  StandaloneExpression bind_default(const catalog::Column& column);
+  // Also resolves the time literals in the stored text.
+  StandaloneExpression bind_default(catalog::Column& column);
 
   std::function<void(const types::Row&)> make_row_validator();
   void record_missing_values();

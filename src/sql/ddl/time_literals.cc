@@ -1,0 +1,40 @@
+#include "sql/ddl/time_literals.h"
+
+#include <absl/strings/str_replace.h>
+
+#include "types/format.h"
+#include "types/identifier.h"
+
+namespace walshift::sql::ddl {
+
+bool is_time_literal(const Expression& node) {
+  return node.kind == ExpressionKind::kCast &&
+         (node.type.oid == types::kTimestamptz ||
+          types::get_element_type(node.type.oid) == types::kTimestamptz) &&
+         node.arguments[0].type.oid == types::kUnknown && !node.arguments[0].value.is_null();
+}
+
+std::string resolve_time_literals(const std::string& text, const Expression& expression,
+                                  const SessionContext& session) {
+  std::map<std::string, std::string> replacements;
+  int literal_count = 0;
+  contains_node(expression, [&](const Expression& node) {
+    if (is_time_literal(node)) {
+      const std::string_view literal = node.arguments[0].value.get_text();
+      const std::string resolved = types::format_text(
+          types::parse_text(literal, node.type.oid, session.get_format_options()), node.type.oid);
+      if (resolved != literal) {
+        replacements[types::quote_literal(literal)] = types::quote_literal(resolved);
+        ++literal_count;
+      }
+    }
+    return false;
+  });
+  std::string result = text;
+  if (absl::StrReplaceAll(replacements, &result) != literal_count) {
+    throw_unsupported("a stored expression that uses one constant as timestamptz and another type");
+  }
+  return result;
+}
+
+}  // namespace walshift::sql::ddl
