@@ -1,6 +1,5 @@
 """Runs the code blocks of docs/clients.md."""
 
-import os
 import re
 import shlex
 import subprocess
