@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 from psycopg.pq import DiagnosticField, ExecStatus
+from psycopg.types.json import Json, Jsonb
 
 CASE_FILES = sorted(Path(__file__).with_name("sql_cases").glob("*.sql"))
 
@@ -49,6 +50,13 @@ def test_statements_match_postgresql(connection, postgres, path):
 
 def test_substring_pattern_is_not_read_as_a_position(connection):
     assert read_outcome(connection, b"SELECT substring('abc' FROM '2')") == {"sql_state": b"0A000"}
+
+
+@pytest.mark.parametrize("adapter", [Json, Jsonb])
+def test_json_in_binary_format(connection, adapter):
+    document = {"key": [1, "é", None]}
+    cursor = connection.execute("SELECT %b", [adapter(document)], binary=True)
+    assert cursor.fetchall() == [(document,)]
 
 
 def test_union_with_one_operand_per_column_of_the_widest_table(connection):

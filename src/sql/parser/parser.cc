@@ -10,6 +10,7 @@
 
 #include "common/error.h"
 #include "sql/parser/lexer.h"
+#include "sql/stack_guard.h"
 
 namespace walshift::sql {
 namespace {
@@ -17,6 +18,7 @@ namespace {
 // libpg_query recurses over the tree without a stack check, so an estimate guards the call.
 constexpr size_t kMaximumEstimatedDepth = 5000;
 constexpr size_t kMaximumTreeDepth = 1000;
+constexpr intptr_t kMaximumStackSize = 512 << 10;
 // A tree level takes up to three JSON levels, as in {"List": {"items": [...]}}.
 constexpr size_t kMaximumJsonDepth = 3 * kMaximumTreeDepth + kMaximumEstimatedDepth;
 // A JSON parser keeps its buffers, so larger documents do not use the thread's parser.
@@ -100,6 +102,7 @@ class TreeBuilder {
     if (depth > kMaximumTreeDepth) {
       throw_too_deep();
     }
+    stack_guard_.check_depth(kMaximumStackSize);
     node.is_present_ = true;
     if (element.is_object()) {
       build_object(element.get_object().value_unsafe(), depth, node);
@@ -200,6 +203,7 @@ class TreeBuilder {
     }
   }
 
+  StackGuard stack_guard_;
   std::string_view text_;
   std::vector<uint32_t> continuation_offsets_;  // Of the bytes that start no UTF-8 character.
 };

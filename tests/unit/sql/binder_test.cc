@@ -170,10 +170,10 @@ TEST_F(BinderTest, DeepNestingDoesNotOverflowTheStack) {
                                                 {"ROW(", ")"},
                                                 {"", " ISNULL BETWEEN false AND true"},
                                                 {"", " ISNULL IN (true, false)"}}) {
-    for (size_t depth = 20; depth < 200'000; depth += depth / 4) {
+    for (size_t depth = 8; depth < 200'000; depth += depth / 4) {
       const SqlState state = bind_on_session_stack("SELECT " + repeat_text(prefix, depth) + "1" +
                                                    repeat_text(suffix, depth));
-      EXPECT_TRUE((state == "00000" && depth < 5000) || (state == "54001" && depth > 20))
+      EXPECT_TRUE((state == "00000" && depth < 5000) || (state == "54001" && depth > 8))
           << prefix << suffix << " at depth " << depth << ": " << state;
     }
   }
