@@ -10,7 +10,7 @@ from bench.cluster import Cluster, Node, start_walshift
 from bench.consumer import PLUGINS, Consumer
 from bench.experiment import Experiment, insert_marker, wait_for_write
 from bench.program import add_count_option, create_parser, print_progress, run_program
-from bench.workload import UNLIMITED_SECONDS, PgbenchRun, compute_latency_ms
+from bench.workload import UNLIMITED_SECONDS, PgbenchRun, compute_latency_ms, exclude_warmup
 
 MAX_ATTACH_DELAY_SECONDS = 0.2
 MAX_STREAMING_SECONDS = 0.5
@@ -40,11 +40,12 @@ class AcceptanceRun:
                     run_switch_count += 2 if traffic.process.poll() is None else 0
                     time.sleep(LEAN_SECONDS)
             entries = traffic.wait_for_exit()
+            steady_entries = exclude_warmup(entries)
             switch_count += run_switch_count
             print_progress(f"{len(entries):,} commits without an error and {run_switch_count} mode "
                            f"switches in {self._options.seconds} s; latency p99.9 "
-                           f"{compute_latency_ms(entries, 99.9):.0f} ms, maximum "
-                           f"{compute_latency_ms(entries, 100):.0f} ms")
+                           f"{compute_latency_ms(steady_entries, 99.9):.0f} ms, maximum "
+                           f"{compute_latency_ms(steady_entries, 100):.0f} ms")
 
     def kill_primary(self, has_earlier_consumer: bool) -> None:
         """Kills the primary directly after a slot creation has returned."""

@@ -13,10 +13,8 @@ from bench.cluster import Cluster
 from bench.experiment import Experiment, wait_for_write
 from bench.system import wait_until
 from bench.workload import (MIX_WEIGHTS, SCAN_WEIGHTS, UNLIMITED_SECONDS, LogEntry, PgbenchRun,
-                            compute_latency_ms, compute_percentile)
+                            compute_latency_ms, compute_percentile, exclude_warmup)
 
-# pgbench prepares each session's statements synchronously during its first transactions.
-MAX_WARMUP_SECONDS = 2
 SWITCH_INTERVAL_SECONDS = 1
 SWITCH_WINDOW_EXTENSION_SECONDS = 0.1
 CREATION_INTERVAL_SECONDS = 0.25
@@ -34,13 +32,6 @@ class Load:
     equal_rate: int  # A rate that both servers sustain.
     consumer_count: int
     max_session_count: int
-
-
-def exclude_warmup(entries: list[LogEntry]) -> list[LogEntry]:
-    start_times = [entry.start_time for entry in entries]
-    first, last = min(start_times), max(start_times)
-    warmup_end = first + min(MAX_WARMUP_SECONDS, (last - first) / 4)
-    return [entry for entry in entries if entry.start_time >= warmup_end]
 
 
 def compute_throughput(entries: list[LogEntry]) -> float:

@@ -22,6 +22,8 @@ PGBENCH_EXIT_TIMEOUT = 180
 UNLIMITED_SECONDS = 3600
 # pgbench's duration includes connecting, which SCRAM's key derivation limits to about this rate.
 CONNECTIONS_PER_SECOND = 250
+# pgbench prepares each session's statements synchronously during its first transactions.
+MAX_WARMUP_SECONDS = 2
 
 
 class LogEntry(NamedTuple):
@@ -40,6 +42,13 @@ def run_psql(server: Server, *arguments: object) -> str:
 
 def load_schema(server: Server, parcel_count: int) -> None:
     run_psql(server, "-v", f"parcel_count={parcel_count}", "-f", SQL_DIRECTORY / "schema.sql")
+
+
+def exclude_warmup(entries: list[LogEntry]) -> list[LogEntry]:
+    start_times = [entry.start_time for entry in entries]
+    first, last = min(start_times), max(start_times)
+    warmup_end = first + min(MAX_WARMUP_SECONDS, (last - first) / 4)
+    return [entry for entry in entries if entry.start_time >= warmup_end]
 
 
 def compute_percentile(values: Iterable[float], percent: float) -> float:
