@@ -48,6 +48,9 @@ class Environment {
   virtual wal::LogPosition get_flush_position() const = 0;
   virtual wal::TermHistory get_term_history() const = 0;
 
+  // Returns when the current bounded write to the log began, or kNoDeadline if there is none.
+  virtual TimePoint get_disk_wait_start() const = 0;
+
   // Appends the term-start record and lets writers append until end_term.
   virtual void begin_term(Term term) = 0;
   virtual void end_term() = 0;

@@ -56,9 +56,9 @@ void Consensus::step_down(TimePoint now) {
 void Consensus::run_primary_timer(TimePoint now) {
   timer_deadline_ = now + configuration_.heartbeat_interval;
   // Safety rests on the lease, so this timeout can be long enough to outlast an overload.
-  const TimePoint stall_threshold = now - 2 * configuration_.election_timeout;
+  const TimePoint contact_threshold = now - 2 * configuration_.election_timeout;
   const size_t responsive_peer_count = count_peers(
-      [&](const MemberState& peer) { return peer.progress.acknowledged_at > stall_threshold; });
+      [&](const MemberState& peer) { return peer.progress.acknowledged_at > contact_threshold; });
   voter_count_ = count_voters(now);
   is_forced_primary_ &= voter_count_ < get_election_quorum(members_.size());
   if (!is_forced_primary_ && 1 + responsive_peer_count < get_commit_quorum(members_.size())) {
@@ -69,10 +69,12 @@ void Consensus::run_primary_timer(TimePoint now) {
   for (MemberState& member : members_) {
     update_lag(member.progress, now);
   }
-  if (get_member(configuration_.node_id).progress.sampled_at < stall_threshold) {
+  if (environment_.get_disk_wait_start() < now - 4 * configuration_.election_timeout) {
     // The local disk has stalled, and no commit is acknowledged before it is durable here.
-    const auto successor = std::ranges::find_if(members_, [](const MemberState& member) {
-      return member.progress.acknowledgment.is_voter && !member.progress.is_lagging;
+    const auto successor = std::ranges::find_if(members_, [&](const MemberState& member) {
+      return member.id != configuration_.node_id && member.progress.acknowledgment.is_voter &&
+             !member.progress.is_lagging &&
+             member.progress.acknowledgment.flush_position > environment_.get_flush_position();
     });
     if (successor != members_.end()) {
       begin_transfer(successor->id, now);

@@ -57,6 +57,7 @@ replication::Options Node::make_replication_options() {
 }
 
 void Node::start() {
+  database_.set_commit_watermark(replicator_.get_commit_watermark());
   log_info("recovery starts at {}; the WAL ends at {}", format_lsn(initial_checkpoint_.redo_lsn),
            format_lsn(wal_.get_flush_watermark().get_lsn()));
   replayer_.emplace(initial_checkpoint_, wal_, replicator_.get_commit_watermark(), database_,

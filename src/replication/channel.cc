@@ -17,6 +17,8 @@ constexpr size_t kMaxHandshakeFrameSize = 256;
 constexpr size_t kMaxFrameSize = wal::kMaxPayloadSize + 1024;
 constexpr size_t kMinBufferSize = size_t{8} << 10;
 constexpr size_t kMaxIdleBufferSize = size_t{4} << 20;
+// A large frame is transferred in pieces, with a yield between them for the heartbeats.
+constexpr size_t kMaxReadSize = size_t{1} << 20;
 constexpr size_t kWriteChunkSize = size_t{64} << 10;
 
 // `role` keeps one side's proof from being reflected as the other's.
@@ -118,8 +120,7 @@ void Channel::verify_proof(const Options& options, std::string_view expected_pro
 
 std::string_view Channel::read_frame(Duration idle_timeout) {
   fill_input(sizeof(uint32_t), idle_timeout);
-  const size_t size =
-      ByteReader(std::string_view(input_).substr(input_start_)).read_fixed<uint32_t>();
+  const size_t size = ByteReader({&input_[input_start_], sizeof(uint32_t)}).read_fixed<uint32_t>();
   input_start_ += sizeof(uint32_t);
   const size_t max_size = is_authenticated_ ? kMaxFrameSize : kMaxHandshakeFrameSize;
   if (size > max_size) {
@@ -128,22 +129,29 @@ std::string_view Channel::read_frame(Duration idle_timeout) {
   }
   fill_input(size, idle_timeout);
   input_start_ += size;
-  return std::string_view(input_).substr(input_start_ - size, size);
+  return {input_.get() + input_start_ - size, size};
 }
 
 void Channel::fill_input(size_t size, Duration idle_timeout) {
   if (input_end_ - input_start_ >= size) {
     return;
   }
-  std::memmove(input_.data(), input_.data() + input_start_, input_end_ - input_start_);
-  input_end_ -= std::exchange(input_start_, 0);
-  if (input_.size() < size || input_.size() > kMaxIdleBufferSize) {
-    input_.resize(size + kMinBufferSize);
-    input_.shrink_to_fit();
+  const std::string_view unread(input_.get() + input_start_, input_end_ - input_start_);
+  std::unique_ptr<char[]> previous_input;
+  if (input_capacity_ < size || input_capacity_ > kMaxIdleBufferSize) {
+    input_capacity_ = size + kMinBufferSize;
+    previous_input = std::exchange(input_, std::make_unique_for_overwrite<char[]>(input_capacity_));
   }
+  std::char_traits<char>::move(input_.get(), unread.data(), unread.size());
+  input_start_ = 0;
+  input_end_ = unread.size();
   TimePoint deadline = make_deadline(idle_timeout);
   while (input_end_ < size) {
-    const size_t byte_count = socket_.read_some(std::span(input_).subspan(input_end_), deadline);
+    if (size - input_end_ > kMaxReadSize) {
+      runtime::Task::get_current().yield();
+    }
+    const size_t byte_count = socket_.read_some(
+        {&input_[input_end_], std::min(input_capacity_ - input_end_, kMaxReadSize)}, deadline);
     if (byte_count == 0) {
       throw Error(sql_state::kConnectionFailure, "peer closed the connection");
     }
@@ -166,6 +174,9 @@ void Channel::write_frame(std::string_view header, std::string_view body, Durati
 
 void Channel::write_bytes(std::string_view bytes, Duration idle_timeout) {
   for (size_t offset = 0; offset < bytes.size(); offset += kWriteChunkSize) {
+    if (offset > 0) {
+      runtime::Task::get_current().yield();
+    }
     socket_.write_all(bytes.substr(offset, kWriteChunkSize), make_deadline(idle_timeout));
   }
 }

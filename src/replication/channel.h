@@ -57,7 +57,8 @@ class Channel {
   ChannelPurpose purpose_ = ChannelPurpose::kControl;
   bool is_authenticated_ = false;
   std::string output_;
-  std::string input_;  // The unread bytes are [input_start_, input_end_).
+  size_t input_capacity_ = 0;
+  std::unique_ptr<char[]> input_;  // The unread bytes are [input_start_, input_end_).
   size_t input_start_ = 0;
   size_t input_end_ = 0;
 };

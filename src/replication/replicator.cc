@@ -111,6 +111,7 @@ class Replicator::Implementation final : private consensus::Environment {
   wal::LogPosition get_insert_position() const override { return wal_.get_insert_position(); }
   wal::LogPosition get_flush_position() const override { return wal_.get_flush_position(); }
   wal::TermHistory get_term_history() const override { return wal_.get_term_history(); }
+  TimePoint get_disk_wait_start() const override { return wal_.get_disk_wait_start(); }
   void begin_term(Term term) override { wal_.begin_term(term); }
   void end_term() override { wal_.end_term(); }
   void publish_commit_lsn(Lsn commit_lsn) override { commit_watermark_.advance_to(commit_lsn); }

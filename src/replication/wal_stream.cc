@@ -130,7 +130,7 @@ void receive_wal_stream(Channel& channel, wal::Wal& wal, const ReceiverCallbacks
     const auto end_term = frame.read_fixed<Term>();
     const std::string_view records = frame.get_remaining();
     const wal::LogPosition end{end_term, position.lsn + records.size()};
-    if (!callbacks.can_append(end) || !wal.append_replicated(position, records)) {
+    if (!wal.append_replicated(position, records, [&] { return callbacks.can_append(end); })) {
       throw Error(sql_state::kObjectNotInPrerequisiteState,
                   "WAL of term {} at {} does not continue the current primary's log", end_term,
                   format_lsn(position.lsn));

@@ -51,12 +51,16 @@ RecordEncoder::RecordEncoder(RecordType type, std::string_view payload)
   }
 }
 
-void RecordEncoder::write_to(char* output, Lsn start_lsn) const {
+void RecordEncoder::write_header_to(char* output, Lsn start_lsn) const {
   const auto size = static_cast<uint32_t>(get_size());
   const uint32_t checksum = bind_checksum(content_checksum_, start_lsn);
   std::memcpy(output, &size, sizeof(size));
   std::memcpy(output + kChecksumOffset, &checksum, sizeof(checksum));
   output[kTypeOffset] = static_cast<char>(type_);
+}
+
+void RecordEncoder::write_to(char* output, Lsn start_lsn) const {
+  write_header_to(output, start_lsn);
   payload_.copy(output + kRecordHeaderSize, payload_.size());
 }
 

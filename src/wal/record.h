@@ -51,6 +51,7 @@ class RecordEncoder {
 
   // Writes get_size() bytes.
   void write_to(char* output, Lsn start_lsn) const;
+  void write_header_to(char* output, Lsn start_lsn) const;
   std::string encode_at(Lsn start_lsn) const;
 
  private:

@@ -114,8 +114,15 @@ Lsn Segment::find_synced_lsn() const {
   return trailer == encode_trailer(synced_lsn) ? synced_lsn : kInvalidLsn;
 }
 
-void Segment::write_records(Lsn start_lsn, std::string_view records, Lsn synced_lsn) {
+void Segment::write_records(Lsn start_lsn, std::string_view records, Lsn synced_lsn,
+                            const std::function<void()>& on_progress) {
   uint64_t offset = get_offset(start_lsn);
+  for (; records.size() > kMaxUnsyncedSize; records.remove_prefix(kMaxUnsyncedSize)) {
+    file_.write_at(offset, records.substr(0, kMaxUnsyncedSize));
+    file_.sync();
+    on_progress();
+    offset += kMaxUnsyncedSize;
+  }
   if (records.size() > kPreallocationSize) {
     // Too large to be worth copying for the sake of one system call.
     file_.write_at(offset, records);

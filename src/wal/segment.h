@@ -8,6 +8,9 @@
 
 namespace walshift::wal {
 
+// Bounds the duration of one sync, so that a slow disk can be told from a stalled one.
+inline constexpr size_t kMaxUnsyncedSize = size_t{4} << 20;
+
 // One WAL file, named after its first LSN: a header, whole records, a trailer, then zeros.
 //
 // The trailer states how far the log had been synced when it was written, and the next write
@@ -33,8 +36,11 @@ class Segment {
   // Returns the LSN in the trailer, or kInvalidLsn if a torn write has destroyed it.
   Lsn find_synced_lsn() const;
 
-  // Writes `records` at `start_lsn`, and a trailer with `synced_lsn`.
-  void write_records(Lsn start_lsn, std::string_view records, Lsn synced_lsn);
+  // Writes `records` at `start_lsn`, and a trailer with `synced_lsn`. Syncs and calls
+  // `on_progress` after each kMaxUnsyncedSize bytes.
+  void write_records(
+      Lsn start_lsn, std::string_view records, Lsn synced_lsn,
+      const std::function<void()>& on_progress = [] {});
   void sync() { file_.sync(); }
 
   // Durably removes all that follows `end_lsn`, and syncs what precedes it.

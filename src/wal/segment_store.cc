@@ -24,7 +24,8 @@ SegmentStore::SegmentStore(Path directory, size_t segment_size)
   truncate(end_lsn);
 }
 
-void SegmentStore::write_records(std::string_view records) {
+void SegmentStore::write_records(std::string_view records,
+                                 const std::function<void()>& on_progress) {
   if (end_lsn_ - last_segment_->get_start_lsn() >= segment_size_) {
     // Recovery scans only the last segment, so the others must be complete.
     sync();
@@ -33,7 +34,7 @@ void SegmentStore::write_records(std::string_view records) {
     const std::lock_guard lock(mutex_);
     start_lsns_.insert(end_lsn_);
   }
-  last_segment_->write_records(end_lsn_, records, synced_lsn_);
+  last_segment_->write_records(end_lsn_, records, synced_lsn_, on_progress);
   end_lsn_ += records.size();
 }
 

@@ -17,7 +17,7 @@ class SegmentStore {
   SegmentStore(Path directory, size_t segment_size);
 
   // After an exception the log's end is unchanged, and the call may be repeated.
-  void write_records(std::string_view records);
+  void write_records(std::string_view records, const std::function<void()>& on_progress);
   void sync();
 
   // Syncs a trailer that covers the whole log. Between flushes it covers all but the last group.

@@ -18,6 +18,11 @@ char* TailCache::extend(size_t size) {
   return output;
 }
 
+void TailCache::add_block(std::shared_ptr<char[]> bytes, size_t size) {
+  blocks_.push_back({end_lsn_, size, size, std::move(bytes)});
+  end_lsn_ += size;
+}
+
 std::optional<Batch> TailCache::find_batch(Lsn start_lsn, Lsn limit_lsn) const {
   const auto next = std::ranges::upper_bound(blocks_, start_lsn, {}, &Block::start_lsn);
   if (next == blocks_.begin()) {
@@ -41,11 +46,14 @@ void TailCache::truncate(Lsn end_lsn) {
   end_lsn_ = end_lsn;
 }
 
-void TailCache::evict(Lsn flush_lsn) {
+std::vector<std::shared_ptr<char[]>> TailCache::evict(Lsn flush_lsn) {
+  std::vector<std::shared_ptr<char[]>> evicted_blocks;
   while (!blocks_.empty() && end_lsn_ - blocks_.front().start_lsn > capacity_ &&
          blocks_.front().start_lsn + blocks_.front().size <= flush_lsn) {
+    evicted_blocks.push_back(std::move(blocks_.front().bytes));
     blocks_.pop_front();
   }
+  return evicted_blocks;
 }
 
 }  // namespace walshift::wal

@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "wal/batch.h"
 
@@ -17,14 +18,17 @@ class TailCache {
   // Extends the log by `size` contiguous bytes, which the caller fills with whole records.
   char* extend(size_t size);
 
+  // Extends the log by the `size` bytes of whole records in `bytes`, without a copy.
+  void add_block(std::shared_ptr<char[]> bytes, size_t size);
+
   // Returns the contiguous records from `start_lsn`, which precedes the end, to at most
   // `limit_lsn`, or nullopt if they have been evicted.
   std::optional<Batch> find_batch(Lsn start_lsn, Lsn limit_lsn) const;
 
   void truncate(Lsn end_lsn);
 
-  // Frees the oldest blocks before `flush_lsn` while the cache exceeds its capacity.
-  void evict(Lsn flush_lsn);
+  // Removes and returns the oldest blocks before `flush_lsn` while the cache exceeds its capacity.
+  std::vector<std::shared_ptr<char[]>> evict(Lsn flush_lsn);
 
   Lsn get_end_lsn() const { return end_lsn_; }
 

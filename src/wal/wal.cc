@@ -13,6 +13,15 @@ constexpr uint32_t kHistoryFormatVersion = 1;
 constexpr Duration kDiskFullRetryInterval = 200ms;
 constexpr Duration kSealDelay = 100ms;
 
+// Larger appends are copied before the mutex is taken, which heartbeats and all writers need.
+constexpr size_t kMaxLockedCopySize = size_t{1} << 20;
+
+std::shared_ptr<char[]> copy_to_block(std::string_view bytes, size_t offset) {
+  auto block = std::make_shared_for_overwrite<char[]>(offset + bytes.size());
+  bytes.copy(block.get() + offset, bytes.size());
+  return block;
+}
+
 void save_history(const Path& directory, const TermHistory& history) {
   std::string payload;
   ByteWriter writer(payload);
@@ -77,7 +86,7 @@ AppendResult Wal::begin_term(Term term) {
   const std::lock_guard lock(mutex_);
   history_.add_term(term, tail_->get_end_lsn());
   open_term_ = term;
-  return append_unlocked(RecordEncoder(RecordType::kTermStart, payload));
+  return append_unlocked(RecordEncoder(RecordType::kTermStart, payload), nullptr);
 }
 
 void Wal::end_term() {
@@ -87,6 +96,8 @@ void Wal::end_term() {
 
 AppendResult Wal::append(RecordType type, std::string_view payload, Term term) {
   const RecordEncoder encoder(type, payload);
+  auto block =
+      payload.size() > kMaxLockedCopySize ? copy_to_block(payload, kRecordHeaderSize) : nullptr;
   const std::lock_guard lock(mutex_);
   if (open_term_ == 0 || term != open_term_) {
     return {AppendStatus::kWrongTerm};
@@ -100,7 +111,7 @@ AppendResult Wal::append(RecordType type, std::string_view payload, Term term) {
     ++barrier_rejection_count_;
     return {AppendStatus::kRejectedByBarrier};
   }
-  return append_unlocked(encoder);
+  return append_unlocked(encoder, std::move(block));
 }
 
 void Wal::set_barrier(bool is_raised) {
@@ -108,9 +119,14 @@ void Wal::set_barrier(bool is_raised) {
   is_barrier_raised_ = is_raised;
 }
 
-AppendResult Wal::append_unlocked(const RecordEncoder& encoder) {
+AppendResult Wal::append_unlocked(const RecordEncoder& encoder, std::shared_ptr<char[]> block) {
   const Lsn start_lsn = tail_->get_end_lsn();
-  encoder.write_to(tail_->extend(encoder.get_size()), start_lsn);
+  if (block) {
+    encoder.write_header_to(block.get(), start_lsn);
+    tail_->add_block(std::move(block), encoder.get_size());
+  } else {
+    encoder.write_to(tail_->extend(encoder.get_size()), start_lsn);
+  }
   publish_insertion_unlocked();
   return {AppendStatus::kAppended, start_lsn, tail_->get_end_lsn()};
 }
@@ -120,10 +136,25 @@ void Wal::publish_insertion_unlocked() {
   flush_requested_.notify_one();
 }
 
-bool Wal::append_replicated(LogPosition previous, std::string_view records) {
-  if (const size_t size = measure_valid_records(records, previous.lsn); size != records.size()) {
-    throw Error(sql_state::kDataCorrupted, "replicated WAL record at {} is corrupt",
-                format_lsn(previous.lsn + size));
+bool Wal::append_replicated(LogPosition previous, std::string_view records,
+                            const std::function<bool()>& can_append) {
+  const auto verify_records = [&] {
+    if (const size_t size = measure_valid_records(records, previous.lsn); size != records.size()) {
+      throw Error(sql_state::kDataCorrupted, "replicated WAL record at {} is corrupt",
+                  format_lsn(previous.lsn + size));
+    }
+  };
+  std::shared_ptr<char[]> block;
+  if (records.size() <= kMaxLockedCopySize) {
+    verify_records();
+  } else {
+    runtime::run_blocking([&] {
+      verify_records();
+      block = copy_to_block(records, 0);
+    });
+  }
+  if (can_append && !can_append()) {
+    return false;
   }
   const std::lock_guard lock(mutex_);
   if (open_term_ != 0 || previous != get_position_unlocked(insert_watermark_)) {
@@ -135,10 +166,15 @@ bool Wal::append_replicated(LogPosition previous, std::string_view records) {
       history_.add_term(decode_term_start(record->payload), record->start_lsn);
     }
   }
-  if (!records.empty()) {
-    records.copy(tail_->extend(records.size()), records.size());
-    publish_insertion_unlocked();
+  if (records.empty()) {
+    return true;
   }
+  if (block) {
+    tail_->add_block(std::move(block), records.size());
+  } else {
+    records.copy(tail_->extend(records.size()), records.size());
+  }
+  publish_insertion_unlocked();
   return true;
 }
 
@@ -269,9 +305,13 @@ void Wal::run_flusher() {
     lock.unlock();
     try {
       const std::lock_guard flush_lock(flush_mutex_);
+      if (!is_disk_full_) {
+        disk_wait_start_ = get_monotonic_time();
+      }
       is_idle ? segments_->seal() : flush_pending_records();
       is_sealed = is_idle;
       is_disk_full_ = false;
+      disk_wait_start_ = kNoDeadline;
     } catch (const Error& error) {
       if (error.get_state() != sql_state::kDiskFull) {
         log_fatal("{}", error.what());
@@ -295,14 +335,18 @@ void Wal::flush_pending_records() {
     save_history(directory_, *changed_history);
     saved_history_ = *std::move(changed_history);
   }
-  while (segments_->get_end_lsn() < end_lsn) {
-    segments_->write_records(read_batch(segments_->get_end_lsn(), end_lsn, SIZE_MAX).bytes);
+  // A backlog becomes durable in bounded groups.
+  const Lsn limit_lsn = std::min(end_lsn, segments_->get_end_lsn() + kMaxUnsyncedSize);
+  while (segments_->get_end_lsn() < limit_lsn) {
+    segments_->write_records(read_batch(segments_->get_end_lsn(), end_lsn, SIZE_MAX).bytes,
+                             [this] { disk_wait_start_ = get_monotonic_time(); });
   }
   runtime::pause_at_injection_point("wal_before_sync");
   segments_->sync();
-  flush_watermark_.advance_to(end_lsn);
+  flush_watermark_.advance_to(segments_->get_end_lsn());
   lock.lock();
-  tail_->evict(end_lsn);
+  const auto evicted_blocks = tail_->evict(segments_->get_end_lsn());
+  lock.unlock();  // Freeing a large block is slow.
 }
 
 }  // namespace walshift::wal

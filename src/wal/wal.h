@@ -57,7 +57,9 @@ class Wal {
 
   // Appends whole records from an upstream node. Returns false, with no effect, unless the log
   // ends at `previous` and no term of this node is open. Throws XX001 for a bad checksum.
-  [[nodiscard]] bool append_replicated(LogPosition previous, std::string_view records);
+  // Large input is verified on the I/O pool; `can_append` may refuse it after that wait.
+  [[nodiscard]] bool append_replicated(LogPosition previous, std::string_view records,
+                                       const std::function<bool()>& can_append = {});
 
   // Durably removes the uncommitted records from `end_lsn` onward. Blocks on the disk.
   void truncate(Lsn end_lsn);
@@ -85,6 +87,10 @@ class Wal {
   bool has_lost_durable_records() const;
   void clear_lost_durable_records();
 
+  // Returns when the flusher began its current write and sync, which cover a few MiB at most, or
+  // kNoDeadline if it is idle.
+  TimePoint get_disk_wait_start() const { return disk_wait_start_; }
+
   // While this is set, or the flusher is retrying a write that failed for lack of space, append
   // throws 53100 for transactions and sequence reservations.
   void set_space_exhausted(bool is_exhausted) { is_space_exhausted_ = is_exhausted; }
@@ -106,7 +112,8 @@ class Wal {
 
  private:
   LogPosition get_position_unlocked(const runtime::Watermark& watermark) const;
-  AppendResult append_unlocked(const RecordEncoder& encoder);
+  // `block`, unless null, already has the payload at its offset in the record.
+  AppendResult append_unlocked(const RecordEncoder& encoder, std::shared_ptr<char[]> block);
   void publish_insertion_unlocked();
   Batch fetch_batch(Lsn start_lsn, Lsn limit_lsn, size_t disk_read_size) const;
   void run_flusher();
@@ -129,6 +136,7 @@ class Wal {
 
   std::atomic<bool> log_logical_info_ = false;
   std::atomic<bool> is_disk_full_ = false;
+  std::atomic<TimePoint> disk_wait_start_ = kNoDeadline;
   std::atomic<bool> is_space_exhausted_ = false;
   std::atomic<uint64_t> barrier_rejection_count_ = 0;
   std::atomic<uint64_t> truncation_count_ = 0;

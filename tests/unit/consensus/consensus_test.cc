@@ -104,7 +104,12 @@ TEST_P(ScenarioTest, CascadingStandbyBypassesALaggingUpstream) {
 
 TEST_P(ScenarioTest, PrimaryWithStalledDiskTransfersLeadership) {
   cluster.get_node(1).is_disk_stalled = true;
-  EXPECT_TRUE(cluster.run_until([&] { return cluster.find_primary() == 2; }, 3s));
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.find_primary() == 2; }, 6s));
+}
+
+TEST_P(ScenarioTest, LongFlushIsNotAStall) {
+  cluster.get_node(1).is_writing_large_record = true;
+  EXPECT_FALSE(cluster.run_until([&] { return cluster.find_primary() != 1; }, 20s));
 }
 
 TEST_P(ScenarioTest, EmptyDiskDoesNotHelpElectANodeThatLacksCommits) {

@@ -178,6 +178,9 @@ void SimulatedCluster::run_step() {
     if (!node.consensus || node.is_paused) {
       continue;
     }
+    if (!node.is_disk_stalled) {
+      node.disk_progress_at = now_;
+    }
     node.consensus->handle_timer(now_);
     SimulatedDisk& disk = node.disk;
     const uint64_t action = random_() % 8;
@@ -186,7 +189,7 @@ void SimulatedCluster::run_step() {
     } else if (action <= 2) {
       stream_records(node);
     } else if (action <= 4 && disk.flushed_count < disk.record_terms.size() &&
-               !node.is_disk_stalled) {
+               !node.is_disk_stalled && !node.is_writing_large_record) {
       disk.flushed_count += 1 + random_() % (disk.record_terms.size() - disk.flushed_count);
       node.consensus->handle_flush(now_);
     }

@@ -34,6 +34,7 @@ class SimulatedCluster {
     wal::LogPosition get_insert_position() const override;
     wal::LogPosition get_flush_position() const override;
     wal::TermHistory get_term_history() const override;
+    TimePoint get_disk_wait_start() const override { return disk_progress_at; }
     void begin_term(Term term) override;
     void end_term() override { open_term = 0; }
     void truncate_log(Lsn end_lsn) override;
@@ -47,6 +48,8 @@ class SimulatedCluster {
     std::optional<Consensus> consensus;  // nullopt while the node is down.
     bool is_paused = false;
     bool is_disk_stalled = false;
+    bool is_writing_large_record = false;  // The disk works, but the flush position stays.
+    TimePoint disk_progress_at = kNoDeadline;
     Term open_term = 0;
     size_t committed_count = 0;
     TimePoint lease_expiry = kNever;

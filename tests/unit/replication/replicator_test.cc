@@ -21,6 +21,14 @@ TEST_F(ClusterTest, ElectsFirstMemberAndCascades) {
               (std::vector<std::string>{"a", large_payload, "b"}));
 }
 
+TEST_F(ClusterTest, LargeRecordKeepsThePrimary) {
+  start_cluster();
+  const TestNode& primary = wait_for_primary();
+  const Lsn end_lsn = primary.append_record(std::string(100 << 20, 'x'));
+  ASSERT_TRUE(get_node(4).wait_for_commit(end_lsn));
+  EXPECT_TRUE(primary.is_primary());
+}
+
 TEST_F(ClusterTest, CascadingStandbyChangesUpstreamAndReturns) {
   start_cluster();
   get_node(2).stop();
