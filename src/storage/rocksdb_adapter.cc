@@ -6,9 +6,12 @@
 #include <rocksdb/table.h>
 
 #include <algorithm>
+#include <array>
+#include <cstdio>
 
 #include "common/bytes.h"
 #include "common/corruption.h"
+#include "common/log.h"
 #include "storage/nonblocking_read.h"
 
 namespace walshift::storage {
@@ -39,6 +42,20 @@ class PatchMergeOperator final : public rocksdb::MergeOperator {
 
  private:
   PatchFunction apply_patch_;
+};
+
+// Sends warnings to the node's log. The file logger of RocksDB 7.8 aborts when the disk is full.
+class WarningLogger final : public rocksdb::Logger {
+ public:
+  WarningLogger() : Logger(rocksdb::WARN_LEVEL) {}
+
+  using Logger::Logv;
+  void LogHeader(const char*, va_list) override {}
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 1024> line;
+    std::vsnprintf(line.data(), line.size(), format, arguments);
+    log_warning("row store: {}", line.data());
+  }
 };
 
 rocksdb::BlockBasedTableOptions make_table_options(size_t cache_bytes) {
@@ -78,8 +95,7 @@ rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
   options.bytes_per_sync = size_t{1} << 20;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
-  options.max_log_file_size = size_t{4} << 20;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<WarningLogger>();
   options.allow_fallocate = false;
   return options;
 }

@@ -150,6 +150,7 @@ std::string get_prefix_end(std::string_view prefix) {
 }
 
 Store::Store(const StoreOptions& options) {
+  std::filesystem::create_directory(options.directory);  // Otherwise RocksDB logs an error.
   rocksdb::DB* database = nullptr;
   check_status(rocksdb::DB::Open(make_rocksdb_options(options), options.directory, &database),
                "open");
@@ -187,9 +188,32 @@ std::optional<Lsn> Store::read_value(const SnapshotPtr& snapshot, std::string_vi
   return stored.lsn;
 }
 
-void Store::flush() { check_status(database_->Flush({}), "flush"); }
+Lsn Store::read_persisted_lsn() const {
+  rocksdb::ReadOptions options;
+  options.read_tier = rocksdb::kPersistedTier;
+  std::string value;
+  const rocksdb::Status status = database_->Get(options, kAppliedLsnKey, &value);
+  if (status.IsNotFound()) {
+    return kInvalidLsn;
+  }
+  check_status(status, "read");
+  return decode_versioned_value(value).lsn;
+}
+
+void Store::flush() {
+  // Once RocksDB 7.8 has recovered from a full disk, Flush can return OK without waiting.
+  const Lsn applied_lsn = get_applied_lsn();
+  while (true) {
+    check_status(database_->Flush({}), "flush");
+    if (read_persisted_lsn() >= applied_lsn) {
+      return;
+    }
+    runtime::sleep_for(100ms, runtime::Interrupts::kFatalOnly);
+  }
+}
 
 void Store::export_checkpoint(const Path& output_directory) {
+  flush();
   rocksdb::Checkpoint* checkpoint = nullptr;
   check_status(rocksdb::Checkpoint::Create(database_.get(), &checkpoint), "export");
   check_status(std::unique_ptr<rocksdb::Checkpoint>(checkpoint)->CreateCheckpoint(output_directory),

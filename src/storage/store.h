@@ -94,6 +94,8 @@ class Store {
  private:
   class Writer;
 
+  Lsn read_persisted_lsn() const;
+
   std::unique_ptr<rocksdb::DB> database_;
   std::unique_ptr<Writer> writer_;
 };

@@ -1,0 +1,37 @@
+# Reading and flushing the row store
+
+## The read under the row lock
+
+**Problem.** A writer reads its row while it holds the row lock. In the first version, the event
+loops and the I/O pool used 43 of 68 us of CPU per transaction, and the profile of the loops was led by
+RocksDB's `Get`. A block cache miss ran the lookup twice, the second time on the I/O pool.
+
+**Method.** A throwaway driver on the `Transaction` interface, without SQL or replication: 200
+coroutines on 2 loops, 600,000 transactions (a third orders, the rest parcel scans), 1,000,000 parcels,
+cold caches, `-O1`. One run each, on an 8-core VM with a load average near 20, so the rates show
+only the direction.
+
+| Variant | Loops and I/O pool, us | All threads, us | Commits/s |
+|---|---|---|---|
+| Block cache only, then the I/O pool | 42.7 | 67.8 | 11,900 |
+| `RWF_NOWAIT` reads of the page cache on the loop | 29.9 | 52.3 | 15,400 |
+| Cache of newest row versions | 33.7 | 57.9 | 31,400 |
+| Both (chosen) | 23.8 | 47.7 | 43,300 |
+
+The row cache raises the rate more than it saves CPU, probably because it shortens the time for which
+the busiest row is locked. RocksDB's own row cache was not tried: it is keyed by file, so it saves
+neither the memtable search nor the folding of merge operands.
+
+A standby applies an update as a merge operand, without a read. So that a busy row does not collect
+thousands of operands, an approximate counter rewrites a row whole after 8. That number is not tuned.
+
+## A full disk
+
+Both faults were reproduced with RocksDB 7.8 on a 64 MiB tmpfs.
+
+- The node aborted in `WritableFileWriter`. The first guess was the table writer, and a file system
+  wrapper that hides ENOSPC. The backtrace showed RocksDB's info logger, which is now replaced.
+- After RocksDB had recovered from ENOSPC, later `Flush` calls returned OK at once, with the memtable
+  still unwritten (persisted LSN 700, applied LSN 800), once even though that flush then failed.
+  A checkpoint would have removed WAL that recovery needs. `Store::flush` now reads the applied LSN
+  back from the table files before it returns.
