@@ -1,0 +1,74 @@
+"""Fault tests. docs/guarantees.md describes them."""
+
+import argparse
+import os
+from pathlib import Path
+
+from bench.cluster import RELEASE_BINARY
+from bench.postgres import DEBIAN_BINARY_DIRECTORY
+from bench.program import add_count_option, run_program
+from tests.fault import scenarios
+from tests.fault.faults import FAULT_NAMES
+from tests.fault.network import enter_private_namespaces
+
+
+def parse_options():
+    parser = argparse.ArgumentParser("python3 -m tests.fault", description=__doc__)
+    commands = parser.add_subparsers(required=True, metavar="COMMAND")
+
+    def add_command(name, function):
+        command = commands.add_parser(name, help=function.__doc__, description=function.__doc__,
+                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+        command.set_defaults(function=function)
+        return command
+
+    def add_load_options(command, session_count=16, rate=2000):
+        add_count_option(command, "--sessions", session_count, "sessions of the order mix", 0)
+        add_count_option(command, "--rate", rate, "their transactions/s, or 0 for no limit", 0)
+
+    def add_local_command(name, function, count=None, **load):
+        command = add_command(name, function)
+        command.add_argument("--binary", type=Path, default=RELEASE_BINARY,
+                             help="the walshift program, with libfault_preload.so next to it")
+        add_load_options(command, **load)
+        add_count_option(command, "--seed", 0, "the first random seed", 0)
+        add_count_option(command, "--recovery-timeout", 10, "seconds for clients to resume")
+        if count:
+            add_count_option(command, "--count", count, "faults, or repetitions of a measurement")
+        if load:
+            add_count_option(command, "--warmup", 15, "seconds of load before a measurement")
+        return command
+
+    random = add_local_command("random", scenarios.run_random_faults, 1000)
+    add_count_option(random, "--max-seconds", 12, "the longest duration of a fault")
+    random.add_argument(
+        "--fault", action="append", default=[], choices=FAULT_NAMES, metavar="KIND:TARGET",
+        help="inject this fault instead of random ones (repeatable)")
+    add_local_command("drills", scenarios.run_drills, 100)
+    add_local_command("stuck-consumers", scenarios.run_stuck_consumers)
+    add_local_command("standby-faults", scenarios.measure_standby_faults, 1, session_count=64,
+                      rate=10000)
+    add_local_command("write-gaps", scenarios.measure_write_gaps, 5, session_count=800, rate=20000)
+    record = add_command("record", scenarios.record_history)
+    record.add_argument("dsn", nargs="+", help="a connection string with host and port per node")
+    record.add_argument("--replaced-node", type=int, action="append", default=[], metavar="INDEX",
+                        help="a node, from 0, that loses its disk and local slots (repeatable)")
+    add_load_options(record)
+    add_count_option(record, "--seconds", 60, "the duration")
+    add_count_option(record, "--consumers", 0, "permanent consumers, or 0 to switch modes", 0)
+    for command in record, add_command("check", scenarios.check_recorded_history):
+        command.add_argument("--output-directory", type=Path, required=True,
+                             help="the directory of the history")
+    return parser.parse_args()
+
+
+def main():
+    options = parse_options()
+    if "binary" in options:
+        enter_private_namespaces()
+    # Bypasses Debian's Perl wrapper, which would double the cost of a session's reconnection.
+    os.environ["PATH"] = f"{DEBIAN_BINARY_DIRECTORY}:{os.environ['PATH']}"
+    options.function(options)
+
+
+run_program(main)

@@ -1,0 +1,273 @@
+"""The faults. Each is a context manager that takes a Trial and its target nodes.
+
+Entering injects the fault, and leaving heals it.
+"""
+
+import contextlib
+import errno
+import functools
+import itertools
+import os
+import shutil
+import signal
+import threading
+import time
+
+import psycopg
+
+from bench.checker import Violation
+from bench.system import wait_until
+from tests.fault import network
+from tests.fault.table_clients import compute_digests, format_padding_update
+from tests.fault.testbed import MIB, kill_nodes, wait_for_roles
+
+# In the order of wait_for_roles.
+ROLES = ["primary", "standby", "upstream", "cascading"]
+ALL_TARGETS = [*ROLES, "two", "all"]
+
+
+@contextlib.contextmanager
+def kill_processes(trial, targets):
+    kill_nodes(targets)
+    yield
+    for node in targets:
+        node.start()
+
+
+@contextlib.contextmanager
+def stop_processes(trial, targets):
+    for node in targets:
+        node.process.terminate()
+    for node in targets:
+        if status := node.wait_for_exit(trial.recovery_timeout):
+            raise Violation(f"{node.name} exited with status {status} on SIGTERM")
+    with kill_processes(trial, targets):
+        yield
+
+
+@contextlib.contextmanager
+def pause_processes(trial, targets):
+    for node in targets:
+        node.process.send_signal(signal.SIGSTOP)
+    yield
+    for node in targets:
+        node.process.send_signal(signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def switch_primary(trial, targets):
+    if not targets[0].fetch_value("SELECT pg_promote()"):
+        raise Violation(f"pg_promote() returned false on {targets[0].name}")
+    yield
+
+
+def find_links(trial, targets, is_outgoing=True, is_incoming=True):
+    """Returns the (source, target) pairs between `targets` and the other nodes."""
+    return [(source, target) for source, target in itertools.permutations(trial.nodes, 2)
+            if (source in targets) != (target in targets)
+            and (is_outgoing if source in targets else is_incoming)]
+
+
+def partition_nodes(trial, targets, **directions):
+    return network.drop_packets(find_links(trial, targets, **directions))
+
+
+def cut_link(trial, targets):
+    return network.drop_packets(itertools.permutations(targets))
+
+
+def silence_machine(trial, targets):
+    return network.silence_node(targets[0])
+
+
+def degrade_network(trial, targets, **ranges):
+    links = [link for link in itertools.permutations(trial.nodes, 2) if set(link) & set(targets)]
+    return network.degrade_links(links, trial.random.random(), **{
+        name: trial.random.uniform(*bounds) for name, bounds in ranges.items()})
+
+
+@contextlib.contextmanager
+def set_process_fault(trial, targets, name, values):
+    for node in targets:
+        setattr(node.faults, name, trial.random.choice(values))
+    yield
+    for node in targets:
+        setattr(node.faults, name, 0)
+
+
+@contextlib.contextmanager
+def fail_syncs(trial, targets):
+    with set_process_fault(trial, targets, "sync_errno", [errno.EIO]):
+        targets[0].wait_for_exit()
+    with kill_processes(trial, targets):
+        yield
+
+
+@contextlib.contextmanager
+def allocate_space(node, free_size=0):
+    """Leaves `free_size` bytes of the node's disk. With 0, also takes what the node frees."""
+    path, is_finished = node.disk / "filler", threading.Event()
+
+    def extend_file():
+        size = shutil.disk_usage(node.disk).free - free_size
+        with contextlib.suppress(OSError):
+            os.posix_fallocate(file.fileno(), path.stat().st_size, max(size, 4096))
+
+    def keep_disk_full():
+        while not free_size and not is_finished.wait(0.005):
+            extend_file()
+
+    with path.open("wb") as file:
+        extend_file()
+        thread = threading.Thread(target=keep_disk_full)
+        thread.start()
+        try:
+            yield
+        finally:
+            is_finished.set()
+            thread.join()
+    path.unlink()
+
+
+@contextlib.contextmanager
+def fill_disks(trial, targets):
+    with contextlib.ExitStack() as stack:
+        start_time = time.monotonic()
+        for node in targets:
+            stack.enter_context(allocate_space(node))
+        if len(targets) == len(trial.nodes):
+            trial.wait_until(lambda: trial.workload.has_progressed("disk full", start_time),
+                             "a write to fail with 53100")
+        yield
+
+
+@contextlib.contextmanager
+def abandon_slot(trial, targets):
+    """Writes WAL until the target's disk is so full that an unread slot is invalidated."""
+    def write_and_get_reason():
+        session.execute(format_padding_update())
+        session.execute(format_padding_update())
+        return session.fetch_value("SELECT invalidation_reason FROM pg_replication_slots "
+                                   "WHERE slot_name = 'abandoned'")
+
+    with trial.workload.connect_to_primary() as session, allocate_space(targets[0], 160 * MIB):
+        session.execute("SELECT pg_create_logical_replication_slot('abandoned', 'pgoutput')")
+        if (reason := wait_until(write_and_get_reason, "an invalidation", 120)) != "wal_removed":
+            raise Violation(f"expected invalidation_reason wal_removed, found {reason}")
+        session.execute("SELECT pg_drop_replication_slot('abandoned')")
+        yield
+
+
+@contextlib.contextmanager
+def wipe_directory(trial, targets):
+    with kill_processes(trial, targets):
+        shutil.rmtree(targets[0].directory)
+        yield
+
+
+@contextlib.contextmanager
+def roll_back_directory(trial, targets):
+    """Copies the directory during a short pause, in which the node can keep its role."""
+    [node] = targets
+    copy = node.disk.with_suffix(".copy")
+    with pause_processes(trial, targets):
+        os.waitid(os.P_PID, node.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        shutil.copytree(node.directory, copy)
+    yield
+    with wipe_directory(trial, targets):
+        shutil.move(copy, node.directory)
+
+
+@contextlib.contextmanager
+def flip_bits(trial, targets, patterns):
+    [node] = targets
+    with kill_processes(trial, targets):
+        paths = sorted(path for pattern in patterns for path in node.directory.glob(pattern)
+                       if path.stat().st_size)
+        for path in trial.random.choices(paths, k=trial.random.randint(1, 3)):
+            contents = bytearray(path.read_bytes())
+            used_size = len(contents.rstrip(b"\0")) or len(contents)
+            contents[trial.random.randrange(used_size)] ^= 1 << trial.random.randrange(8)
+            path.write_bytes(contents)
+        node.may_be_corrupt = True
+        yield
+    # Undetected corruption would accumulate until no node has an intact copy.
+    wait_for_roles(trial.nodes)
+    trial.workload.run_on_node(node.index, compute_digests)
+
+
+@contextlib.contextmanager
+def inject_second_fault(trial, candidates, max_delay):
+    time.sleep(trial.random.uniform(0, max_delay))
+    inject = trial.random.choice([kill_processes, pause_processes, partition_nodes])
+    with inject(trial, [trial.random.choice(candidates)]):
+        yield
+
+
+@contextlib.contextmanager
+def interrupt_election(trial, targets):
+    survivors = [node for node in trial.nodes if node not in targets]
+    with kill_processes(trial, targets), inject_second_fault(
+            trial, survivors, trial.random.choice([0.02, 0.4])):
+        yield
+
+
+@contextlib.contextmanager
+def interrupt_switchover(trial, targets):
+    primary = wait_for_roles(trial.nodes)[0]
+    with contextlib.closing(psycopg.connect(targets[0].dsn)) as connection:
+        connection.pgconn.send_query(b"SELECT pg_promote()")
+        with inject_second_fault(trial, [primary, *targets], 0.02):
+            yield
+
+
+@contextlib.contextmanager
+def interrupt_reseed(trial, targets):
+    with wipe_directory(trial, targets):
+        pass
+    # Slow syncs make the reseed last until the second fault.
+    with set_process_fault(trial, targets, "sync_delay_ms", [20]):
+        trial.wait_until(lambda: any(name.endswith(".sst") for _, _, names in os.walk(
+            targets[0].directory) for name in names)
+            or targets[0].get_status()["role"] == "standby", "the reseed to begin")
+        with inject_second_fault(trial, trial.nodes + targets, 0.1):
+            yield
+
+
+bind = functools.partial
+# Each kind of fault with its possible targets.
+FAULTS = {
+    "kill": (kill_processes, ALL_TARGETS),
+    "pause": (pause_processes, ALL_TARGETS),
+    "stop": (stop_processes, ["primary", "upstream", "all"]),
+    "switchover": (switch_primary, ROLES[1:]),
+    "interrupted_election": (interrupt_election, ["primary"]),
+    "interrupted_switchover": (interrupt_switchover, ROLES[1:]),
+    "interrupted_reseed": (interrupt_reseed, ROLES),
+    "partition": (partition_nodes, [*ROLES, "two"]),
+    "outgoing_partition": (bind(partition_nodes, is_incoming=False), [*ROLES, "two"]),
+    "incoming_partition": (bind(partition_nodes, is_outgoing=False), ROLES),
+    "cut_link": (cut_link, ["two"]),
+    "silence": (silence_machine, ROLES),
+    "loss": (bind(degrade_network, loss_rate=(0.02, 0.3)), ALL_TARGETS),
+    "delay": (bind(degrade_network, max_delay=(0.02, 0.8)), ALL_TARGETS),
+    "duplication": (bind(degrade_network, duplication_rate=(0.1, 1), max_delay=(0, 0.01)),
+                    ["primary", "all"]),
+    "clock_jump": (bind(set_process_fault, name="clock_offset_seconds",
+                        values=[-10**8, -3600, -5, 5, 3600, 10**8]), ["primary", "two", "all"]),
+    "slow_disk": (bind(set_process_fault, name="sync_delay_ms", values=[50, 300, 5000]),
+                  ALL_TARGETS),
+    "failed_sync": (fail_syncs, ROLES),
+    "full_disk": (fill_disks, ALL_TARGETS),
+    "abandoned_slot": (abandon_slot, ["primary", "cascading"]),
+    "wipe": (wipe_directory, ROLES),
+    "rollback": (roll_back_directory, ROLES),
+    "flip_wal": (bind(flip_bits, patterns=["wal/*.wal"]), ROLES),
+    "flip_store": (bind(flip_bits, patterns=["store/*.sst", "store/MANIFEST-*"]), ROLES),
+    "flip_metadata": (bind(flip_bits, patterns=["control", "vote", "local_slots", "wal/terms",
+                                                "store/CURRENT"]), ROLES),
+}
+FAULT_NAMES = [f"{kind}:{target}" for kind, (_, targets) in FAULTS.items() for target in targets]
+DISK_REPLACING_KINDS = {"interrupted_reseed", "wipe", "rollback", "flip_wal", "flip_store",
+                        "flip_metadata"}
+DISK_FILLING_KINDS = {"full_disk", "abandoned_slot"}

@@ -1,0 +1,115 @@
+"""A network namespace for each node, routed through the namespace of the driver and the clients."""
+
+import contextlib
+import fcntl
+import heapq
+import multiprocessing
+import os
+import random
+import select
+import struct
+import sys
+import time
+from pathlib import Path
+
+from bench.system import run_command
+
+ROUTER_ADDRESS = "192.0.2.254"
+TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
+RELAY_TABLE = 100
+
+
+def enter_private_namespaces():
+    """Restarts the program as root and as process 1 of new network, mount and PID namespaces.
+
+    No fault can then reach the host's network, and no process or mount outlives the program.
+    """
+    marker = "WALSHIFT_FAULT_NAMESPACES"
+    if marker not in os.environ:
+        command = [*(["sudo"] if os.geteuid() else []), "env", f"{marker}=1", "unshare", "--net",
+                   "--pid", "--mount-proc", "--kill-child", sys.executable, "-B",
+                   *sys.orig_argv[1:]]
+        os.execvp(command[0], command)
+    run_command("mount", "-t", "tmpfs", "tmpfs", "/run")  # For the names of `ip netns`.
+    run_ip_commands(["link set lo up", f"address add {ROUTER_ADDRESS} dev lo"])
+    for name, value in ("ip_forward", 1), ("conf/all/rp_filter", 0), ("conf/default/rp_filter", 0):
+        Path("/proc/sys/net/ipv4", name).write_text(str(value))
+
+
+def run_ip_commands(commands, namespace=None):
+    run_command("ip", *(["-netns", namespace] if namespace else []), "-batch", "-",
+                input="\n".join(commands))
+
+
+@contextlib.contextmanager
+def create_namespace(name, address):
+    run_ip_commands([f"netns add {name}", f"link add {name} type veth peer name eth0 netns {name}",
+                     f"link set {name} up", f"route add {address} dev {name} src {ROUTER_ADDRESS}"])
+    run_ip_commands(["link set lo up", "link set eth0 up", f"address add {address} dev eth0",
+                     f"route add default via {ROUTER_ADDRESS} dev eth0 onlink"], name)
+    try:
+        yield
+    finally:
+        run_ip_commands([f"link delete {name}", f"netns delete {name}"])
+
+
+@contextlib.contextmanager
+def add_rules(rules):
+    run_ip_commands(f"rule add priority 10 {rule}" for rule in rules)
+    try:
+        yield
+    finally:
+        run_ip_commands(f"rule delete priority 10 {rule}" for rule in rules)
+
+
+def drop_packets(links):
+    """Silently drops the packets of each (source, target) pair of nodes. Clients reach all."""
+    return add_rules([f"iif {source.name} to {target.address} blackhole"
+                      for source, target in links])
+
+
+@contextlib.contextmanager
+def silence_node(node):
+    """Drops all packets to and from `node`, those of clients too, without notifying a sender."""
+    def set_neighbors(action, suffix=""):
+        run_ip_commands([f"neighbor {action} {ROUTER_ADDRESS} dev eth0 {suffix}"], node.name)
+        run_ip_commands([f"neighbor {action} {node.address} dev {node.name} {suffix}"])
+
+    set_neighbors("replace", "lladdr 02:00:00:00:00:01")  # No interface has this address.
+    try:
+        yield
+    finally:
+        set_neighbors("delete")
+
+
+def relay_packets(device, seed, loss_rate=0, duplication_rate=0, max_delay=0):
+    generator, queue = random.Random(seed), []
+    while True:
+        timeout = max(0, queue[0][0] - time.monotonic()) if queue else None
+        if select.select([device], [], [], timeout)[0]:
+            packet = device.read(65536)
+            if generator.random() >= loss_rate:
+                for _ in range(1 + (generator.random() < duplication_rate)):
+                    delay = generator.uniform(0.8, 1) * max_delay
+                    heapq.heappush(queue, (time.monotonic() + delay, packet))
+        while queue and queue[0][0] <= time.monotonic():
+            device.write(heapq.heappop(queue)[1])
+
+
+@contextlib.contextmanager
+def degrade_links(links, seed, **conditions):
+    """Routes `links` through relay_packets, which needs no netem support in the kernel."""
+    with open("/dev/net/tun", "r+b", buffering=0) as device:
+        fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", b"relay", IFF_TUN | IFF_NO_PI))
+        run_ip_commands(["link set relay txqueuelen 10000 up",
+                         f"route add default dev relay table {RELAY_TABLE}"])
+        relay = multiprocessing.get_context("fork").Process(
+            target=relay_packets, args=(device, seed), kwargs=conditions)
+        relay.start()
+        try:
+            with add_rules([f"iif {source.name} to {target.address} table {RELAY_TABLE}"
+                            for source, target in links]):
+                yield
+        finally:
+            relay.kill()
+            relay.join()

@@ -1,0 +1,37 @@
+"""The fixed set of faults that CI runs. Time limits are left to the long runs."""
+
+import subprocess
+import sys
+
+import pytest
+
+from bench.cluster import REPOSITORY
+
+FAULT_GROUPS = {
+    "processes": "kill:primary pause:primary kill:two kill:all interrupted_election:primary "
+                 "interrupted_switchover:cascading clock_jump:all",
+    "network": "partition:primary partition:two outgoing_partition:primary silence:upstream "
+               "loss:standby delay:primary duplication:all",
+    "disks": "slow_disk:primary failed_sync:primary full_disk:all abandoned_slot:cascading",
+    "directories": "wipe:primary interrupted_reseed:cascading rollback:primary flip_wal:upstream "
+                   "flip_store:standby",
+}
+
+
+def run_scenario(binary, *arguments):
+    subprocess.run([sys.executable, "-m", "tests.fault", *arguments, f"--binary={binary}",
+                    "--sessions=0", "--recovery-timeout=120"], cwd=REPOSITORY, check=True)
+
+
+@pytest.mark.parametrize("group", FAULT_GROUPS)
+def test_history_survives_faults(walshift_binary, group):
+    run_scenario(walshift_binary, "random",
+                 *(f"--fault={name}" for name in FAULT_GROUPS[group].split()), "--max-seconds=3")
+
+
+def test_drills_keep_slots_and_connections(walshift_binary):
+    run_scenario(walshift_binary, "drills", "--count=4")
+
+
+def test_stuck_consumers_block_nothing(walshift_binary):
+    run_scenario(walshift_binary, "stuck-consumers")

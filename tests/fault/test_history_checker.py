@@ -1,0 +1,118 @@
+"""The checker accepts a correct history and detects each kind of violation in it."""
+
+import pytest
+
+from tests.fault.checker import find_violations
+from tests.fault.history import (ACCOUNT_COUNT, ERROR, UNKNOWN, Account, Creation, Drop, Fault,
+                                 FinalState, History, HistoryWriter, LevelCheck, Listing, Read,
+                                 Stream, Transfer, load_history)
+
+IDS = [1, 2, 3, 4]
+INVALIDATION = {"outcome": ERROR, "sqlstate": "55000", "message": "the slot was invalidated"}
+
+
+def build_transfer(number, **fields):
+    """Transfer N runs from time 10 N to 10 N + 2, and its commit ends at LSN 100 N."""
+    return Transfer(**{"id": number, "source": 0, "target": 1, "amount": 2**number,
+                       "start_time": 10 * number, "commit_time": 10 * number + 1,
+                       "end_time": 10 * number + 2, **fields})
+
+
+def build_accounts(ids):
+    balance = sum(2**number for number in ids)
+    *_, previous_id, last_id = 0, 0, *ids
+    return [Account(0, len(ids), -balance, last_id, previous_id),
+            Account(1, len(ids), balance, last_id, previous_id),
+            *(Account(number, 0, 0, 0, 0) for number in range(2, ACCOUNT_COUNT))]
+
+
+def build_read(ids, time, **fields):
+    return Read(accounts=build_accounts(ids), start_time=time, end_time=time + 1, **fields)
+
+
+def build_delivery(number):
+    return (50, 100 * number, build_accounts(range(1, number + 1))[:2],
+            [build_transfer(number).get_row()])
+
+
+def build_stream(ids, *deliveries, **fields):
+    return Stream(**{"slot": "orders", "start_time": 45, "end_time": 60, **fields},
+                  deliveries=[*map(build_delivery, ids), *deliveries])
+
+
+def build_final_state(ids=IDS, **fields):
+    return FinalState(**{"accounts": build_accounts(ids), "start_time": 98, "end_time": 99,
+                         "transfers": [build_transfer(number).get_row() for number in ids],
+                         **fields})
+
+
+def build_history(*operations):
+    """A final state in `operations` takes precedence over the correct one."""
+    return History([*operations, *map(build_transfer, IDS), build_final_state(node=1),
+                    Creation(slot="orders", start_time=15, end_time=16, start_lsn=150)])
+
+
+def test_correct_history_passes_after_a_round_trip(tmp_path):
+    history = build_history(
+        build_transfer(5, outcome=UNKNOWN), build_transfer(6, outcome=ERROR, sqlstate="40001"),
+        build_read([1], 35), build_read([1, 2], 31, is_on_primary=True), build_stream([2, 3]),
+        build_stream([2, 3], confirmed_lsn=200), build_stream([4], requested_lsn=300),
+        build_stream([], **INVALIDATION), LevelCheck(checkpoint_count=2, level="replica"),
+        Fault(name="full_disk:all", nodes=[0], start_time=50, end_time=70, is_disk_filled=True))
+    writer = HistoryWriter(tmp_path)
+    for operation in history.operations:
+        writer.append(operation)
+    assert load_history(tmp_path).operations == history.operations
+    assert find_violations(history) == []
+
+
+@pytest.mark.parametrize("guarantee, description, operations", [
+    ("no lost commit", "not in the final state", [build_final_state([1, 2, 3])]),
+    ("no phantom commit", "recorded None", [build_final_state([*IDS, 5])]),
+    ("no phantom commit", "error",
+     [build_final_state([*IDS, 5]), build_transfer(5, outcome=ERROR)]),
+    ("no phantom commit", "commit_time=None",
+     [build_final_state([*IDS, 5]), build_transfer(5, outcome=UNKNOWN, commit_time=None)]),
+    ("no lost update", "expected version", [build_final_state(accounts=build_accounts([1, 2, 4]))]),
+    ("no lost update", "conflicts", [build_read([1, 2], 25), build_read([1, 3], 35)]),
+    ("no dirty read", "transfer 2", [build_read([1, 2], 19.5)]),
+    ("no dirty read", "transfer 5", [build_transfer(5, outcome=ERROR), build_read([*IDS, 5], 55)]),
+    ("no dirty read", "transfer 5",
+     [build_transfer(5, outcome=UNKNOWN),
+      build_transfer(6, outcome=ERROR, accounts=build_accounts([*IDS, 5, 6])[:2])]),
+    ("no stale read", "precedes", [build_read([1], 25, is_on_primary=True)]),
+    ("no stale read", "precedes",
+     [build_read([1, 2], 20.5), build_read([1], 21.75, is_on_primary=True)]),
+    ("consistent snapshots", "part of a transfer",
+     [Read(accounts=build_accounts([1])[:1] + build_accounts([1, 2])[1:], end_time=30)]),
+    ("equal data", "different transfers", [build_final_state([1, 2, 3], start_time=99)]),
+    ("equal data", "different digests", [build_final_state(digests={"orders": "0"})]),
+    ("no phantom delivery", "final state", [build_stream([2, 3, 4, 5])]),
+    ("P1", "after version 2", [build_stream([2, 4])]),
+    ("P1", "omits", [build_stream([3, 4])]),
+    ("P1", "reorders", [build_stream([3, 2])]),
+    ("P1", "repeats", [build_stream([2, 2])]),
+    ("P1", "delivers the earlier", [build_stream([1, 2])]),
+    ("P1", "starts too early", [build_stream([2, 3], requested_lsn=200)]),
+    ("P1", "unconfirmed", [build_stream([2, 3]), build_stream([4], confirmed_lsn=200)]),
+    ("P1", "not the whole", [build_stream([], (*build_delivery(2)[:3], []))]),
+    ("P1", "also has LSN", [build_stream([2], (50, 201, *build_delivery(2)[2:]))]),
+    ("P1", "differs", [build_stream([2]), build_stream([], (50, 200, *build_delivery(3)[2:]))]),
+    ("P1", "after version 0", [Creation(slot="search", end_time=16, accounts=build_accounts([])),
+                               build_stream([2], slot="search")]),
+    ("P2", "inside", [build_stream([2], sqlstate="55000", message="", is_inside_transaction=True)]),
+    ("P2", "without a cause", [build_stream([], **INVALIDATION)]),
+    ("no lost slot", "did not find", [build_stream([], sqlstate="42704", is_on_primary=True)]),
+    ("P4", "failed", [Creation(slot="search", outcome=ERROR), Listing(slots=["search"])]),
+    ("P4", "dropped", [Drop(slot="orders", end_time=70),
+                       Listing(slots=["orders"], start_time=71, is_on_primary=True)]),
+    ("P4", "two checkpoints", [LevelCheck(checkpoint_count=3, level="replica")]),
+    ("P4", "ends with", [build_final_state(slots=["orders"])]),
+    ("P4", "ends with", [build_final_state(level="logical")]),
+    ("clear errors", "XX000", [build_stream([2], sqlstate="XX000")]),
+    ("clear errors", "53100", [build_transfer(5, outcome=ERROR, sqlstate="53100")]),
+])
+def test_violation_is_detected(guarantee, description, operations):
+    violations = find_violations(build_history(*operations))
+    assert any(each.guarantee == guarantee and description in each.description
+               for each in violations), violations

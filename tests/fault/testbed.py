@@ -1,0 +1,157 @@
+"""Four nodes on one machine, each with its own network namespace, wall clock and file system."""
+
+import contextlib
+import ctypes
+import http.client
+import json
+import mmap
+import re
+import shutil
+import subprocess
+
+from bench.checker import Violation
+from bench.cluster import Cluster
+from bench.server import Server, parse_lsn
+from bench.system import run_command, wait_until
+from tests.fault.network import create_namespace
+
+MIB = 1 << 20
+# The open segment, and the one before it in which the redo LSN may lie.
+MAX_IDLE_WAL_SIZE = 34 * MIB
+
+
+class ProcessFaults(ctypes.Structure):
+    """Shared with preload.cc."""
+
+    _fields_ = [(name, ctypes.c_int64)
+                for name in ("clock_offset_seconds", "sync_delay_ms", "sync_errno")]
+
+
+class Node(Server):
+    """Moves the stopped `local_node` of a bench.cluster.Cluster to its own address and disk."""
+
+    def __init__(self, index, local_node):
+        self.index = index
+        self.address = f"192.0.2.{index + 1}"
+        super().__init__(local_node.name, local_node.dsn.replace("127.0.0.1", self.address))
+        self.disk = local_node.directory.with_suffix(".disk")
+        self.directory = self.disk / "data"
+        self.process = None
+        # Set by a bit flip, which the node may detect at any later time.
+        self.may_be_corrupt = False
+        self._local_node = local_node
+        self._configuration_path = self.disk.with_suffix(".toml")
+        self._fault_path = self.disk.with_suffix(".faults")
+        self._fault_path.write_bytes(bytes(ProcessFaults()))
+        with self._fault_path.open("r+b") as file:
+            self.faults = ProcessFaults.from_buffer(mmap.mmap(file.fileno(), 0))
+        base_port = local_node.cluster.base_port
+        text = re.sub(r"127\.0\.0\.1:(\d+)",
+                      lambda match: f"192.0.2.{(int(match[1]) - base_port) % 6 + 1}:{match[1]}",
+                      self._configuration_path.read_text())
+        self._configuration_path.write_text(
+            re.sub(r"(?m)^data_directory = .*", f"data_directory = '{self.directory}'", text))
+
+    def start(self):
+        binary = self._local_node.cluster.binary
+        with self._local_node.log_path.open("a") as log:
+            self.process = subprocess.Popen(
+                ["nsenter", f"--net=/run/netns/{self.name}", "env",
+                 f"LD_PRELOAD={binary.with_name('libfault_preload.so')}",
+                 f"WALSHIFT_FAULT_FILE={self._fault_path}",
+                 binary, "serve", "--config", self._configuration_path], stdout=log, stderr=log)
+
+    def wait_for_exit(self, timeout=60):
+        """Returns the status of an exit that the caller has caused."""
+        status = self.process.wait(timeout)
+        self.process = None
+        return status
+
+    def check_process(self):
+        """Raises Violation after an unexpected exit. Restarts a node that found corruption."""
+        if self.process and self.process.poll() is not None:
+            log_tail = self._local_node.read_log()[-1500:]
+            if not (self.may_be_corrupt and "corrupt" in log_tail.lower()):
+                raise Violation(f"{self.name} exited with {self.process.returncode}:\n{log_tail}")
+            self.start()
+
+    def get_status(self):
+        port = int(self._local_node.http_address.rpartition(":")[2])
+        try:
+            with contextlib.closing(http.client.HTTPConnection(self.address, port, 2)) as client:
+                client.request("GET", "/status")
+                return json.load(client.getresponse())
+        except (OSError, http.client.HTTPException):
+            return {"role": "down", "upstream": None}
+
+    def has_removed_old_wal(self):
+        self.execute("CHECKPOINT")
+        status = self.get_status()
+        file_size = sum(path.stat().st_size for path in self.directory.glob("wal/*.wal"))
+        retained_size = parse_lsn(status["flush_lsn"]) - parse_lsn(status["oldest_lsn"])
+        return max(file_size, retained_size) <= MAX_IDLE_WAL_SIZE
+
+
+def kill_nodes(nodes):
+    running_nodes = [node for node in nodes if node.process]
+    for node in running_nodes:
+        node.process.kill()
+    for node in running_nodes:
+        node.wait_for_exit()
+
+
+def wait_for_roles(nodes):
+    """Waits until all nodes answer. Returns them as primary, standby, upstream and cascading.
+
+    While no standby streams from another, the three standbys are in the order of `nodes`.
+    """
+    statuses = {}
+
+    def sort_nodes():
+        for node in nodes:
+            node.check_process()
+            statuses[node] = node.get_status()
+        if sorted(each["role"] for each in statuses.values()) != ["primary"] + ["standby"] * 3:
+            return None
+        primary = next(node for node in nodes if statuses[node]["role"] == "primary")
+        upstreams = [each["upstream"] for each in statuses.values()]
+        return sorted(nodes, key=lambda node: (
+            node is not primary, statuses[node]["upstream"] != primary.name,
+            node.name in upstreams))
+
+    try:
+        return wait_until(sort_nodes, "a primary and three standbys", 120)
+    except TimeoutError as error:
+        raise Violation(f"{error}: {statuses}") from None
+
+
+@contextlib.contextmanager
+def mount_file_system(directory, size):
+    image = directory.with_suffix(".image")
+    run_command("mkfs.ext4", "-q", "-m", 0, "-b", 4096, image, f"{size // MIB}M")
+    run_command("mount", "-o", "loop", image, directory)
+    try:
+        yield
+    finally:
+        run_command("umount", "--lazy", directory)
+
+
+@contextlib.contextmanager
+def start_nodes(binary, directory, settings=None, disk_size=None):
+    """Yields four running nodes. Without `disk_size`, they share the file system of `directory`."""
+    binary.with_name("libfault_preload.so").stat()  # The loader would only warn of its absence.
+    with Cluster(binary, directory, base_port=5440, settings=settings) as cluster:
+        pass
+    nodes = [Node(index, local_node) for index, local_node in enumerate(cluster.nodes)]
+    with contextlib.ExitStack() as stack:
+        for node, local_node in zip(nodes, cluster.nodes):
+            stack.enter_context(create_namespace(node.name, node.address))
+            node.disk.mkdir()
+            if disk_size:
+                stack.enter_context(mount_file_system(node.disk, disk_size))
+            shutil.move(local_node.directory, node.directory)
+        stack.callback(kill_nodes, nodes)
+        for node in nodes:
+            node.start()
+        wait_for_roles(nodes)
+        yield nodes

@@ -1,0 +1,110 @@
+"""One cluster under the history workload and the order load, from its start to the check."""
+
+import collections
+import contextlib
+import random
+import time
+
+from bench.checker import Violation
+from bench.program import print_progress
+from bench.system import create_directory, run_command, wait_until
+from bench.workload import load_schema
+from tests.fault.checker import count_operations, find_violations
+from tests.fault.faults import DISK_FILLING_KINDS, DISK_REPLACING_KINDS, FAULTS, ROLES
+from tests.fault.history import Fault, load_history
+from tests.fault.order_load import PARCEL_COUNT, OrderLoad
+from tests.fault.testbed import start_nodes, wait_for_roles
+from tests.fault.workload import Workload
+
+EXAMPLES_PER_GUARANTEE = 3
+
+
+def check_history(history):
+    """Prints the operation counts. Raises Violation."""
+    print_progress("; ".join(f"{name}: {count}"
+                             for name, count in sorted(count_operations(history).items())))
+    if violations := find_violations(history):
+        counts, examples = collections.Counter(), []
+        for guarantee, description in violations:
+            counts[guarantee] += 1
+            if counts[guarantee] <= EXAMPLES_PER_GUARANTEE:
+                examples.append(f"{guarantee}: {description}")
+        raise Violation("\n".join([f"violations: {dict(counts)}", *examples]))
+    print_progress("The history satisfies all guarantees.")
+
+
+class Trial:
+    def __init__(self, nodes, workload, order_load, seed, recovery_timeout):
+        self.nodes = nodes
+        self.workload = workload
+        self.order_load = order_load
+        self.recovery_timeout = recovery_timeout
+        self.random = random.Random(seed)
+        self.history = None  # Set when the trial has passed its check.
+        self._seeds = random.Random(seed)
+
+    def run_fault(self, name, seconds):
+        """Holds the fault KIND:TARGET for `seconds`, heals it and waits for all clients."""
+        # The number of values that a fault draws depends on timing, and must not affect the next.
+        self.random.seed(self._seeds.random())
+        kind, target = name.split(":")
+        roles = dict(zip(ROLES, wait_for_roles(self.nodes)))
+        targets = ([roles[target]] if target in roles
+                   else self.random.sample(self.nodes, 2) if target == "two" else self.nodes)
+        fault = Fault(name=name, nodes=[node.index for node in targets],
+                      start_time=time.monotonic(), is_disk_replaced=kind in DISK_REPLACING_KINDS,
+                      is_disk_filled=kind in DISK_FILLING_KINDS)
+        print_progress(f"{name} on {targets} for {seconds:.1f} s at "
+                       f"{time.strftime('%T', time.gmtime())} (monotonic {fault.start_time:.2f})")
+        with FAULTS[kind][0](self, targets):
+            time.sleep(seconds)
+        if fault.is_disk_replaced:
+            wait_for_roles(self.nodes)
+        recovery_seconds = self.wait_for_clients(self.recovery_timeout)
+        print_progress(f"{name} healed; all clients resumed in {recovery_seconds:.2f} s")
+        fault.end_time = time.monotonic()
+        self.workload.history.append(fault)
+        return fault
+
+    def wait_until(self, condition, description, timeout=60):
+        def check_condition():
+            for node in self.nodes:
+                node.check_process()
+            return condition()
+
+        wait_until(check_condition, description, timeout)
+
+    def wait_for_clients(self, timeout):
+        """Waits for a commit, and a creation and a delivery on each node. Returns the seconds."""
+        start_time = time.monotonic()
+        try:
+            self.wait_until(lambda: not self.workload.find_stalled_clients(start_time), "clients",
+                            timeout)
+        except TimeoutError:
+            raise Violation(f"no {self.workload.find_stalled_clients(start_time)} in {timeout} s: "
+                            f"{[node.get_status() for node in self.nodes]}") from None
+        return time.monotonic() - start_time
+
+
+@contextlib.contextmanager
+def run_trial(options, seed, consumer_count=0, **node_options):
+    """Yields a Trial, and then checks its history, the nodes' WAL and what they retain."""
+    with (create_directory("walshift-faults-") as directory,
+          start_nodes(options.binary.resolve(), directory, **node_options) as nodes):
+        dsns = [node.dsn for node in nodes]
+        if options.sessions:
+            load_schema(wait_for_roles(nodes)[0], PARCEL_COUNT)
+        with Workload(dsns, directory, consumer_count) as workload:
+            with OrderLoad(dsns, directory, options.sessions, options.rate) as order_load:
+                trial = Trial(nodes, workload, order_load, seed, options.recovery_timeout)
+                trial.wait_for_clients(120)
+                yield trial
+            workload.finish()
+        for node in nodes:
+            trial.wait_until(node.has_removed_old_wal, f"{node.name} to remove its old WAL")
+            if not node.may_be_corrupt:
+                run_command(options.binary, "wal", "verify", node.directory)
+        history = load_history(directory)
+        check_history(history)
+        print_progress(f"Order commits: {len(order_load.read_commits())}")
+        trial.history = history

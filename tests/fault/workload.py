@@ -1,0 +1,157 @@
+"""Runs the recording clients against any cluster, given a connection string for each node."""
+
+import gc
+import math
+import multiprocessing
+import time
+from concurrent import futures
+
+from bench.checker import Violation
+from bench.server import parse_lsn
+from bench.system import wait_until
+from tests.fault import slot_clients, table_clients
+from tests.fault.history import HistoryWriter
+from tests.fault.session import RETRY_INTERVAL, Session, ignore_database_errors
+
+WRITERS_PER_NODE = 6
+READERS_PER_NODE = 4
+STOP_TIMEOUT = 120
+
+
+class Workload:
+    """As a context manager, creates the tables, starts the clients and finally kills them.
+
+    With `consumer_count` 0, short-lived consumers keep switching the mode. Otherwise that many
+    consumers keep their slots from start to end.
+    """
+
+    def __init__(self, dsns, output_directory, consumer_count=0):
+        self.dsns = dsns
+        self.output_directory = output_directory
+        self.history = HistoryWriter(output_directory)
+        self._consumer_names = [f"continuous{index}" for index in range(consumer_count)]
+        self._slots = [slot_clients.SLOT_PREFIX + name for name in self._consumer_names]
+        self._progress = {kind: multiprocessing.RawArray("d", len(dsns))
+                          for kind in ["commit", "creation", "delivery", "disk full", *self._slots]}
+        self._stop_times = {group: multiprocessing.RawValue("d", math.inf)
+                            for group in ("consumers", "writers")}
+        self._processes = {group: [] for group in self._stop_times}
+
+    def __enter__(self):
+        with self.connect_to_primary() as session:
+            session.execute(table_clients.SCHEMA)
+        self._wait_for_replay()
+        for node in range(len(self.dsns)):
+            self._start_process("writers", Workload._run_table_clients, node)
+        for index, name in enumerate(self._consumer_names):
+            self._start_process("consumers", slot_clients.run_continuous_consumer,
+                                index % len(self.dsns), name)
+        if not self._consumer_names:
+            self._start_process("consumers", slot_clients.switch_modes)
+        return self
+
+    def __exit__(self, *exception):
+        for process in sum(self._processes.values(), []):
+            process.kill()
+            process.join()
+
+    def connect_to_primary(self):
+        def try_nodes():
+            for node in range(len(self.dsns)):
+                with ignore_database_errors():
+                    if (session := Session(self, node)).is_on_primary():
+                        return session
+
+        return wait_until(try_nodes, "a primary")
+
+    def get_stop_time(self, group):
+        return self._stop_times[group].value
+
+    def is_stopping(self, group):
+        return self.get_stop_time(group) < math.inf
+
+    def report_progress(self, kind, node, request_time):
+        if times := self._progress.get(kind):
+            times[node] = max(times[node], request_time)
+
+    def has_progressed(self, kind, start_time):
+        """Whether a request that began after `start_time` had the result `kind` on any node."""
+        return max(self._progress[kind]) > start_time
+
+    def find_stalled_clients(self, start_time):
+        """Names the clients without a successful request that began after `start_time`."""
+        self._check_processes()
+        stalled = [kind for kind in ["commit", *self._slots]
+                   if not self.has_progressed(kind, start_time)]
+        return stalled + [f"{kind} on node {node}"
+                          for kind in ([] if self._slots else ["creation", "delivery"])
+                          for node, request_time in enumerate(self._progress[kind])
+                          if request_time <= start_time]
+
+    def finish(self):
+        """Drains the consumers, stops the writers and records the final state of each node."""
+        for group, processes in self._processes.items():
+            self._stop_times[group].value = time.monotonic()
+            wait_until(lambda: not any(process.is_alive() for process in processes),
+                       f"the {group} to finish", STOP_TIMEOUT)
+        self._check_processes()
+        self._wait_for_replay()
+        self._run_on_each_node(slot_clients.drop_remaining_slots)
+        with self.connect_to_primary() as session:
+            slot_clients.check_level(session)
+        self._wait_for_replay()
+        self._run_on_each_node(table_clients.read_final_state)
+
+    def run_on_node(self, node, function):
+        """Calls `function` with a new session until it raises no database error."""
+        def try_function():
+            with ignore_database_errors(), Session(self, node) as session:
+                function(session)
+                return True
+
+        wait_until(try_function, f"{function.__name__} on node {node}", STOP_TIMEOUT)
+
+    def _run_on_each_node(self, function):
+        for node in range(len(self.dsns)):
+            self.run_on_node(node, function)
+
+    def _wait_for_replay(self):
+        with self.connect_to_primary() as primary:
+            lsn = parse_lsn(primary.fetch_value("SELECT pg_current_wal_lsn()"))
+
+        def wait_for_lsn(session):
+            wait_until(lambda: session.is_on_primary() or lsn <= parse_lsn(session.fetch_value(
+                "SELECT pg_last_wal_replay_lsn()")), f"replay on node {session.node}", STOP_TIMEOUT)
+
+        self._run_on_each_node(wait_for_lsn)
+
+    def _check_processes(self):
+        for group, processes in self._processes.items():
+            if any(process.exitcode for process in processes):
+                raise Violation(f"a process of the {group} failed; see its traceback")
+
+    def _start_process(self, group, function, *arguments):
+        def run_process():
+            # A full collection of a long stream's deliveries would look like a server's delay.
+            gc.set_threshold(700, 10, 10**9)
+            self.history = HistoryWriter(self.output_directory)
+            function(self, *arguments)
+
+        process = multiprocessing.get_context("fork").Process(target=run_process)
+        process.start()
+        self._processes[group].append(process)
+
+    def _run_table_clients(self, node):
+        def repeat_request(function, *arguments):
+            while not self.is_stopping("writers"):
+                with ignore_database_errors(), Session(self, node) as session:
+                    while not self.is_stopping("writers"):
+                        function(self, session, *arguments)
+                time.sleep(RETRY_INTERVAL)
+
+        clients = [(table_clients.write_transfer, node * WRITERS_PER_NODE + index)
+                   for index in range(WRITERS_PER_NODE)]
+        clients += [(table_clients.read_snapshot,)] * READERS_PER_NODE
+        clients.append((table_clients.write_padding,))
+        with futures.ThreadPoolExecutor(len(clients)) as executor:
+            list(executor.map(lambda client: repeat_request(*client), clients))
