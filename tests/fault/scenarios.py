@@ -122,13 +122,15 @@ def open_stuck_consumers(trial, name):
                 received_size += (size := connection.get_copy_data(1)[0])
                 if size < 0 or not (size or select.select([connection.socket], [], [], 60)[0]):
                     raise Violation("a stream without confirmations has stopped")
-                connection.consume_input()
+                if not size:
+                    connection.consume_input()
         yield
 
 
 def run_stuck_consumers(options):
     """Commits, switches over and shuts down while consumers never read or never confirm."""
-    with run_trial(options, options.seed, consumer_count=4) as trial:
+    with run_trial(options, options.seed, consumer_count=4,
+                   settings={"wal_sender_timeout": 0}) as trial:
         for index, name in enumerate(["switchover:standby", "stop:all"]):
             with open_stuck_consumers(trial, f"history_stuck{index}"):
                 trial.wait_for_clients(options.recovery_timeout)
