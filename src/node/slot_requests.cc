@@ -60,6 +60,9 @@ std::shared_ptr<SlotService::PendingResult> SlotService::submit_command(Scope sc
         }
       });
   event_snapshot_.reset();
+  if (scope == Scope::kLocal) {
+    remove_unused_counters();
+  }
   state_changed_.notify_all();
   return pending;
 }
@@ -200,7 +203,8 @@ void SlotService::end_session(int32_t process_id) {
   }
 }
 
-std::vector<slot::Slot> SlotService::list_slots() const {
+std::vector<slot::Slot> SlotService::list_slots() {
+  wait_for_current_state();
   std::vector<slot::Slot> slots;
   const std::lock_guard lock(mutex_);
   for (const Scope scope : {Scope::kLocal, Scope::kCluster}) {
@@ -211,6 +215,14 @@ std::vector<slot::Slot> SlotService::list_slots() const {
     }
   }
   return slots;
+}
+
+SlotStatistics SlotService::get_statistics(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = counters_.find(name);
+  return entry == counters_.end()
+             ? SlotStatistics()
+             : SlotStatistics{entry->second->transaction_count, entry->second->byte_count};
 }
 
 slot::Slot SlotService::get_slot(const std::string& name) {
@@ -241,6 +253,8 @@ SlotService::Acquisition::Acquisition(SlotService& service, int32_t process_id,
     }
   } while (service_.wait_for_release(pending->result, false));
   slot_ = slot::unwrap_result(pending->result);
+  const std::lock_guard lock(service_.mutex_);
+  counters_ = service_.counters_.try_emplace(name, std::make_shared<Counters>()).first->second;
 }
 
 SlotService::Acquisition::~Acquisition() {

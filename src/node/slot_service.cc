@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "node/disk_space.h"
 #include "transaction/database.h"
 #include "wal/wal.h"
 
@@ -18,10 +19,6 @@ constexpr Duration kCheckpointWaitTimeout = 5s;
 
 // How long a peer may be unreachable before its sessions lose their slots.
 constexpr Duration kRevocationTimeout = 1s;
-
-// Slots are invalidated to keep this much of the disk free: a fraction of it, up to a maximum.
-constexpr uint64_t kDiskReserveDivisor = 10;
-constexpr uint64_t kMaxDiskReserve = uint64_t{1} << 30;
 
 // Invalidating a slot that lags less than this would free next to nothing.
 constexpr uint64_t kMinimumReclaimableSize = uint64_t{32} << 20;
@@ -87,7 +84,13 @@ void SlotService::start() {
 void SlotService::stop() { maintenance_thread_ = {}; }
 
 void SlotService::apply_record(const wal::Record& record) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
+  applying_lsn_ = record.end_lsn;
+  lock.unlock();
+  // A slot that starts at this record takes the snapshot at exactly its end.
+  database_.publish(record.end_lsn);
+  lock.lock();
+  applying_lsn_ = kMaxLsn;
   event_snapshot_ = database_.get_snapshot();
   if (record.type == wal::RecordType::kTermStart) {
     state_machine_.apply_term_start(wal::decode_term_start(record.payload), record.end_lsn);
@@ -97,11 +100,34 @@ void SlotService::apply_record(const wal::Record& record) {
     log_info("effective_wal_level is {} from LSN {}", get_effective_wal_level(),
              format_lsn(record.end_lsn));
   } else {
+    const slot::SlotSet::Map& slots =
+        state_machine_.get_slot_set(slot::Scope::kCluster).get_slots();
+    const size_t previous_slot_count = slots.size();
     state_machine_.apply_slot_record(record.payload, record.end_lsn);
+    if (slots.size() < previous_slot_count) {
+      remove_unused_counters();
+    }
   }
   event_snapshot_.reset();
   ++version_;
   state_changed_.notify_all();
+}
+
+void SlotService::wait_for_current_state() {
+  const runtime::Watermark& applied_watermark = database_.get_applied_watermark();
+  if (replicator_.has_lease()) {
+    applied_watermark.wait_for(replicator_.get_commit_watermark().get_lsn());
+  }
+  const Lsn applied_lsn = applied_watermark.get_lsn();
+  std::unique_lock lock(mutex_);
+  state_changed_.wait_until(lock, [&] { return applying_lsn_ > applied_lsn; });
+}
+
+void SlotService::remove_unused_counters() {
+  std::erase_if(counters_, [this](const auto& entry) {
+    return state_machine_.get_slot_set(slot::Scope::kCluster).find_slot(entry.first) == nullptr &&
+           state_machine_.get_slot_set(slot::Scope::kLocal).find_slot(entry.first) == nullptr;
+  });
 }
 
 void SlotService::on_leadership_changed(const replication::Leadership& leadership) {
@@ -155,11 +181,10 @@ slot::Limits SlotService::compute_limits() {
     limits.minimum_restart_lsn =
         subtract_saturating(applied_lsn, *options_.limits.max_wal_keep_size);
   }
-  const auto space = std::filesystem::space(options_.directory);
-  const uint64_t disk_reserve = std::min(kMaxDiskReserve, space.capacity / kDiskReserveDivisor);
-  if (space.available < disk_reserve) {
+  if (const DiskSpace space = get_disk_space(options_.directory);
+      space.available_size < space.reserve_size) {
     const Lsn required_lsn =
-        wal_.get_retention().get_oldest_lsn() + (disk_reserve - space.available);
+        wal_.get_retention().get_oldest_lsn() + (space.reserve_size - space.available_size);
     limits.minimum_restart_lsn =
         std::max(limits.minimum_restart_lsn,
                  std::min(required_lsn, subtract_saturating(applied_lsn, kMinimumReclaimableSize)));

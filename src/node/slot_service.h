@@ -53,9 +53,20 @@ struct SlotCreation {
   std::function<void(const transaction::SnapshotPtr&)> before_persist;
 };
 
+// What this node has decoded for a slot since the node started.
+struct SlotStatistics {
+  int64_t transaction_count = 0;
+  int64_t byte_count = 0;
+};
+
 // Runs the slot state machine against the real WAL, peers and clock, and gives sessions a blocking
 // interface to it. Thread-safe. The constructor's references must outlive the service.
 class SlotService final : private slot::Environment {
+  struct Counters {
+    std::atomic<int64_t> transaction_count = 0;
+    std::atomic<int64_t> byte_count = 0;
+  };
+
  public:
   // The exclusive, cluster-wide right to consume a slot. Not thread-safe.
   class Acquisition {
@@ -80,6 +91,11 @@ class SlotService final : private slot::Environment {
     // Like `advance`, and returns once the positions are durable.
     void advance_durably(Lsn restart_lsn, Lsn confirmed_lsn);
 
+    void count_transaction(size_t size) {
+      ++counters_->transaction_count;
+      counters_->byte_count += static_cast<int64_t>(size);
+    }
+
    private:
     slot::Command make_command(slot::Operation operation) const;
 
@@ -87,6 +103,7 @@ class SlotService final : private slot::Environment {
     const slot::SessionId session_;
     slot::Slot slot_;
     uint64_t checked_version_ = 0;
+    std::shared_ptr<Counters> counters_;
   };
 
   // Retains all existing WAL until `start`.
@@ -98,8 +115,8 @@ class SlotService final : private slot::Environment {
   void start();
   void stop();
 
-  // For the applier: call it for each term-start, status and slot record, after
-  // Database::publish(record.end_lsn) and before any later publish.
+  // For the applier: publishes the database at the end of a term-start, status or slot record, and
+  // applies that record.
   void apply_record(const wal::Record& record);
 
   // The replicator's callbacks.
@@ -120,9 +137,15 @@ class SlotService final : private slot::Environment {
   bool is_rich() const { return is_rich_; }
   std::string_view get_effective_wal_level() const { return is_rich_ ? "logical" : "replica"; }
 
-  // Omit slots whose creation has not finished.
-  std::vector<slot::Slot> list_slots() const;
-  slot::Slot get_slot(const std::string& name);  // Blocks. Throws 42704.
+  // Blocks until the level and the slots are as recent as a new snapshot would be. On the primary,
+  // that includes every change that any node has acknowledged.
+  void wait_for_current_state();
+
+  // Both block, and omit slots whose creation has not finished.
+  std::vector<slot::Slot> list_slots();
+  slot::Slot get_slot(const std::string& name);  // Throws 42704.
+
+  SlotStatistics get_statistics(const std::string& name) const;
 
   const SlotLimits& get_limits() const { return options_.limits; }
 
@@ -159,6 +182,7 @@ class SlotService final : private slot::Environment {
   bool wait_for_primary(TimePoint deadline);
   void run_maintenance();
   slot::Limits compute_limits();
+  void remove_unused_counters();
   void save_local_slots();
 
   const SlotServiceOptions options_;
@@ -174,6 +198,8 @@ class SlotService final : private slot::Environment {
   mutable std::mutex mutex_;
   slot::StateMachine state_machine_;
   transaction::SnapshotPtr event_snapshot_;  // Where a slot that starts in this event starts.
+  Lsn applying_lsn_ = kMaxLsn;  // The end of a record that may be published but is not applied.
+  std::map<std::string, std::shared_ptr<Counters>> counters_;
   runtime::WaitQueue state_changed_;
   std::set<int32_t> temporary_slot_owners_;
   std::map<NodeId, TimePoint> unreachable_since_;

@@ -94,6 +94,7 @@ void Session::publish_query(std::string_view text) {
 SettingValue Session::get_setting_value(Setting setting) const {
   switch (setting) {
     case Setting::kEffectiveWalLevel:
+      get_node().get_slot_service().wait_for_current_state();
       return parse_setting_value(setting, get_node().get_effective_wal_level());
     case Setting::kInHotStandby:
       return parse_setting_value(setting, status_.primary_term == 0 ? "on" : "off");

@@ -3,7 +3,7 @@
 import pytest
 from slot_support import (CREATE_SLOT, DROP_SLOT, PEEK_CHANGES, both_scopes, capture_sql_state,
                           check_lean_mode_and_wal_removal, connect_with_scope, create_slot,
-                          get_slot_column, list_slots)
+                          get_slot_column, hold_injection_point, list_slots)
 
 from bench.server import format_lsn, parse_lsn
 from bench.system import wait_until
@@ -150,6 +150,38 @@ def test_invalidated_slot_holds_neither_wal_nor_rich_mode(start_cluster, scope, 
                            " FROM pg_replication_slots") == [("lost", reason, None)]
     assert capture_sql_state(primary, PEEK_CHANGES, ["orders"]) == "55000"
     check_lean_mode_and_wal_removal(cluster)
+
+
+def test_filling_disk_invalidates_only_the_slot_that_retains_old_wal(node):
+    node.execute("CREATE TABLE documents (body text)")
+    create_slot(node, "abandoned")
+    node.execute("INSERT INTO documents VALUES (repeat('x', 34000000))")
+    create_slot(node, "current")
+    with hold_injection_point(node, "disk_full"):
+        wait_until(lambda: get_slot_column(node, "abandoned", "wal_status") == "lost")
+    assert get_slot_column(node, "current", "wal_status") == "reserved"
+
+
+def test_primary_shows_a_drop_that_a_standby_has_acknowledged(cluster):
+    primary, standby = cluster.get_primary(), cluster.get_cascading_standby()
+    create_slot(primary, "orders")
+    with hold_injection_point(primary, "replay_before_slot"):
+        standby.execute(DROP_SLOT, ["orders"])
+        with primary.connect(options="-c statement_timeout=100") as connection:
+            assert capture_sql_state(connection, "TABLE pg_replication_slots") == "57014"
+    assert not list_slots(primary)
+
+
+@both_scopes
+def test_statistics_restart_with_a_reused_name(node, scope):
+    node.execute(CREATE_TABLE)
+    for item_id in range(2):
+        create_slot(node, "orders", scope)
+        insert_items(node, item_id)
+        peek_item_ids(node, "orders")
+        assert node.execute("SELECT total_txns, total_bytes > 0"
+                            " FROM pg_stat_replication_slots") == [(1, True)]
+        node.execute(DROP_SLOT, ["orders"])
 
 
 def test_thousand_slots_exist_at_once(node):

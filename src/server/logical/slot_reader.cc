@@ -39,6 +39,9 @@ std::optional<wal::RecordType> SlotReader::decode_next_record(Lsn limit_lsn) {
   const auto record = read_slot_record(acquisition_, wal_reader_, limit_lsn);
   if (record && record->end_lsn > start_lsn_) {
     decoder_.decode_record(*record);
+    if (record->type == wal::RecordType::kRichTransaction) {
+      acquisition_.count_transaction(record->payload.size());
+    }
   }
   return record ? std::optional(record->type) : std::nullopt;
 }

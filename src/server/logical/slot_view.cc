@@ -65,6 +65,20 @@ sql::VirtualRows read_slot_rows(sql::SessionContext& context) {
   return rows;
 }
 
+// Decoding neither spills nor streams transactions in progress, so those counters are zero.
+sql::VirtualRows read_statistics_rows(sql::SessionContext& context) {
+  node::SlotService& service = get_session(context).get_node().get_slot_service();
+  const Value zero = Value::from_integer(0);
+  sql::VirtualRows rows;
+  for (const slot::Slot& slot : service.list_slots()) {
+    const node::SlotStatistics statistics = service.get_statistics(slot.name);
+    rows.push_back({Value::from_text(slot.name), zero, zero, zero, zero, zero, zero,
+                    Value::from_integer(statistics.transaction_count),
+                    Value::from_integer(statistics.byte_count), Value()});
+  }
+  return rows;
+}
+
 }  // namespace
 
 void register_slot_view(sql::VirtualTableRegistry& registry) {
@@ -93,6 +107,20 @@ void register_slot_view(sql::VirtualTableRegistry& registry) {
                   {"synced", types::kBool},
                   {"slotsync_skip_reason", types::kText}},
       .read_rows = read_slot_rows,
+  });
+  registry.add_table({
+      .name = "pg_stat_replication_slots",
+      .columns = {{"slot_name", types::kText},
+                  {"spill_txns", types::kInt8},
+                  {"spill_count", types::kInt8},
+                  {"spill_bytes", types::kInt8},
+                  {"stream_txns", types::kInt8},
+                  {"stream_count", types::kInt8},
+                  {"stream_bytes", types::kInt8},
+                  {"total_txns", types::kInt8},
+                  {"total_bytes", types::kInt8},
+                  {"stats_reset", types::kTimestamptz}},
+      .read_rows = read_statistics_rows,
   });
 }
 
