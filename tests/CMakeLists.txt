@@ -24,7 +24,4 @@ if(simulation_sources)
   target_sources(simulation_test PRIVATE unit/consensus/simulated_cluster.cc)
 endif()
 
-# The fault tests load this library into the walshift program next to it.
-add_library(fault_preload MODULE fault/preload.cc)
-set_target_properties(fault_preload PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
-add_dependencies(walshift fault_preload)
+add_subdirectory(fault)

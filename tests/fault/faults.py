@@ -192,8 +192,8 @@ def flip_bits(trial, targets, patterns):
         node.may_be_corrupt = True
         yield
     # Undetected corruption would accumulate until no node has an intact copy.
-    wait_for_roles(trial.nodes)
-    trial.workload.run_on_node(node.index, compute_digests)
+    trial.wait_until(lambda: trial.workload.try_on_node(node.index, compute_digests),
+                     f"a scan of all tables on {node.name}", 120)
 
 
 @contextlib.contextmanager

@@ -102,18 +102,17 @@ class Workload:
         self._wait_for_replay()
         self._run_on_each_node(table_clients.read_final_state)
 
-    def run_on_node(self, node, function):
-        """Calls `function` with a new session until it raises no database error."""
-        def try_function():
-            with ignore_database_errors(), Session(self, node) as session:
-                function(session)
-                return True
-
-        wait_until(try_function, f"{function.__name__} on node {node}", STOP_TIMEOUT)
+    def try_on_node(self, node, function):
+        """Calls `function` with a new session. Returns False after a database error."""
+        with ignore_database_errors(), Session(self, node) as session:
+            function(session)
+            return True
+        return False
 
     def _run_on_each_node(self, function):
         for node in range(len(self.dsns)):
-            self.run_on_node(node, function)
+            wait_until(lambda: self.try_on_node(node, function),
+                       f"{function.__name__} on node {node}", STOP_TIMEOUT)
 
     def _wait_for_replay(self):
         with self.connect_to_primary() as primary:
