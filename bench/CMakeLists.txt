@@ -1,0 +1,4 @@
+add_executable(ceiling_server ceiling_server.cc)
+target_link_libraries(ceiling_server PRIVATE protocol)
+target_precompile_headers(ceiling_server REUSE_FROM common)
+set_target_properties(ceiling_server PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
