@@ -21,26 +21,24 @@ class QueryCursor final : public Cursor {
     size_t variable_count;
     VariableRange outputs;
     bool locks_rows;
+    bool reads_tables;
   };
 
   QueryCursor(Source source, types::Row parameters, SessionContext& session)
       : source_(std::move(source)),
         transaction_(session.get_transaction()),
-        view_(transaction_.get_view()),
+        view_(source_.reads_tables ? transaction_.prepare_read() : transaction_.get_view()),
         execution_(session, source_.subplans, source_.variable_count, std::move(parameters)),
         rows_(source_.root.open_stream(execution_)) {}
 
   bool fetch_row() override {
     // Other statements of the transaction can run between two fetches.
     const transaction::StatementView& view = transaction_.get_view();
-    if (view.snapshot != view_.snapshot || view.write_count != view_.write_count) {
+    if (view.snapshot != view_.snapshot || view.write_count != view_.write_count ||
+        view.dependency_lsn != view_.dependency_lsn) {
       transaction_.restore_view(view_);
     }
     const bool has_row = rows_.advance();
-    // The first read replaces the snapshot if it has to wait for an unconfirmed commit.
-    if (view.snapshot != view_.snapshot) {
-      view_ = view;
-    }
     if (source_.locks_rows) {
       transaction_.wait_for_dependencies();
     }
@@ -162,7 +160,8 @@ std::unique_ptr<Cursor> StatementPlan::open_cursor(const PlanPtr& self, types::R
     return modify_table(std::move(parameters), session);
   }
   return std::make_unique<QueryCursor>(
-      QueryCursor::Source{self, root_, subplans_, variable_count_, outputs_, locks_rows_},
+      QueryCursor::Source{self, root_, subplans_, variable_count_, outputs_, locks_rows_,
+                          !table_locks_.empty()},
       std::move(parameters), session);
 }
 
