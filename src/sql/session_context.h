@@ -27,7 +27,7 @@ enum class NoticeSeverity : uint8_t { kNotice, kWarning };
 // The session state behind currval() and lastval().
 struct SequenceValues {
   std::map<Oid, int64_t> current_values;
-  std::optional<int64_t> last_value;
+  Oid last_advanced_oid = kInvalidOid;
 };
 
 // What statements and SQL functions may ask of the client session. The server implements it.

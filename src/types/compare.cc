@@ -29,6 +29,15 @@ int compare_composites(const CompositeView& left, const CompositeView& right) {
 
 }  // namespace
 
+void check_comparable_type(Oid type) {
+  if (type == kJson || get_element_type(type) == kJson) {
+    throw Error(sql_state::kUndefinedFunction,
+                "could not identify an equality or ordering operator for type {}",
+                format_type(type))
+        .with_hint("Use jsonb instead of json.");
+  }
+}
+
 int compare_values(const Value& left, const Value& right, Oid type) {
   if (left.is_null() || right.is_null()) {
     return left.is_null() - right.is_null();

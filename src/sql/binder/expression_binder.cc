@@ -7,6 +7,7 @@
 
 #include "sql/binder/column_name.h"
 #include "sql/binder/record.h"
+#include "types/compare.h"
 
 namespace walshift::sql {
 namespace {
@@ -201,10 +202,12 @@ Expression bind_coalesce(const Node& node, Scope& scope) {
 }
 
 Expression bind_greatest_or_least(const Node& node, Scope& scope) {
-  return node["op"].get_string() == "IS_GREATEST"
-             ? bind_common_type_arguments(node["args"], ExpressionKind::kGreatest, "GREATEST",
-                                          scope)
-             : bind_common_type_arguments(node["args"], ExpressionKind::kLeast, "LEAST", scope);
+  Expression result =
+      node["op"].get_string() == "IS_GREATEST"
+          ? bind_common_type_arguments(node["args"], ExpressionKind::kGreatest, "GREATEST", scope)
+          : bind_common_type_arguments(node["args"], ExpressionKind::kLeast, "LEAST", scope);
+  types::check_comparable_type(result.type.oid);
+  return result;
 }
 
 std::vector<Expression> bind_array_elements(const Node& node, Scope& scope) {

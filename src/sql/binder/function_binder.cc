@@ -4,6 +4,7 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/grouping.h"
 #include "sql/binder/record.h"
+#include "types/compare.h"
 
 namespace walshift::sql {
 namespace {
@@ -141,9 +142,15 @@ bool is_volatile(const Expression& expression) {
                           .is_distinct = node["agg_distinct"].get_boolean(),
                           .filter = bind_clause(node["agg_filter"], {"FILTER"}, scope)};
   std::vector<Expression> inputs = aggregate.call.arguments;
+  if (aggregate.is_distinct) {
+    for (const Expression& input : inputs) {
+      types::check_comparable_type(input.type.oid);
+    }
+  }
   for (const Node& sort_by : node["agg_order"]) {
     SortKey& key = aggregate.order_by.emplace_back(bind_sort_direction(sort_by));
     key.expression = bind_typed_expression(sort_by["node"], scope);
+    types::check_comparable_type(key.expression.type.oid);
     const auto is_key = [&](const Expression& argument) {
       return are_expressions_equal(argument, key.expression) ||
              (argument.kind == ExpressionKind::kCast && !argument.is_explicit &&

@@ -3,6 +3,7 @@
 
 #include "sql/binder/grouping.h"
 #include "sql/binder/query_binder.h"
+#include "types/compare.h"
 
 namespace walshift::sql {
 namespace {
@@ -165,6 +166,18 @@ void bind_distinct(const Node& list, Scope& scope) {
   query.distinct_outputs.assign(keys.begin(), keys.end());
 }
 
+void check_key_types(const Query& query) {
+  for (const OutputSortKey& key : query.order_by) {
+    types::check_comparable_type(query.outputs[key.output_index].expression.type.oid);
+  }
+  for (const size_t index : query.distinct_outputs) {
+    types::check_comparable_type(query.outputs[index].expression.type.oid);
+  }
+  for (const GroupKey& key : query.group_keys) {
+    types::check_comparable_type(key.expression.type.oid);
+  }
+}
+
 // The FROM clause has already marked the locked tables.
 void check_locking_clauses(const Node& node, const Scope& scope) {
   const Query& query = *scope.query;
@@ -234,6 +247,7 @@ void check_locking_clauses(const Node& node, const Scope& scope) {
   bind_group_keys(node["groupClause"], scope);
   join_grouped_row_function(scope);
   bind_distinct(node["distinctClause"], scope);
+  check_key_types(query);
   if (node["limitOption"].get_string() == "LIMIT_OPTION_WITH_TIES") {
     throw_unsupported("FETCH ... WITH TIES");
   }

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/binder/query_binder.h"
+#include "types/compare.h"
 
 namespace walshift::sql {
 namespace {
@@ -36,6 +37,9 @@ void combine_operands(const Node& node, std::shared_ptr<Query> left, std::shared
     const std::array operands{&left->outputs[index].expression, &right->outputs[index].expression};
     query.outputs.push_back({make_constant(coerce_to_common_type(operands, operation, scope)),
                              left->outputs[index].name});
+    if (operation != "UNION" || !node["all"].get_boolean()) {
+      types::check_comparable_type(query.outputs.back().expression.type.oid);
+    }
   }
   query.visible_count = query.outputs.size();
   query.from = FromItem{.kind = FromKind::kSetOperation,

@@ -2,6 +2,7 @@
 
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/query_binder.h"
+#include "types/compare.h"
 
 namespace walshift::sql {
 namespace {
@@ -109,10 +110,12 @@ void bind_window_definition(const Node& definition, WindowCall& call, Scope& sco
   while (true) {
     for (const Node& expression : (*window)["partitionClause"]) {
       call.partition_by.push_back(bind_typed_expression(expression, scope));
+      types::check_comparable_type(call.partition_by.back().type.oid);
     }
     for (const Node& sort_by : (*window)["orderClause"]) {
       call.order_by.push_back(bind_sort_direction(sort_by));
       call.order_by.back().expression = bind_typed_expression(sort_by["node"], scope);
+      types::check_comparable_type(call.order_by.back().expression.type.oid);
     }
     const std::string& base_name = (*window)["refname"].get_string();
     if (base_name.empty()) {

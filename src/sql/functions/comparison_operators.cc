@@ -26,11 +26,14 @@ void add_comparison(FunctionRegistry& registry, const std::string& name) {
   add_family({kInt2, kInt4, kInt8}, compare_integers);
   add_family({kFloat4, kFloat8}, compare_arguments);
   add_family({kText, kName}, compare_arguments);
-  for (const Oid type :
-       {kBool, kBytea, kChar, kBpchar, kOid, kNumeric, kDate, kTime, kTimestamp, kTimestamptz,
-        kInterval, kUuid, kJsonb, kPgLsn, kXid8, kAnyArray, kRecord}) {
+  for (const Oid type : {kBool, kBytea, kChar, kBpchar, kOid, kNumeric, kDate, kTime, kTimestamp,
+                         kTimestamptz, kInterval, kUuid, kJsonb, kPgLsn, kXid8, kRecord}) {
     add_family({type}, compare_arguments);
   }
+  add_family({kAnyArray}, [compare_arguments](const FunctionCall& call) {
+    check_comparable_type(call.argument_types[0].oid);
+    return compare_arguments(call);
+  });
   if (name == "=" || name == "<>") {
     for (const Oid type : {kXid, kInt4}) {
       registry.add_scalar(name, {kXid, type}, kBool, [](const FunctionCall& call) {

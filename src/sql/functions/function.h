@@ -74,6 +74,8 @@ struct Function {
   // The last parameter has the element type and matches one or more arguments, or also none if it
   // has a default value. The implementation receives them as separate arguments.
   bool is_variadic = false;
+  // An untyped literal that matches kAny keeps the type unknown instead of becoming text.
+  bool accepts_unknown = false;
 
   std::function<types::Value(const FunctionCall&)> evaluate;
   std::function<RowGenerator(const FunctionCall&)> generate;

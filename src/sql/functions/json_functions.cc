@@ -16,13 +16,17 @@ using namespace types;
 using Members = std::vector<JsonMember>;
 
 // Returns `json` as `type`: json, jsonb or text.
-Value make_result(std::string_view json, Oid type) {
+Value make_result(std::string_view json, Oid type, bool keeps_leading_spaces = false) {
   const JsonKind kind = get_json_kind(json);
   if (type == kText && kind == JsonKind::kNull) {
     return {};
   }
-  return Value::from_text(type == kText && kind == JsonKind::kString ? decode_json_string(json)
-                                                                     : trim_spaces(json));
+  if (type == kText && kind == JsonKind::kString) {
+    return Value::from_text(decode_json_string(json));
+  }
+  return Value::from_text(keeps_leading_spaces
+                              ? std::string_view(json.begin(), trim_spaces(json).end())
+                              : trim_spaces(json));
 }
 
 // Returns the array index that `step` spells, counted from the end if it is negative.
@@ -58,7 +62,8 @@ Value extract_path(const FunctionCall& call, std::span<const Value> path) {
     }
     json = members[*index].json;
   }
-  return make_result(json, call.result_type.oid);
+  // PostgreSQL copies a top-level scalar from the start of the input.
+  return make_result(json, call.result_type.oid, path.empty() && !is_json_container(json));
 }
 
 Value extract_member(const FunctionCall& call) {

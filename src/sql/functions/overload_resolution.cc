@@ -212,7 +212,8 @@ ResolvedFunction instantiate_candidate(const Candidate& candidate, std::span<con
   for (const int source : candidate.argument_sources) {
     const Oid parameter = get_parameter(function, resolved.argument_types.size()).type;
     const Oid input = source == ResolvedFunction::kDefaultArgument ? kUnknown : inputs[source].oid;
-    const bool keeps_input_type = input != kUnknown && parameter == kAny;
+    const bool keeps_input_type =
+        parameter == kAny && (input != kUnknown || function.accepts_unknown);
     resolved.argument_types.emplace_back(keeps_input_type ? input
                                                           : substitute_type(candidate, parameter));
   }

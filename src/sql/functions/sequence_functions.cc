@@ -36,7 +36,7 @@ Value advance_sequence(const FunctionCall& call) {
   const int64_t value = call.session.get_transaction().advance_sequence(*sequence);
   SequenceValues& values = call.session.get_sequence_values();
   values.current_values[sequence->oid] = value;
-  values.last_value = value;
+  values.last_advanced_oid = sequence->oid;
   return Value::from_integer(value);
 }
 
@@ -61,11 +61,12 @@ Value get_current_value(const FunctionCall& call) {
 
 Value get_last_value(const FunctionCall& call) {
   const SequenceValues& values = call.session.get_sequence_values();
-  if (!values.last_value) {
+  const catalog::CatalogPtr catalog = call.session.get_transaction().get_catalog();
+  if (catalog->find_relation(values.last_advanced_oid).sequence == nullptr) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "lastval is not yet defined in this session");
   }
-  return Value::from_integer(*values.last_value);
+  return Value::from_integer(values.current_values.at(values.last_advanced_oid));
 }
 
 }  // namespace

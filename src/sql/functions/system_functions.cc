@@ -122,6 +122,7 @@ void add_system_functions(FunctionRegistry& registry) {
                          .parameters = {kAny},
                          .result_type = kRegtype,
                          .is_strict = false,
+                         .accepts_unknown = true,
                          .evaluate = [](const FunctionCall& call) {
                            return Value::from_integer(call.argument_types[0].oid);
                          }});

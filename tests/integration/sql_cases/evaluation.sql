@@ -32,3 +32,11 @@ SELECT x, x FROM (SELECT nextval('counter') AS x) s
 WITH s AS (SELECT nextval('counter') AS x) SELECT * FROM s, s other
 SELECT nextval('counter') FROM items ORDER BY nextval('counter')
 SELECT currval('counter')
+SELECT pg_typeof('a'), pg_typeof(NULL), pg_typeof('a' || 'b'), pg_typeof((SELECT 'a'))
+SELECT pg_typeof('b')
+SELECT pg_typeof('c')
+CREATE SEQUENCE first_counter; CREATE SEQUENCE second_counter
+SELECT nextval('first_counter'), setval('first_counter', 50), lastval()
+SELECT setval('first_counter', 70, false), setval('second_counter', 9), lastval()
+DROP SEQUENCE first_counter
+SELECT lastval()

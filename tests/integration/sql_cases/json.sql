@@ -51,3 +51,20 @@ SELECT json_agg(id) FROM documents WHERE false
 SELECT json_build_object('a')
 SELECT json_build_object(ARRAY[1], 1)
 SELECT FROM documents WHERE b @> $1 AND j ->> $2 = $3
+SELECT v #> '{}', v #>> '{}' FROM (VALUES (' 1 '::json), (' "a" '), (' [ 1 ] '), (' null ')) t (v)
+-- json has no equality or order.
+SELECT j FROM documents ORDER BY j
+SELECT id FROM documents ORDER BY ARRAY[j]
+SELECT count(*) FROM documents GROUP BY j
+SELECT DISTINCT j FROM documents
+SELECT DISTINCT ON (id) j FROM documents
+SELECT j FROM documents GROUP BY id
+SELECT j FROM documents UNION SELECT j FROM documents
+SELECT j FROM documents UNION ALL SELECT j FROM documents
+SELECT j FROM documents EXCEPT ALL SELECT j FROM documents
+SELECT count(DISTINCT j) FROM documents
+SELECT array_agg(id ORDER BY j) FROM documents
+SELECT rank() OVER (ORDER BY j) FROM documents
+SELECT rank() OVER (PARTITION BY j) FROM documents
+SELECT greatest(j, j) FROM documents
+SELECT ARRAY[j] = ARRAY[j] FROM documents
