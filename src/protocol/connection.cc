@@ -14,8 +14,9 @@ constexpr size_t kMaxRetainedBufferSize = 256 << 10;
 
 }  // namespace
 
-std::optional<Message> Connection::read_message(TimePoint deadline) {
-  const std::optional<std::string_view> frame = read_frame(1, deadline);
+std::optional<Message> Connection::read_message(TimePoint deadline,
+                                                runtime::Interrupts interrupts) {
+  const std::optional<std::string_view> frame = read_frame(1, deadline, interrupts);
   if (!frame) {
     return std::nullopt;
   }
@@ -23,7 +24,8 @@ std::optional<Message> Connection::read_message(TimePoint deadline) {
 }
 
 std::optional<std::string_view> Connection::read_startup_packet(TimePoint deadline) {
-  const std::optional<std::string_view> frame = read_frame(0, deadline);
+  const std::optional<std::string_view> frame =
+      read_frame(0, deadline, runtime::Interrupts::kFatalOnly);
   if (!frame) {
     return std::nullopt;
   }
@@ -45,7 +47,8 @@ size_t Connection::get_buffered_frame_size(size_t type_size) const {
   return buffered_size >= type_size + length ? type_size + length : 0;
 }
 
-std::optional<std::string_view> Connection::read_frame(size_t type_size, TimePoint deadline) {
+std::optional<std::string_view> Connection::read_frame(size_t type_size, TimePoint deadline,
+                                                       runtime::Interrupts interrupts) {
   while (true) {
     if (const size_t frame_size = get_buffered_frame_size(type_size)) {
       const std::string_view frame(input_.data() + input_start_, frame_size);
@@ -53,13 +56,13 @@ std::optional<std::string_view> Connection::read_frame(size_t type_size, TimePoi
       return frame;
     }
     if (deadline == kNoDeadline) {
-      add_input(socket_.read_some(reserve_input()));
+      add_input(socket_.read_some(reserve_input(), kNoDeadline, interrupts));
     } else if (const std::optional<size_t> size = socket_.try_read(reserve_input())) {
       add_input(*size);
     } else if (get_monotonic_time() >= deadline) {
       return std::nullopt;
     } else {
-      runtime::Task::get_current().check_interrupts(runtime::Interrupts::kFatalOnly);
+      runtime::Task::get_current().check_interrupts(interrupts);
       socket_.wait_readable(deadline);
     }
   }

@@ -16,15 +16,17 @@ inline constexpr size_t kMaxStartupMessageSize = 10'000;
 inline constexpr size_t kMaxMessageSize = size_t{256} << 20;
 
 // The server's end of a client connection, with an input and an output buffer. One task uses it.
-// A lost connection throws a fatal 08006, and broken framing a fatal 08P01. Only fatal interrupts
-// end a wait.
+// A lost connection throws a fatal 08006, and broken framing a fatal 08P01. By default, only
+// fatal interrupts end a wait.
 class Connection {
  public:
   explicit Connection(runtime::Socket socket) : socket_(std::move(socket)) {}
 
   // Returns the next message, or nullopt at `deadline`. Does not flush. The body is valid until
-  // the next read.
-  std::optional<Message> read_message(TimePoint deadline = kNoDeadline);
+  // the next read. An interrupt loses no input.
+  std::optional<Message> read_message(
+      TimePoint deadline = kNoDeadline,
+      runtime::Interrupts interrupts = runtime::Interrupts::kFatalOnly);
 
   // Like read_message, but never waits.
   std::optional<Message> try_read_message() { return read_message(TimePoint::min()); }
@@ -59,7 +61,8 @@ class Connection {
 
   // `type_size` is 1 for a message and 0 for a startup packet. A frame includes its header.
   size_t get_buffered_frame_size(size_t type_size) const;  // 0 if the frame is incomplete.
-  std::optional<std::string_view> read_frame(size_t type_size, TimePoint deadline);
+  std::optional<std::string_view> read_frame(size_t type_size, TimePoint deadline,
+                                             runtime::Interrupts interrupts);
   std::span<char> reserve_input();
   void add_input(size_t size);
   void clear_output();

@@ -1,3 +1,7 @@
+#include <future>
+#include <mutex>
+
+#include "common/log.h"
 #include "node/node.h"
 #include "server/administration.h"
 #include "server/session.h"
@@ -46,7 +50,43 @@ void register_wal_functions(sql::FunctionRegistry& functions) {
       kVolatile);
 }
 
-Value promote_node(const FunctionCall& call) {
+// Retries a promotion that outlasts its session. Thread-safe. Stop the node before destruction.
+class BackgroundPromotion {
+ public:
+  // Starts an attempt, or extends the current one to `deadline`.
+  void request_promotion(node::Node& node, TimePoint deadline) {
+    const std::lock_guard lock(mutex_);
+    deadline_ = std::max(deadline_, deadline);
+    if (!is_running_) {
+      attempt_ = std::async(std::launch::async, [this, &node] { run_attempt(node); });
+      is_running_ = true;
+    }
+  }
+
+ private:
+  void run_attempt(node::Node& node) {
+    std::unique_lock lock(mutex_);
+    bool is_promoted = false;
+    for (TimePoint deadline; !is_promoted && deadline < deadline_;) {
+      deadline = deadline_;
+      lock.unlock();
+      is_promoted = node.get_replicator().promote(deadline);
+      lock.lock();
+    }
+    if (!is_promoted) {
+      log_warning("the promotion that pg_promote requested did not complete");
+    }
+    deadline_ = {};
+    is_running_ = false;
+  }
+
+  std::mutex mutex_;
+  TimePoint deadline_;
+  bool is_running_ = false;
+  std::future<void> attempt_;  // Last, because its destructor joins the thread.
+};
+
+Value promote_node(const FunctionCall& call, BackgroundPromotion& background_promotion) {
   node::Node& node = get_node(call);
   const int64_t wait_seconds = call[1].get_integer();
   if (node.get_writable_term() != 0) {
@@ -58,8 +98,12 @@ Value promote_node(const FunctionCall& call) {
                 wait_seconds);
   }
   const TimePoint deadline = make_deadline(wait_seconds * 1s);
+  if (!call[0].get_bool()) {
+    background_promotion.request_promotion(node, deadline);
+    return Value::from_bool(true);
+  }
   bool is_promoted = node.get_replicator().promote(deadline);
-  while (is_promoted && call[0].get_bool() && node.get_writable_term() == 0) {
+  while (is_promoted && node.get_writable_term() == 0) {
     is_promoted = get_monotonic_time() < deadline;
     runtime::sleep_for(1ms);
   }
@@ -96,10 +140,15 @@ Value export_snapshot(const FunctionCall& call) {
 
 void register_administration_functions(sql::FunctionRegistry& functions) {
   register_wal_functions(functions);
-  functions.add_scalar("pg_promote",
-                       {{types::kBool, "wait", Value::from_bool(true)},
-                        {types::kInt4, "wait_seconds", Value::from_integer(60)}},
-                       types::kBool, promote_node, kVolatile);
+  functions.add_scalar(
+      "pg_promote",
+      {{types::kBool, "wait", Value::from_bool(true)},
+       {types::kInt4, "wait_seconds", Value::from_integer(60)}},
+      types::kBool,
+      [promotion = std::make_shared<BackgroundPromotion>()](const FunctionCall& call) {
+        return promote_node(call, *promotion);
+      },
+      kVolatile);
   functions.add_scalar(
       "pg_is_in_recovery", {}, types::kBool,
       [](const FunctionCall& call) {

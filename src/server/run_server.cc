@@ -22,6 +22,10 @@ namespace {
 constexpr size_t kSaltSize = 16;
 constexpr int kReopenSignal = SIGUSR1;
 
+// How long a commit may wait for its outcome after the node has stepped down. A partitioned node
+// cannot learn the outcome, and its clients must move on to the new primary.
+constexpr Duration kCommitResolutionTimeout = 5s;
+
 // Returns the signals that stop the server. Threads that start later inherit the mask.
 sigset_t configure_process() {
   sigset_t stop_signals;
@@ -76,11 +80,12 @@ node::NodeOptions make_node_options(const Configuration& configuration, const Se
   return options;
 }
 
-// A committing session is left to learn its outcome; it disconnects at its next statement.
-void disconnect_demoted_sessions(const SessionRegistry& sessions, Term writable_term) {
-  sessions.visit_sessions([writable_term](const SessionStatus& status) {
+void disconnect_demoted_sessions(const SessionRegistry& sessions, Term writable_term,
+                                 bool includes_commits) {
+  sessions.visit_sessions([=](const SessionStatus& status) {
     const Term term = status.primary_term;
-    if (term != 0 && term != writable_term && !status.is_replication && !status.is_committing) {
+    if (term != 0 && term != writable_term &&
+        (status.is_committing ? includes_commits : !status.is_replication)) {
       status.task->interrupt(make_demotion_error());
     }
   });
@@ -92,9 +97,16 @@ int serve_until_signal(const Configuration& configuration, const sigset_t& stop_
   SessionRegistry sessions(settings.get_number(Setting::kMaxConnections));
 
   std::unique_ptr<node::Node> node;
+  runtime::EventLoop timer_loop("demotion");
   node::NodeOptions node_options = make_node_options(configuration, settings);
   node_options.on_writable_term_changed = [&] {
-    disconnect_demoted_sessions(sessions, node->get_writable_term());
+    disconnect_demoted_sessions(sessions, node->get_writable_term(), /*includes_commits=*/false);
+    if (node->get_writable_term() == 0) {
+      timer_loop.spawn([&] {
+        runtime::sleep_for(kCommitResolutionTimeout);
+        disconnect_demoted_sessions(sessions, node->get_writable_term(), /*includes_commits=*/true);
+      });
+    }
   };
   node_options.on_reopen_required = [] { kill(getpid(), kReopenSignal); };
   node = node::open_node(node_options);

@@ -63,12 +63,21 @@ void TransactionBlock::apply_lock_timeout() {
 
 void TransactionBlock::set_isolation_level(std::string_view level) {
   const bool is_serializable = level == "serializable";
+  if (has_savepoints() && (is_serializable != is_serializable_ ||
+                           parse_isolation_level(level) != get_options().isolation_level)) {
+    throw Error(sql_state::kActiveSqlTransaction,
+                "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction");
+  }
   check_serializable_mode(is_serializable, is_read_only());
   get_transaction().set_isolation_level(parse_isolation_level(level));
   is_serializable_ = is_serializable;
 }
 
 void TransactionBlock::set_read_only(bool is_read_only) {
+  if (has_savepoints() && !is_read_only && this->is_read_only()) {
+    throw Error(sql_state::kActiveSqlTransaction,
+                "cannot set transaction read-write mode inside a read-only transaction");
+  }
   check_serializable_mode(is_serializable_, is_read_only);
   if (!is_read_only && get_options().term == 0) {
     throw Error(sql_state::kFeatureNotSupported,
@@ -155,7 +164,8 @@ void TransactionBlock::fail() {
 void TransactionBlock::create_savepoint(std::string name) {
   savepoints_.push_back({std::move(name), get_transaction().create_savepoint(),
                          session_.get_settings().get_overrides(),
-                         session_.get_statements().get_added_portal_count()});
+                         session_.get_statements().get_added_portal_count(),
+                         get_options().is_read_only});
 }
 
 size_t TransactionBlock::find_savepoint_index(std::string_view name) const {
@@ -168,7 +178,19 @@ size_t TransactionBlock::find_savepoint_index(std::string_view name) const {
 }
 
 void TransactionBlock::release_savepoint(std::string_view name) {
-  savepoints_.resize(find_savepoint_index(name));
+  release_savepoints_from(find_savepoint_index(name));
+}
+
+void TransactionBlock::release_all_savepoints() {
+  if (has_savepoints()) {
+    release_savepoints_from(0);
+  }
+}
+
+void TransactionBlock::release_savepoints_from(size_t index) {
+  // Unlike other settings, READ ONLY does not outlast the savepoint under which it was set.
+  transaction_->restore_read_only(savepoints_[index].is_read_only);
+  savepoints_.resize(index);
 }
 
 void TransactionBlock::rollback_to_savepoint(std::string_view name) {
@@ -176,6 +198,7 @@ void TransactionBlock::rollback_to_savepoint(std::string_view name) {
   const NamedSavepoint& target = savepoints_.back();
   session_.get_statements().close_portals_after(target.portal_count);
   transaction_->rollback_to_savepoint(target.savepoint);
+  transaction_->restore_read_only(target.is_read_only);
   session_.get_settings().set_overrides(target.setting_overrides);
   session_.apply_settings();
   state_ = State::kExplicit;

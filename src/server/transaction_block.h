@@ -61,6 +61,7 @@ class TransactionBlock {
   void create_savepoint(std::string name);
   void release_savepoint(std::string_view name);
   void rollback_to_savepoint(std::string_view name);
+  void release_all_savepoints();
   bool has_savepoints() const { return !savepoints_.empty(); }
 
  private:
@@ -69,10 +70,12 @@ class TransactionBlock {
     transaction::Savepoint savepoint;
     Settings::Overrides setting_overrides;
     uint64_t portal_count;
+    bool is_read_only;
   };
 
   transaction::TransactionOptions get_options() const;
   size_t find_savepoint_index(std::string_view name) const;
+  void release_savepoints_from(size_t index);
   void end_transaction(bool is_committed);
 
   Session& session_;

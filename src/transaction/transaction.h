@@ -79,6 +79,8 @@ class Transaction {
   // These throw 25001 where PostgreSQL does: after the first query.
   void set_isolation_level(IsolationLevel isolation_level);
   void set_read_only(bool is_read_only);
+  // Undoes set_read_only, also after a query.
+  void restore_read_only(bool is_read_only) { options_.is_read_only = is_read_only; }
   void import_snapshot(SnapshotPtr snapshot);
 
   // Throws 25006, naming `command`, on a standby or in a read-only transaction.

@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import select
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import asyncpg
@@ -159,6 +161,34 @@ def test_copy_error_names_line_and_column(connection):
     assert raised.value.diag.context == "COPY loaded, line 2, column id"
 
 
+@pytest.mark.parametrize("cause", ["user request", "statement timeout"])
+def test_copy_is_canceled_while_it_waits_for_input(connection, cause):
+    connection.execute("CREATE TABLE IF NOT EXISTS canceled (id integer)")
+    if cause == "statement timeout":
+        connection.execute("BEGIN; SET LOCAL statement_timeout = 1000")
+    with pytest.raises(errors.QueryCanceled, match=cause):
+        with connection.cursor().copy("COPY canceled FROM STDIN"):
+            if cause == "user request":
+                connection.cancel()
+            readable, _, _ = select.select([connection], [], [], 20)
+    assert readable, "the error must precede the end of the input"
+    connection.execute("ROLLBACK; SELECT 1")
+
+
+@pytest.mark.parametrize("text", ["01/02/2024", " 1.2.24 13:00"])
+def test_copy_needs_date_style_for_ambiguous_date(connection, text):
+    def copy_dates():
+        with connection.cursor().copy("COPY dated FROM STDIN") as copy:
+            copy.write(f"2024-01-03\n01/13/2024\n02/02/2024\n{text}\n")
+
+    connection.execute("DROP TABLE IF EXISTS dated; CREATE TABLE dated (day date)")
+    with pytest.raises(errors.InvalidDatetimeFormat, match="line 4, column day"):
+        copy_dates()
+    connection.execute("SET DateStyle = MDY")
+    copy_dates()
+    assert connection.execute("SELECT min(day)::text FROM dated").fetchone() == ("2024-01-02",)
+
+
 def test_asyncpg_pool(shared_node):
     async def load_and_read_rows():
         async with asyncpg.create_pool(host="127.0.0.1", port=shared_node.port, user="postgres",
@@ -193,6 +223,18 @@ def test_promotion_disconnects_sessions_of_former_primary(cluster):
     assert primary.fetch_value("SELECT pg_is_in_recovery()")
 
 
+def test_promotion_without_wait_continues_after_its_session(cluster):
+    standby = cluster.get_standbys()[0]
+    other_nodes = [node for node in cluster.nodes if node is not standby]
+    with standby.connect(options="-c statement_timeout=10s") as connection:
+        for node in other_nodes:
+            node.pause()
+        assert connection.execute("SELECT pg_promote(false)").fetchone() == (True,)
+    for node in other_nodes:
+        node.resume()
+    wait_until(lambda: not standby.fetch_value("SELECT pg_is_in_recovery()"), "the promotion")
+
+
 def test_primary_without_quorum_answers_no_reads(cluster):
     primary = cluster.get_primary()
     primary.execute("CREATE TABLE items (id integer)")
@@ -201,3 +243,32 @@ def test_primary_without_quorum_answers_no_reads(cluster):
             standby.pause()
         with pytest.raises(psycopg.OperationalError):
             wait_until(lambda: connection.execute("TABLE items").fetchall(), "the lease to expire")
+
+
+def test_commit_on_isolated_primary_ends_with_unknown_outcome(cluster):
+    with cluster.get_primary().connect() as connection:
+        connection.execute("BEGIN; CREATE TABLE items (id integer)")
+        for standby in cluster.get_standbys():
+            standby.pause()
+        with pytest.raises(psycopg.OperationalError, match="outcome of the commit"):
+            connection.execute("COMMIT")
+
+
+def test_cursor_hides_commits_after_declare_under_write_load(shared_node, connection):
+    def write_rows():
+        with shared_node.connect() as session:
+            while not is_finished.is_set():
+                session.execute("INSERT INTO noise SELECT generate_series(1, 2000)")
+
+    connection.execute("CREATE TABLE noise (id integer); CREATE TABLE declared (id integer)")
+    is_finished = threading.Event()
+    with ThreadPoolExecutor() as executor, shared_node.connect() as writer:
+        load = executor.submit(write_rows)
+        try:
+            for row_count in range(100):
+                connection.execute("BEGIN; DECLARE c CURSOR FOR SELECT count(*) FROM declared")
+                writer.execute("INSERT INTO declared VALUES (1)")
+                assert connection.execute("FETCH c; COMMIT").fetchone() == (row_count,)
+        finally:
+            is_finished.set()
+        load.result()

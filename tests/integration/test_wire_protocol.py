@@ -85,6 +85,15 @@ SCENARIOS = {
         "SET TRANSACTION READ ONLY", "SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY",
         "DELETE FROM items", "BEGIN READ WRITE; INSERT INTO items VALUES (1); COMMIT",
     ],
+    "transaction_modes_under_savepoints": [
+        "BEGIN; SAVEPOINT a; SET TRANSACTION READ ONLY", "INSERT INTO items VALUES (1)",
+        "ROLLBACK TO a; INSERT INTO items VALUES (2)",
+        "SET TRANSACTION READ ONLY; RELEASE a; INSERT INTO items VALUES (3)",
+        "SAVEPOINT a; SET TRANSACTION READ ONLY; COMMIT AND CHAIN; SHOW transaction_read_only",
+        "SAVEPOINT a; SET TRANSACTION READ WRITE", "ROLLBACK; BEGIN",
+        "SAVEPOINT a; SET TRANSACTION READ ONLY; ROLLBACK AND CHAIN; SHOW transaction_read_only",
+        "SAVEPOINT a; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ", "ROLLBACK",
+    ],
     "settings": [
         "SET statement_timeout = '90s'; SHOW statement_timeout", "SET LOCAL lock_timeout = 1",
         "BEGIN; SET application_name = 'a'", "ROLLBACK", "SET TIME ZONE 'Asia/Tokyo'",

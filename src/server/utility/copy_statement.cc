@@ -3,6 +3,7 @@
 #include "server/copy/format.h"
 #include "server/session.h"
 #include "server/utility/utility.h"
+#include "types/datetime.h"
 #include "types/identifier.h"
 
 namespace walshift::server {
@@ -50,7 +51,8 @@ Format get_wire_format(const CopyOptions& options) {
 std::optional<std::string_view> read_copy_data(protocol::Connection& connection) {
   while (true) {
     runtime::yield_if_due();
-    const protocol::Message message = *connection.read_message();
+    const protocol::Message message =
+        *connection.read_message(kNoDeadline, runtime::Interrupts::kAll);
     switch (message.type) {
       case FrontendType::kCopyData:
         return message.body;
@@ -86,6 +88,24 @@ sql::PlanPtr prepare_insert(Session& session, const std::string& table_name,
   return session.get_engine().prepare(sql::parse_sql(text).front(), parameter_oids, session);
 }
 
+// A file can come from a locale that writes the day first, which DateStyle MDY would misread.
+void check_unambiguous_date(std::string_view text) {
+  types::Scanner scanner(types::trim_spaces(text));
+  const auto read_month = [&scanner]() -> int64_t {
+    const std::string_view digits = scanner.read_digits();
+    const bool has_separator = scanner.consume('/') || scanner.consume('.') || scanner.consume('-');
+    const int64_t number = has_separator && digits.size() <= 2 ? types::parse_digits(digits) : 0;
+    return number <= 12 ? number : 0;
+  };
+  const int64_t first = read_month();
+  const int64_t second = first != 0 ? read_month() : 0;
+  if (second != 0 && second != first) {
+    throw Error(sql_state::kInvalidDatetimeFormat,
+                "the order of day and month is ambiguous in \"{}\"", text)
+        .with_hint("Write dates as YYYY-MM-DD, or run SET DateStyle = MDY if the month is first.");
+  }
+}
+
 uint64_t copy_from_client(Session& session, const std::string& table_name,
                           const ResultColumns& columns, const CopyOptions& options) {
   sql::PlanPtr plan = prepare_insert(session, table_name, columns);
@@ -101,6 +121,11 @@ uint64_t copy_from_client(Session& session, const std::string& table_name,
     return read_copy_data(connection);
   });
 
+  const Settings::Overrides& overrides = session.get_settings().get_overrides();
+  const Setting date_style = resolve_setting("DateStyle");
+  const bool has_date_order =
+      overrides.session_values.contains(date_style) || overrides.local_values.contains(date_style);
+
   size_t column_index = columns.size();  // Less while a field is converted.
   const auto read_row = [&](std::span<types::Value> row) {
     if (!reader.read_row()) {
@@ -114,6 +139,10 @@ uint64_t copy_from_client(Session& session, const std::string& table_name,
       } else if (options.format == CopyFormat::kBinary) {
         row[column_index] = types::parse_binary(field.bytes, type);
       } else {
+        if (!has_date_order && (type.oid == types::kDate || type.oid == types::kTimestamp ||
+                                type.oid == types::kTimestamptz)) {
+          check_unambiguous_date(field.bytes);
+        }
         row[column_index] = types::parse_text(field.bytes, type, session.get_format_options());
       }
     }
