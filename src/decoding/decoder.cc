@@ -40,6 +40,7 @@ class Decoder::Implementation {
     set_catalog(history_.get_catalog_at(record.start_lsn));
     transaction::CommitRecordReader reader(record.payload, true);
     state_.commit = reader.get_header();
+    state_.payload = record.payload;
     state_.end_lsn = record.end_lsn;
     state_.change_lsn = record.start_lsn + 1;
 

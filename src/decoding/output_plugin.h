@@ -30,6 +30,7 @@ struct StreamState {
   DecoderEnvironment environment;
   catalog::CatalogPtr catalog;
   transaction::CommitHeader commit;
+  std::string_view payload;      // Of the current record.
   Lsn change_lsn = kInvalidLsn;  // Distinct for each change.
   Lsn end_lsn = kInvalidLsn;
 

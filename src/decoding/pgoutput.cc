@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 
+#include <algorithm>
 #include <set>
 
 #include "decoding/publication_filter.h"
@@ -84,6 +85,30 @@ Settings parse_settings(const PluginOptions& options) {
   return settings;
 }
 
+bool has_row_filter(const catalog::Publication& publication) {
+  return std::ranges::any_of(publication.tables, [](const catalog::PublicationTable& entry) {
+    return !entry.row_filter.empty();
+  });
+}
+
+// True if the rich record `payload` sets a row filter, even one that it later removes.
+bool sets_row_filter(std::string_view payload) {
+  transaction::CommitRecordReader record_reader(payload, true);
+  while (const auto entry = record_reader.read_entry()) {
+    if (entry->type != transaction::EntryType::kCatalogChange) {
+      continue;
+    }
+    ByteReader change_reader(entry->value);
+    for (const catalog::Change& change : catalog::decode_changes(change_reader)) {
+      const auto* publication = std::get_if<catalog::PublicationPtr>(&change.object);
+      if (publication != nullptr && has_row_filter(**publication)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 class PgoutputPlugin final : public OutputPlugin {
  public:
   PgoutputPlugin(const StreamState& state, const PluginOptions& options)
@@ -99,9 +124,7 @@ class PgoutputPlugin final : public OutputPlugin {
       if (const catalog::Publication* publication = state_.catalog->find_publication(name)) {
         publications_.push_back(publication);
         missing_publications_.erase(name);
-        for (const catalog::PublicationTable& entry : publication->tables) {
-          has_row_filters_ |= !entry.row_filter.empty();
-        }
+        has_row_filters_ |= has_row_filter(*publication);
       } else if (missing_publications_.insert(name).second) {
         // An error would make a slot that is older than its publication unusable.
         state_.sink.report_warning(
@@ -117,7 +140,7 @@ class PgoutputPlugin final : public OutputPlugin {
   void begin_transaction() override {
     is_begin_sent_ = false;
     // A row filter can throw, and a stream must not end inside a transaction.
-    if (has_row_filters_) {
+    if (has_row_filters_ || sets_row_filter(state_.payload)) {
       defer_messages();
     }
   }

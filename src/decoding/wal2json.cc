@@ -147,8 +147,8 @@ class Wal2jsonPlugin : public OutputPlugin {
   }
 
   std::string format_type_name(types::Type type) const {
-    // As in wal2json 2.5, include-typmod affects only format 1.
-    return settings_.includes_typmod || settings_.format_version == 2
+    // As in wal2json 2.5, include-typmod affects only format 1, and "char" loses its quotes.
+    return (settings_.includes_typmod || settings_.format_version == 2) && type.oid != types::kChar
                ? types::format_type(type)
                : types::get_type_info(type.oid).name;
   }

@@ -20,6 +20,7 @@ constexpr std::string_view kNegativeInfinity = "-Infinity";
 // PostgreSQL stores groups of four digits, which show in its binary format and division scale.
 constexpr int kGroupSize = 4;
 constexpr uint16_t kNegativeSignCode = 0x4000;
+constexpr uint16_t kInfinityScale = 32;  // PostgreSQL sends it; receivers ignore it.
 constexpr std::pair<std::string_view, uint16_t> kSpecialSignCodes[] = {
     {kNan, 0xC000}, {kInfinity, 0xD000}, {kNegativeInfinity, 0xF000}};
 
@@ -334,7 +335,8 @@ void append_numeric_binary(std::string& output, const Value& value) {
   writer.write_big_endian(static_cast<uint16_t>(digits.groups.size()));
   writer.write_big_endian(static_cast<int16_t>(digits.weight));
   writer.write_big_endian(sign_code);
-  writer.write_big_endian(static_cast<uint16_t>(parts.fraction_digits.size()));
+  const bool is_infinite = value.get_text().ends_with(kInfinity);
+  writer.write_big_endian<uint16_t>(is_infinite ? kInfinityScale : parts.fraction_digits.size());
   for (const int16_t group : digits.groups) {
     writer.write_big_endian(group);
   }

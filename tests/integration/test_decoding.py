@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-from bench.postgres import start_postgres
+from bench.postgres import DEBIAN_BINARY_DIRECTORY, start_postgres
 
 LITERALS = {
     "int2": ["-32768", "7"],
@@ -29,9 +29,14 @@ LITERALS = {
     "pg_lsn": ["16/B374D848"],
     "name": ["x"],
     "oid": ["4294967295"],
-    "int4[]": ["{}", "{1,NULL}"],
-    "text[]": ['{"a b",c}'],
+    '"char"': ["x", ""],
+    "xid": ["4294967295"],
+    "xid8": ["18446744073709551615"],
+    "numeric": ["-Infinity", "1e-30", "12345678901234567890.12300"],
 }
+LITERALS |= {f"{type_name}[]": ["{}", "{" + "".join(
+    '"' + re.sub(r'["\\]', r"\\\g<0>", text) + '",' for text in texts) + "NULL}"]
+    for type_name, texts in LITERALS.items()}
 TABLES = ["keyed", '"Sales"."order"', "indexed", "keyless"]
 SCHEMA = """
     DROP SCHEMA IF EXISTS public, "Sales" CASCADE;
@@ -55,6 +60,8 @@ OPTION_SETS = {
     "test_decoding": ["skip-empty-xacts=1 include-timestamp=1", "include-xids=0"],
     "pgoutput": ["proto_version=1 publication_names=identified,inserts messages=true",
                  "proto_version=3 publication_names=identified binary=true streaming=on",
+                 "proto_version=4 publication_names=identified streaming=parallel origin=none",
+                 "proto_version=4 publication_names=inserts binary=true origin=any messages=true",
                  "proto_version=1 publication_names=filtered"],
     "wal2json": [f"format-version={version} {options}" for version in (1, 2) for options in [
         "", WAL2JSON_DETAILS, "pretty-print=1", "write-in-chunks=1", "include-typmod=0",
@@ -129,6 +136,14 @@ class WorkloadGenerator:
         return f"BEGIN; {'; '.join(statements)}; COMMIT"
 
 
+def generate_all_literals():
+    """Yields statements that write every literal, which the random workload does not guarantee."""
+    for type_name, texts in LITERALS.items():
+        rows = ", ".join(f"('{text}')" for text in texts)
+        yield (f'CREATE TABLE "Sales".typed (value {type_name}); '
+               f'INSERT INTO "Sales".typed VALUES {rows}; DROP TABLE "Sales".typed')
+
+
 def normalize_text(messages):
     pattern = rb'(?<=^BEGIN) .*|(?<=^COMMIT) .*|((?:xid|lsn|timestamp)":)(\d+|"[^"]*")'
     return [re.sub(pattern, rb"\1?", message) for message in messages]
@@ -167,16 +182,24 @@ def postgres(postgres_binary_directory):
         yield reference.get_primary()
 
 
+@pytest.fixture(scope="module")
+def plugins(postgres_binary_directory):
+    """wal2json is installed only for Debian's PostgreSQL."""
+    return [plugin for plugin in OPTION_SETS
+            if plugin != "wal2json" or postgres_binary_directory == DEBIAN_BINARY_DIRECTORY]
+
+
 @pytest.fixture(scope="module", params=[1, 2, 3])
-def servers(request, shared_node, postgres):
+def servers(request, shared_node, postgres, plugins):
     """Walshift and PostgreSQL, each with the same backlog in one slot per plugin."""
     generator = WorkloadGenerator(request.param)
     transactions = [generator.generate_transaction() for _ in range(200)]
+    transactions += generate_all_literals()
     for server in shared_node, postgres:
         with server.connect() as session:
             session.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
             session.execute(SCHEMA)
-            for plugin in OPTION_SETS:
+            for plugin in plugins:
                 session.execute("SELECT pg_create_logical_replication_slot(%s, %s)", [plugin] * 2)
             session.execute("SELECT pg_logical_emit_message(false, 'heartbeat', 'start')")
             for transaction in transactions:
@@ -186,7 +209,12 @@ def servers(request, shared_node, postgres):
 
 @pytest.mark.parametrize("plugin, options", [
     (plugin, options) for plugin, option_sets in OPTION_SETS.items() for options in option_sets])
-def test_output_equals_postgres(servers, plugin, options):
+def test_output_equals_postgres(servers, plugins, plugin, options):
+    if plugin not in plugins:
+        pytest.skip(f"POSTGRES_BINARY_DIRECTORY has no {plugin}")
+    if ("proto_version=4" in options
+            and int(servers[1].fetch_value("SHOW server_version_num")) < 160000):
+        pytest.skip("protocol 4 needs PostgreSQL 16 or later in POSTGRES_BINARY_DIRECTORY")
     normalize_messages = normalize_pgoutput if plugin == "pgoutput" else normalize_text
     actual, expected = (normalize_messages(peek_changes(server, plugin, options))
                         for server in servers)

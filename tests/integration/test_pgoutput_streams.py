@@ -93,6 +93,17 @@ def test_reconnect_after_any_message_resends_the_unfinished_transaction(publishe
             assert [read_transaction(stream) for _ in expected] == expected
 
 
+@pytest.mark.parametrize("final_statement", ["", "ALTER PUBLICATION p SET TABLE t"])
+def test_transaction_that_sets_a_failing_row_filter_sends_no_message(publisher, final_statement):
+    publisher.execute(f"""
+        INSERT INTO t SELECT generate_series(1, 10000);
+        ALTER PUBLICATION p SET TABLE t WHERE (10 / id > 0);
+        INSERT INTO t VALUES (0); {final_statement}""")
+    with (open_stream(publisher) as stream,
+          pytest.raises(psycopg2.DatabaseError, match="division by zero")):
+        read_message(stream)
+
+
 def test_row_filter_error_ends_the_stream_between_transactions(publisher):
     publisher.execute("ALTER PUBLICATION p SET TABLE t WHERE (10 / id > 0)")
     publisher.execute("INSERT INTO t VALUES (1)")
