@@ -35,3 +35,10 @@ Both faults were reproduced with RocksDB 7.8 on a 64 MiB tmpfs.
   still unwritten (persisted LSN 700, applied LSN 800), once even though that flush then failed.
   A checkpoint would have removed WAL that recovery needs. `Store::flush` now reads the applied LSN
   back from the table files before it returns.
+
+## Scans that lost rows
+
+Scans first read with `kBlockCacheTier` and moved to the I/O pool when the iterator reported
+`Incomplete`. That assumption was wrong: RocksDB 7.8's merging iterator drops a child's status when it
+seeks past a range tombstone or steps to the next file, so a scan after `DROP TABLE` returned too few
+rows. The file layer now records the miss itself, and the whole chunk is read again.

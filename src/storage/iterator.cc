@@ -2,14 +2,15 @@
 
 #include "common/bytes.h"
 #include "runtime/task.h"
+#include "storage/nonblocking_read.h"
 #include "storage/rocksdb_adapter.h"
 #include "storage/store.h"
 
 namespace walshift::storage {
 namespace {
 
-// Copies entries out of RocksDB in growing chunks. It reads on the calling thread until the first
-// cache miss, and from then on reads each chunk on the I/O pool.
+// Copies entries out of RocksDB in growing chunks. It reads on the calling thread until a block
+// needs the disk, and from then on reads each chunk on the I/O pool.
 class ChunkedIterator final : public Iterator {
  public:
   ChunkedIterator(rocksdb::DB& database, SnapshotPtr snapshot, KeyRange range, Direction direction)
@@ -38,35 +39,44 @@ class ChunkedIterator final : public Iterator {
 
  private:
   static constexpr size_t kMaxChunkEntryCount = 4096;
+  static constexpr size_t kMaxSkippedKeyCount =
+      4096;  // A longer run of deleted keys moves to the pool.
   static constexpr size_t kMaxChunkBytes = size_t{256} << 10;
 
   void load_chunk() {
-    if (iterator_ == nullptr && is_valid_) {
+    if (std::exchange(is_valid_, false)) {
+      last_key_ = key_;
+    }
+    if (!uses_io_pool_ && !try_copy_entries()) {
+      uses_io_pool_ = true;
+      iterator_.reset();
       exclude_returned_keys();
     }
-    is_valid_ = false;
-    chunk_.clear();
-    if (has_missed_cache_) {
+    if (uses_io_pool_) {
       runtime::run_blocking([this] { copy_entries(); });
-    } else {
-      copy_entries();
-    }
-    reader_ = ByteReader(chunk_);
-    chunk_entry_count_ = std::min(chunk_entry_count_ * 4, kMaxChunkEntryCount);
-    if (!has_missed_cache_ && iterator_->status().IsIncomplete()) {
-      has_missed_cache_ = true;
-      iterator_.reset();
-      return;
     }
     check_status(iterator_->status(), "scan");
     is_exhausted_ = !iterator_->Valid();
+    reader_ = ByteReader(chunk_);
+    chunk_entry_count_ = std::min(chunk_entry_count_ * 4, kMaxChunkEntryCount);
+  }
+
+  // After a failed read, RocksDB 7.8 can continue without the rest of a level and report OK, so
+  // neither the chunk nor the iterator is usable.
+  bool try_copy_entries() {
+    const NonblockingReadScope scope;
+    copy_entries();
+    return !scope.has_failed_read() && !iterator_->status().IsIncomplete();
   }
 
   void exclude_returned_keys() {
+    if (!last_key_) {
+      return;
+    }
     if (is_forward_) {
-      range_.begin = std::string(key_) + '\0';
+      range_.begin = *last_key_ + '\0';
     } else {
-      range_.end = key_;
+      range_.end = *last_key_;
     }
   }
 
@@ -77,7 +87,7 @@ class ChunkedIterator final : public Iterator {
     options.snapshot = snapshot_.get();
     options.iterate_lower_bound = &lower_bound_;
     options.iterate_upper_bound = &upper_bound_;
-    options.read_tier = has_missed_cache_ ? rocksdb::kReadAllTier : rocksdb::kBlockCacheTier;
+    options.max_skippable_internal_keys = uses_io_pool_ ? 0 : kMaxSkippedKeyCount;
     iterator_.reset(database_.NewIterator(options));
     is_forward_ ? iterator_->SeekToFirst() : iterator_->SeekToLast();
   }
@@ -86,6 +96,7 @@ class ChunkedIterator final : public Iterator {
     if (iterator_ == nullptr) {
       open_iterator();
     }
+    chunk_.clear();
     ByteWriter writer(chunk_);
     for (size_t count = 0;
          count < chunk_entry_count_ && chunk_.size() < kMaxChunkBytes && iterator_->Valid();
@@ -104,7 +115,8 @@ class ChunkedIterator final : public Iterator {
   std::unique_ptr<rocksdb::Iterator> iterator_;
   const bool is_forward_;
   bool is_exhausted_;
-  bool has_missed_cache_ = false;
+  bool uses_io_pool_ = false;
+  std::optional<std::string> last_key_;  // Of the previous chunk.
 
   size_t chunk_entry_count_ = 4;
   std::string chunk_;

@@ -9,16 +9,15 @@
 #include <cerrno>
 #include <system_error>
 
+#include "common/log.h"
+
 namespace walshift::storage {
 namespace {
 
 thread_local bool is_nonblocking = false;
 thread_local bool has_read_failed = false;
 
-rocksdb::IOStatus make_errno_status(const std::string& path) {
-  const std::string message = std::generic_category().message(errno);
-  return rocksdb::IOStatus::IOError(path, message);
-}
+std::string get_errno_message() { return std::generic_category().message(errno); }
 
 class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
@@ -43,7 +42,8 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
       } else if (read_size == 0) {
         break;
       } else if (errno != EINTR) {
-        return make_errno_status(path_);
+        // RocksDB 7.8 can drop this error, and with it rows, from a scan or a compaction.
+        log_fatal("cannot read {} at offset {}: {}", path_, offset, get_errno_message());
       }
     }
     *result = {buffer, total_size};
@@ -66,7 +66,7 @@ class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
                                         rocksdb::IODebugContext*) override {
     const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0) {
-      return make_errno_status(path);
+      return rocksdb::IOStatus::IOError(path, get_errno_message());
     }
     // Scans and compactions use RocksDB's own readahead, because TableFile has no Prefetch.
     ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);

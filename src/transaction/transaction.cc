@@ -234,13 +234,34 @@ Lsn Transaction::emit_message(const LogicalMessage& message) {
   return database_.wal_.get_insert_watermark().get_lsn();
 }
 
-int64_t Transaction::advance_sequence(const catalog::Sequence& sequence) {
-  check_writable("nextval()");
-  return get_primary_state().get_counters().allocate_value(sequence);
+// A sequence is not read from a snapshot, so this returns its newest definition and leaves the
+// view unchanged. The result lives as long as `sequence` and `newest_catalog`.
+const catalog::Sequence& Transaction::lock_sequence(const catalog::Sequence& sequence,
+                                                    catalog::CatalogPtr& newest_catalog) {
+  get_workspace().lock_object(sequence.oid, LockMode::kRowExclusive, true, get_lock_deadline());
+  const catalog::Catalog& own_catalog = *get_catalog();
+  if (committed_catalog_->get_version() == database_.catalog_version_ ||
+      own_catalog.find_sequence(sequence.oid) != committed_catalog_->find_sequence(sequence.oid)) {
+    return sequence;
+  }
+  newest_catalog = database_.get_catalog();
+  const catalog::Sequence* newest = newest_catalog->find_sequence(sequence.oid);
+  if (newest == nullptr) {
+    throw Error(sql_state::kUndefinedTable, "relation \"{}\" does not exist", sequence.name);
+  }
+  return *newest;
 }
 
-void Transaction::set_sequence(const catalog::Sequence& sequence, int64_t value, bool is_called) {
+int64_t Transaction::advance_sequence(const catalog::Sequence& sequence) {
+  check_writable("nextval()");
+  catalog::CatalogPtr newest_catalog;
+  return get_primary_state().get_counters().allocate_value(lock_sequence(sequence, newest_catalog));
+}
+
+void Transaction::set_sequence(const catalog::Sequence& definition, int64_t value, bool is_called) {
   check_writable("setval()");
+  catalog::CatalogPtr newest_catalog;
+  const catalog::Sequence& sequence = lock_sequence(definition, newest_catalog);
   if (value < sequence.minimum_value || value > sequence.maximum_value) {
     throw Error(sql_state::kNumericValueOutOfRange,
                 "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value,

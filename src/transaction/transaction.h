@@ -213,6 +213,8 @@ class Transaction {
   const Snapshot& use_snapshot();
   bool acquire_object_lock(uint64_t object_id, LockMode mode, WaitPolicy policy);
   TimePoint get_lock_deadline() const;
+  const catalog::Sequence& lock_sequence(const catalog::Sequence& sequence,
+                                         catalog::CatalogPtr& newest_catalog);
   void add_keyless_write(EntryType type, std::string_view value);
   Lsn append_commit_record();
   void release_locks_early(Lsn end_lsn) noexcept;

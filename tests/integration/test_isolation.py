@@ -13,6 +13,7 @@ STEP_TIMEOUT_SECONDS = 60
 SETUP = """
     DROP TABLE IF EXISTS t;
     CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE, amount int CHECK (amount >= 0));
+    CREATE SEQUENCE s OWNED BY t.id;
     CREATE INDEX ON t (amount);
     INSERT INTO t VALUES (1, 1, 10), (2, 2, 20)"""
 
@@ -93,6 +94,8 @@ SCHEDULES = {
                                 "c: DROP INDEX first, second"],
     "index_sees_concurrent_commit": ["a: INSERT INTO t VALUES (3, 3, 10)",
                                      "b: CREATE UNIQUE INDEX ON t (amount)", "a: COMMIT"],
+    "sequence_restart": [f"b: {READ}", "a: ALTER SEQUENCE s RESTART 50", "b: SELECT nextval('s')",
+                         "a: COMMIT"],
     "lock_table": ["a: LOCK t IN SHARE MODE", f"b: {READ}", "c: LOCK t NOWAIT", f"b: {INSERT}",
                    "a: COMMIT"],
 }

@@ -28,6 +28,14 @@ class StoreTest : public testing::Test {
         StoreOptions{.directory = directory.get_path() / name, .apply_patch = append_suffix});
   }
 
+  void evict_page_cache() {
+    for (const auto& entry : std::filesystem::directory_iterator(directory.get_path() / "store")) {
+      const int descriptor = ::open(entry.path().c_str(), O_RDONLY);
+      ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+      ::close(descriptor);
+    }
+  }
+
   void write_key(MutationType type, std::string_view key, std::string_view value = "") {
     batch.add_mutation({type, ++lsn, key, value});
     store->write_batch(batch, lsn);
@@ -117,6 +125,7 @@ TEST_F(StoreTest, ReadsThroughCacheMisses) {
       write_key(MutationType::kPatch, make_key(index), "+");
       expected[index] += "+";
     }
+    evict_page_cache();
     // Caches the first block of each direction, so that the scan misses after it has begun.
     for (const int index : {0, 5 + 97 * 100, kKeyCount - 1}) {
       EXPECT_EQ(read_key(make_key(index)), expected[index]);
@@ -138,13 +147,29 @@ TEST_F(StoreTest, ReadsBlocksThatLeftThePageCache) {
   store->flush();
   reopen_store();
   write_key(MutationType::kPatch, "k12345", "+");
-  for (const auto& entry : std::filesystem::directory_iterator(directory.get_path() / "store")) {
-    const int descriptor = ::open(entry.path().c_str(), O_RDONLY);
-    ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
-    ::close(descriptor);
-  }
+  evict_page_cache();
   EXPECT_EQ(read_key("k12345"), "12345+");
   EXPECT_EQ(read_key("k5000x"), std::nullopt);
+}
+
+TEST_F(StoreTest, ScanBesideErasedRangeSurvivesCacheMiss) {
+  for (int index = 0; index < 5000; ++index) {
+    batch.add_mutation(
+        {MutationType::kPut, 1, fmt::format("a{:04}", index), fmt::format("{:100}", index)});
+    batch.add_mutation(
+        {MutationType::kPut, 1, fmt::format("b{:04}", index), fmt::format("{:100}", index)});
+  }
+  write_key(MutationType::kPut, "c");
+  store->flush();
+  for (const Direction direction : {Direction::kForward, Direction::kBackward}) {
+    reopen_store();
+    batch.erase_range(make_prefix_range("b"));
+    store->write_batch(batch, ++lsn);
+    evict_page_cache();
+    // Caches the blocks before the erased range, so that the first miss is the seek past it.
+    scan_values(make_prefix_range(direction == Direction::kForward ? "a" : "c"));
+    EXPECT_EQ(scan_values({"a", "d"}, direction).size(), 5001);
+  }
 }
 
 TEST_F(StoreTest, ConcurrentReaderNeverCachesAnOutdatedValue) {
