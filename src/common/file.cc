@@ -90,6 +90,12 @@ void File::sync() {
   }
 }
 
+bool File::try_allocate(uint64_t offset, uint64_t size) {
+  return ::fallocate(descriptor_, FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+                     static_cast<off_t>(size)) == 0 ||
+         (errno != ENOSPC && errno != EDQUOT);
+}
+
 bool File::try_lock() {
   struct flock request = {.l_type = F_WRLCK};
   if (::fcntl(descriptor_, F_SETLK, &request) == 0) {

@@ -32,6 +32,10 @@ class File {
   void truncate(uint64_t size);
   void sync();
 
+  // Allocates disk blocks without changing the size. Returns false only if the disk is full; a file
+  // system that cannot allocate ahead does nothing.
+  bool try_allocate(uint64_t offset, uint64_t size);
+
   // Takes an exclusive advisory lock until this process closes any descriptor of the file. Returns
   // false if another process has it.
   bool try_lock();

@@ -231,6 +231,7 @@ class Consensus {
 
   const TimePoint started_at_;
   bool is_voter_ = false;
+  TimePoint became_voter_at_ = kNever;
   std::optional<Term> forced_term_;         // The latest term that a forced primary has reported.
   std::optional<Lsn> recovery_target_lsn_;  // In the log of the current term's primary.
 

@@ -46,8 +46,13 @@ void Consensus::count_votes(TimePoint now) {
   const auto has_pre_voted = [&](const MemberState& peer) {
     return peer.pre_vote_requested_at >= std::max(oldest_valid_time, *pre_vote_started_at_);
   };
-  // The first election waits until every member has seen that the cluster is new.
-  const size_t pre_vote_quorum = state_.term == 0 ? members_.size() : quorum;
+  // The first election waits until every member has seen that the cluster is new. After a
+  // restart of all nodes none remembers what the others had, so a disk may be older unnoticed;
+  // waiting a while for unanimity lets the node with the newest log win.
+  const bool needs_unanimity =
+      state_.term == 0 ||
+      (catch_up_lsn_ == kInvalidLsn && now < became_voter_at_ + configuration_.election_timeout);
+  const size_t pre_vote_quorum = needs_unanimity ? members_.size() : quorum;
   if (is_candidate_ && 1 + count_peers(has_voted) >= quorum) {
     become_primary(now);
   } else if (pre_vote_started_at_ && 1 + count_peers(has_pre_voted) >= pre_vote_quorum) {

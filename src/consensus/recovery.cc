@@ -62,6 +62,7 @@ void Consensus::try_become_voter(TimePoint now) {
     return;
   }
   is_voter_ = true;
+  became_voter_at_ = now;
   state_.is_recovering = false;
   recovery_target_lsn_.reset();
   if (state_.voted_for == kNoNode) {

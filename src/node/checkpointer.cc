@@ -1,5 +1,6 @@
 #include "node/checkpointer.h"
 
+#include "common/corruption.h"
 #include "common/log.h"
 
 namespace walshift::node {
@@ -54,7 +55,7 @@ void Checkpointer::run_schedule() {
     try {
       take_checkpoint();
     } catch (const Error& error) {
-      if (error.get_state() != sql_state::kDiskFull) {
+      if (error.get_state() != sql_state::kDiskFull && !has_checksum_failure()) {
         throw;
       }
       log_warning("checkpoint failed: {}", error.what());

@@ -67,8 +67,6 @@ void Replayer::apply_control_record(const wal::Record& record) {
         fmt::format("replay_before_{}", wal::get_record_type_name(record.type)));
   }
   const std::lock_guard lock(control_record_mutex_);
-  // A slot that starts at this record takes the snapshot at exactly its end.
-  database_.publish(record.end_lsn);
   slot_service_.apply_record(record);
   if (record.type == wal::RecordType::kStatus) {
     is_rich_ = wal::decode_status(record.payload);

@@ -108,9 +108,10 @@ void check_status(const rocksdb::Status& status, std::string_view operation) {
   if (status.IsCorruption() && status.ToString().find("checksum mismatch") != std::string::npos) {
     record_checksum_failure();
   }
-  const SqlState state = status.IsNoSpace()      ? sql_state::kDiskFull
-                         : status.IsCorruption() ? sql_state::kDataCorrupted
-                                                 : sql_state::kIoError;
+  const SqlState state = status.IsNoSpace() ? sql_state::kDiskFull
+                         : status.IsCorruption() || status.IsPathNotFound()
+                             ? sql_state::kDataCorrupted
+                             : sql_state::kIoError;
   throw Error(state, "cannot {} the row store: {}", operation, status.ToString());
 }
 

@@ -18,6 +18,9 @@ constexpr size_t kScanSize = size_t{1} << 20;
 // leaves that cost to one sync in many, and keeps an idle node's files small.
 constexpr size_t kPreallocationSize = size_t{256} << 10;
 
+// Lets the commits in flight, and slot records, finish after the disk has filled.
+constexpr size_t kReservedSize = size_t{1} << 20;
+
 Path get_segment_path(const Path& directory, Lsn start_lsn) {
   return directory / fmt::format("{:016X}.wal", start_lsn);
 }
@@ -136,8 +139,20 @@ void Segment::write_records(Lsn start_lsn, std::string_view records, Lsn synced_
   file_size_ = std::max(file_size_, offset + write_buffer_.size());
 }
 
+bool Segment::try_reserve_space(Lsn end_lsn) {
+  const uint64_t offset = get_offset(end_lsn);
+  if (offset + kReservedSize <= allocated_size_) {
+    return true;
+  }
+  if (!file_.try_allocate(offset, kReservedSize + kPreallocationSize)) {
+    return false;
+  }
+  allocated_size_ = offset + kReservedSize + kPreallocationSize;
+  return true;
+}
+
 void Segment::truncate(Lsn end_lsn) {
-  file_size_ = get_offset(end_lsn);
+  allocated_size_ = file_size_ = get_offset(end_lsn);
   file_.truncate(file_size_);
   file_.sync();
 }

@@ -43,6 +43,9 @@ class Segment {
       const std::function<void()>& on_progress = [] {});
   void sync() { file_.sync(); }
 
+  // Allocates disk blocks for the records after `end_lsn`. Returns false if the disk is full.
+  bool try_reserve_space(Lsn end_lsn);
+
   // Durably removes all that follows `end_lsn`, and syncs what precedes it.
   void truncate(Lsn end_lsn);
 
@@ -55,6 +58,7 @@ class Segment {
   File file_;
   Lsn start_lsn_;
   uint64_t file_size_;
+  uint64_t allocated_size_ = 0;
   std::string write_buffer_;
 };
 

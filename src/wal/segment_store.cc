@@ -27,15 +27,36 @@ SegmentStore::SegmentStore(Path directory, size_t segment_size)
 void SegmentStore::write_records(std::string_view records,
                                  const std::function<void()>& on_progress) {
   if (end_lsn_ - last_segment_->get_start_lsn() >= segment_size_) {
-    // Recovery scans only the last segment, so the others must be complete.
-    sync();
-    Segment::create(directory_, end_lsn_);
-    last_segment_.emplace(directory_, end_lsn_, File::Mode::kReadWrite);
-    const std::lock_guard lock(mutex_);
-    start_lsns_.insert(end_lsn_);
+    try_start_segment();
   }
   last_segment_->write_records(end_lsn_, records, synced_lsn_, on_progress);
   end_lsn_ += records.size();
+  has_reserved_space_ = last_segment_->try_reserve_space(end_lsn_);
+}
+
+// On a full disk the log continues in the current segment, which has reserved space.
+void SegmentStore::try_start_segment() {
+  if (!has_reserved_space_) {
+    return;
+  }
+  // Recovery scans only the last segment, so the others must be complete.
+  sync();
+  try {
+    Segment::create(directory_, end_lsn_);
+  } catch (const Error& error) {
+    if (error.get_state() == sql_state::kDiskFull) {
+      return;
+    }
+    throw;
+  }
+  Segment segment(directory_, end_lsn_, File::Mode::kReadWrite);
+  if (!segment.try_reserve_space(end_lsn_)) {
+    Segment::remove(directory_, end_lsn_);
+    return;
+  }
+  last_segment_ = std::move(segment);
+  const std::lock_guard lock(mutex_);
+  start_lsns_.insert(end_lsn_);
 }
 
 void SegmentStore::sync() {
@@ -45,6 +66,7 @@ void SegmentStore::sync() {
 
 void SegmentStore::seal() {
   last_segment_->write_records(end_lsn_, "", synced_lsn_);
+  has_reserved_space_ = last_segment_->try_reserve_space(end_lsn_);
   sync();
 }
 
@@ -78,6 +100,7 @@ Batch SegmentStore::read_records(Lsn start_lsn, size_t max_size) const {
 }
 
 void SegmentStore::remove_unretained_segments(RetentionRegistry& retention) {
+  const std::lock_guard removal_lock(removal_mutex_);
   std::unique_lock lock(mutex_);
   while (start_lsns_.size() > 1 && retention.try_release_before(*std::next(start_lsns_.begin()))) {
     const Lsn start_lsn = start_lsns_.extract(start_lsns_.begin()).value();

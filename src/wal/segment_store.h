@@ -32,20 +32,27 @@ class SegmentStore {
   Lsn get_oldest_lsn() const;
   Lsn get_end_lsn() const { return end_lsn_; }
 
+  // Returns false if the last write or seal could not reserve disk space for later writes.
+  bool has_reserved_space() const { return has_reserved_space_; }
+
   // A marker file records the loss of synced records, so that another restart cannot hide it.
   bool has_lost_synced_records() const;
   void clear_lost_synced_records();
 
  private:
+  void try_start_segment();
+
   const Path directory_;
   const size_t segment_size_;
 
+  std::mutex removal_mutex_;  // Keeps removals in LSN order. Taken before mutex_.
   mutable std::mutex mutex_;
   std::set<Lsn> start_lsns_;  // Guarded by mutex_.
 
   std::optional<Segment> last_segment_;
   Lsn end_lsn_ = kInvalidLsn;
   Lsn synced_lsn_ = kInvalidLsn;
+  bool has_reserved_space_ = true;
 };
 
 }  // namespace walshift::wal

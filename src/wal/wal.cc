@@ -305,12 +305,12 @@ void Wal::run_flusher() {
     lock.unlock();
     try {
       const std::lock_guard flush_lock(flush_mutex_);
-      if (!is_disk_full_) {
+      if (disk_wait_start_.load() == kNoDeadline) {  // A retry is not progress.
         disk_wait_start_ = get_monotonic_time();
       }
       is_idle ? segments_->seal() : flush_pending_records();
-      is_sealed = is_idle;
-      is_disk_full_ = false;
+      is_disk_full_ = !segments_->has_reserved_space();
+      is_sealed = is_idle && !is_disk_full_;  // Sealing again retries the reservation.
       disk_wait_start_ = kNoDeadline;
     } catch (const Error& error) {
       if (error.get_state() != sql_state::kDiskFull) {

@@ -146,7 +146,8 @@ def test_primary_with_an_older_disk_loses_no_commit(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("pattern, offset", [
-    ("wal/0000000001000000.wal", 100), ("control", 20), ("vote", 15), ("store/MANIFEST-*", 20)])
+    ("wal/0000000001000000.wal", 100), ("control", 20), ("vote", 15),
+    ("store/MANIFEST-*", 20), ("store/CURRENT", 0), ("store/CURRENT", 12)])
 def test_corrupt_node_recovers_from_its_peers(cluster, pattern, offset):
     node = cluster.get_primary()
     with run_writers(cluster):

@@ -135,6 +135,23 @@ TEST_P(ScenarioTest, StandbysDetectAnOlderDisk) {
   EXPECT_TRUE(cluster.run_until([&] { return get_consensus(2).is_voter(); }, 2s));
 }
 
+TEST_P(ScenarioTest, NewestLogWinsWhenAllRestartAndOneDiskIsOlder) {
+  SimulatedDisk older_disk = cluster.get_node(1).disk;
+  cluster.isolate_node(2);
+  cluster.isolate_node(4);
+  cluster.run_for(500ms);
+  for (const NodeId id : {2, 3, 4}) {
+    cluster.crash_node(id);
+  }
+  cluster.blocked_links.clear();
+  replace_disk(1, std::move(older_disk));
+  for (const NodeId id : {2, 3, 4}) {
+    cluster.start_node(id);
+  }
+  EXPECT_TRUE(cluster.run_until_commit(1s));
+  EXPECT_EQ(cluster.find_primary(), 3);
+}
+
 TEST_P(ScenarioTest, ForcedPrimaryRestoresThreeEmptyDisks) {
   for (const NodeId id : {2, 3, 4}) {
     replace_disk(id, {});

@@ -1,0 +1,61 @@
+# Consensus, leases and the replication thread
+
+## Problem
+
+Four nodes commit with two disks and elect with three votes, and one of them receives its WAL from
+another standby. The write gap may be 200 ms for a switchover, 500 ms after the primary's process dies
+and 2 s after its machine goes silent, with no false election under overload.
+
+## Decisions
+
+**Records travel outside the state machine.** Raft's AppendEntries joins heartbeat, data and truncation,
+which does not fit cascading. Here the heartbeat carries the primary's term history and alone causes
+truncation. A stream from any node may extend the log if the result agrees with that history.
+
+**Two timeouts.** One election timeout cannot be both below 500 ms and safe under overload. The lease is
+300 ms and the election timeout 1.2 s; a closed connection shortens the wait to the lease. A refused
+connection is not taken as proof of death, because a firewall can cause it too. Under overload a lapsed
+lease delays reads and causes no election.
+
+**Deferral instead of random timeouts.** After a failure every remaining vote is needed, so any two
+candidates split the election. A node that grants a pre-vote to a better candidate abandons its own,
+once per term.
+
+**No WAL fetch for promotion.** With no primary, the node with the best log wins anyway, and a transfer
+follows. That costs a second term and saves a mechanism.
+
+**Votes expire.** A node that has lost its disk asks two peers for the term, but a candidate could still
+hold its forgotten vote and win later. So a vote counts for 0.9 election timeouts from its request, and
+the node ignores replies to probes sent during its first election timeout.
+
+**One thread for elections and streams.** A second thread would need a mutex around every append and
+two wakeups per flush. It was not built or measured. The condition is that nothing on the thread takes
+long, which large records broke (below).
+
+## Measurements
+
+Testing build (-O1), four nodes on a shared 8-core VM at a load average near 20, with 64 pgbench
+sessions updating random rows. The gap is the longest interval between commits of a probe that retries
+on all nodes. Seven runs each; every change of primary took exactly one term.
+
+| Case | Median | Worst |
+|---|---|---|
+| Switchover | 25 ms | 46 ms |
+| SIGKILL | 263 ms | 341 ms |
+| SIGSTOP | 1,200 ms | 1,252 ms |
+
+An idle replication thread used 0.2% of a core.
+
+The simulator passed 1,000 seeds of 60 faults for each cluster size from 1 to 6. Six deliberate bugs
+were each detected within 100 seeds: committing a record of an earlier term, voting without comparing
+logs, no lease after a restart, no lease at all, voting with an empty disk, and accepting a stale tail.
+
+## Failures and wrong guesses
+
+- The simulator first missed the commit of an earlier term's record (figure 8 of the Raft paper),
+  because the fault sequence that loses it is too rare. It now checks at each commit that no node
+  without the record could be elected.
+- The first rule for a stalled disk was that the flush LSN had not reached a target for 2.4 s. One
+  230 MB record on a loaded machine then caused a leadership transfer. The flusher now syncs every 4 MiB
+  and the rule measures one such step. Copies of large records also moved out of the WAL mutex and off
+  the replication thread.
