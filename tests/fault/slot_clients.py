@@ -71,10 +71,11 @@ class Consumer:
             return (self._workload.is_stopping("writers")
                     or self._last_transfer_time > self._workload.get_stop_time("consumers"))
 
+        other_nodes = list(set(range(len(self._workload.dsns))) - {self._creation.node})
         while self._is_slot_usable and not is_drained():
             self._stream_changes(self._creation.node, is_drained)
             end_time = time.monotonic() + 0.5
-            self._stream_changes(self._choose_node(), lambda _: time.monotonic() > end_time)
+            self._stream_changes(random.choice(other_nodes), lambda _: time.monotonic() > end_time)
         self._drop_slot()
 
     def _choose_node(self):

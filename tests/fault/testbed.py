@@ -153,5 +153,7 @@ def start_nodes(binary, directory, settings=None, disk_size=None):
         stack.callback(kill_nodes, nodes)
         for node in nodes:
             node.start()
-        wait_for_roles(nodes)
+        # With the third or fourth node as the primary, no standby would cascade.
+        if wait_for_roles(nodes)[0] is not nodes[0]:
+            nodes[0].execute("SELECT pg_promote()")
         yield nodes
