@@ -27,13 +27,14 @@ MAX_WARMUP_SECONDS = 2
 
 
 class LogEntry(NamedTuple):
-    """An acknowledged transaction. Times are in seconds since the epoch."""
+    """A finished transaction. Times are in seconds since the epoch."""
 
     client_index: int
     script: str
     scheduled_time: float
     start_time: float
     end_time: float
+    is_acknowledged: bool  # False after a serialization failure or deadlock.
 
 
 def run_psql(server: Server, *arguments: object) -> str:
@@ -75,7 +76,8 @@ class PgbenchRun:
         self.seed = secrets.randbits(63)
         self.start_time = time.time()
         self.was_interrupted = False
-        self.entries: list[LogEntry] = []
+        self.attempts: list[LogEntry] = []
+        self.entries: list[LogEntry] = []  # The acknowledged attempts.
         self._seconds = seconds + session_count // CONNECTIONS_PER_SECOND
         self._output_directory = output_directory
         output_directory.mkdir()
@@ -105,17 +107,19 @@ class PgbenchRun:
         status = self.wait_for_process()
         output = (self._output_directory / "output").read_text()
         self.was_interrupted = status != 0
-        if ((self.was_interrupted and not allow_disconnect)
-                or ("ERROR:" in output and not allow_errors)
-                or "number of failed transactions: 0 " not in output):
-            raise CommandError(f"pgbench failed with status {status}:\n{output[:2000]}")
         for path in self._output_directory.glob("log.*"):
             with path.open() as log:
-                self.entries.extend(map(self._parse_entry, log))
+                self.attempts.extend(map(self._parse_entry, log))
+        self.entries = [entry for entry in self.attempts if entry.is_acknowledged]
+        has_errors = "ERROR:" in output or len(self.entries) < len(self.attempts)
+        if (not self.entries or (self.was_interrupted and not allow_disconnect)
+                or (has_errors and not allow_errors)):
+            raise CommandError(f"pgbench failed with status {status}:\n{output[:2000]}")
         return self.entries
 
     def _parse_entry(self, line: str) -> LogEntry:
-        client_index, _, latency, script_index, seconds, microseconds, *lag = map(int, line.split())
+        client_index, _, latency, script_index, seconds, microseconds, *lag = map(
+            int, line.replace("failed", "0").split())
         end = seconds * 1_000_000 + microseconds
         return LogEntry(client_index, self.scripts[script_index], (end - latency) / 1e6,
-                        (end - latency + sum(lag)) / 1e6, end / 1e6)
+                        (end - latency + sum(lag)) / 1e6, end / 1e6, "failed" not in line)

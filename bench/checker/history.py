@@ -43,8 +43,9 @@ def draw_signature(generator: Generator, script: str, parcel_count: int) -> Sign
 def replay_client(parcel_count: int, interrupted_scripts: Sequence[str], start_time: float,
                   seed: int, entries: list[LogEntry]) -> list[Request]:
     generator = Generator(seed)
-    requests = [(draw_signature(generator, entry.script, parcel_count),
-                 (entry.start_time, entry.end_time)) for entry in entries]
+    signatures = [draw_signature(generator, entry.script, parcel_count) for entry in entries]
+    requests = [(signature, (entry.start_time, entry.end_time))
+                for signature, entry in zip(signatures, entries) if entry.is_acknowledged]
     # The log does not say which script was running when the connection was lost.
     interval = entries[-1].end_time if entries else start_time, UNACKNOWLEDGED
     return requests + [(draw_signature(copy.copy(generator), script, parcel_count), interval)
@@ -53,7 +54,7 @@ def replay_client(parcel_count: int, interrupted_scripts: Sequence[str], start_t
 
 def replay_run(run: PgbenchRun) -> Iterable[Request]:
     clients: list[list[LogEntry]] = [[] for _ in range(run.session_count)]
-    for entry in run.entries:
+    for entry in run.attempts:
         clients[entry.client_index].append(entry)
     generator = Generator(run.seed)
     replay = partial(replay_client, run.parcel_count, run.scripts if run.was_interrupted else [],

@@ -14,6 +14,7 @@ from bench.checker.tables import check_tables
 from bench.consumer import PLUGINS
 from bench.experiment import Experiment
 from bench.postgres import start_postgres
+from bench.system import CommandError
 from bench.workload import HOLD, RELEASE
 
 FIRST_TABLES = ["orders", "parcels", "delivery_holds"]
@@ -195,3 +196,12 @@ def test_infers_outcome_of_holds_and_releases(holds, releases, expected_bounds, 
     history = History(requests)
     assert history.get_counter_bounds(HOLD, 7, (10, 11)) == expected_bounds
     assert history.has_certain_effect(requests[-1]) == is_delete_certain
+
+
+def test_serialization_failures_are_reported_and_count_as_aborted(postgres_binary_directory):
+    settings = {"fsync": "off", "default_transaction_isolation": "repeatable read"}
+    with (start_postgres(postgres_binary_directory, settings=settings) as cluster,
+          Experiment(cluster, parcel_count=2) as experiment):
+        with pytest.raises(CommandError, match="failed transactions: [1-9]"):
+            experiment.start_traffic(8, 3).wait_for_exit()
+        experiment.check_results()
