@@ -42,3 +42,7 @@ Scans first read with `kBlockCacheTier` and moved to the I/O pool when the itera
 `Incomplete`. That assumption was wrong: RocksDB 7.8's merging iterator drops a child's status when it
 seeks past a range tombstone or steps to the next file, so a scan after `DROP TABLE` returned too few
 rows. The file layer now records the miss itself, and the whole chunk is read again.
+
+The same defect hides real errors. A read error therefore stops the node. No public interface of 7.8
+reports a checksum mismatch, so the linker's `--wrap` counts them, and a scan or compaction that saw
+one fails. Verifying each compaction's inputs first would double its reads and not protect scans.

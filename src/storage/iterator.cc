@@ -2,6 +2,7 @@
 
 #include "common/bytes.h"
 #include "runtime/task.h"
+#include "storage/checksum_monitor.h"
 #include "storage/nonblocking_read.h"
 #include "storage/rocksdb_adapter.h"
 #include "storage/store.h"
@@ -93,6 +94,7 @@ class ChunkedIterator final : public Iterator {
   }
 
   void copy_entries() {
+    const uint64_t mismatch_count = get_checksum_mismatch_count();
     if (iterator_ == nullptr) {
       open_iterator();
     }
@@ -104,6 +106,9 @@ class ChunkedIterator final : public Iterator {
       writer.write_string(iterator_->key().ToStringView());
       writer.write_string(iterator_->value().ToStringView());
       is_forward_ ? iterator_->Next() : iterator_->Prev();
+    }
+    if (get_checksum_mismatch_count() != mismatch_count) {
+      check_status(rocksdb::Status::Corruption("block checksum mismatch"), "scan");
     }
   }
 

@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "common/log.h"
+#include "storage/checksum_monitor.h"
 
 namespace walshift::storage {
 namespace {
@@ -64,6 +65,10 @@ class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions&,
                                         std::unique_ptr<rocksdb::FSRandomAccessFile>* result,
                                         rocksdb::IODebugContext*) override {
+    // A compaction opens its output files before it installs them.
+    if (has_current_compaction_read_corrupt_block()) {
+      return rocksdb::IOStatus::Corruption(path, "block checksum mismatch in an input file");
+    }
     const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0) {
       return rocksdb::IOStatus::IOError(path, get_errno_message());

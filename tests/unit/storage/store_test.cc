@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "common/crypto.h"
 #include "storage/batch.h"
 #include "tests/unit/common/test_support.h"
 
@@ -152,24 +153,40 @@ TEST_F(StoreTest, ReadsBlocksThatLeftThePageCache) {
   EXPECT_EQ(read_key("k5000x"), std::nullopt);
 }
 
-TEST_F(StoreTest, ScanBesideErasedRangeSurvivesCacheMiss) {
-  for (int index = 0; index < 5000; ++index) {
-    batch.add_mutation(
-        {MutationType::kPut, 1, fmt::format("a{:04}", index), fmt::format("{:100}", index)});
-    batch.add_mutation(
-        {MutationType::kPut, 1, fmt::format("b{:04}", index), fmt::format("{:100}", index)});
-  }
-  write_key(MutationType::kPut, "c");
-  store->flush();
-  for (const Direction direction : {Direction::kForward, Direction::kBackward}) {
+// A scan of both prefixes reads the first block, and then seeks past the erased prefix "a".
+class ErasedRangeTest : public StoreTest {
+ protected:
+  ErasedRangeTest() {
+    for (int index = 0; index < 200; ++index) {
+      write_key(MutationType::kPut, fmt::format("a{:04}", index), generate_random_bytes(5000));
+    }
+    write_key(MutationType::kPut, "b", value);
+    store->flush();
     reopen_store();
-    batch.erase_range(make_prefix_range("b"));
-    store->write_batch(batch, ++lsn);
-    evict_page_cache();
-    // Caches the blocks before the erased range, so that the first miss is the seek past it.
-    scan_values(make_prefix_range(direction == Direction::kForward ? "a" : "c"));
-    EXPECT_EQ(scan_values({"a", "d"}, direction).size(), 5001);
+    read_key("a0000");
+    batch.erase_range(make_prefix_range("a"));
+    write_key(MutationType::kPut, "c", "last");
   }
+
+  void corrupt_value() {
+    for (const auto& entry : std::filesystem::directory_iterator(directory.get_path() / "store")) {
+      if (const size_t offset = read_file(entry).find(value); offset != std::string::npos) {
+        File(entry, File::Mode::kReadWrite).write_at(offset, "corrupted");
+      }
+    }
+  }
+
+  const std::string value = generate_random_bytes(5000);
+};
+
+TEST_F(ErasedRangeTest, ScanSurvivesCacheMiss) {
+  evict_page_cache();
+  EXPECT_EQ(scan_values({"0", "d"}).size(), 2);
+}
+
+TEST_F(ErasedRangeTest, ScanReportsCorruptBlock) {
+  corrupt_value();
+  EXPECT_EQ(capture_sql_state([&] { scan_values({"0", "d"}); }), "XX001");
 }
 
 TEST_F(StoreTest, ConcurrentReaderNeverCachesAnOutdatedValue) {
