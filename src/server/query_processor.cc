@@ -190,8 +190,9 @@ class QueryProcessor {
       if (statements.size() > 1) {
         block_.mark_multiple_statements();
       }
+      const bool is_last = &statement == &statements.back();
       execute_simple_statement(std::make_shared<PreparedStatement>(session_, std::move(statement)),
-                               {}, &statement == &statements.back());
+                               {}, is_last);
     }
   }
 

@@ -1,6 +1,8 @@
 #include "server/copy/format.h"
 
 #include <algorithm>
+#include <bit>
+#include <cstring>
 
 #include "common/bytes.h"
 #include "types/text.h"
@@ -16,12 +18,34 @@ constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::string_view kControlCharacters = "\b\f\n\r\t\v";
 constexpr std::string_view kControlEscapes = "bfnrtv";
 
+// Returns the size of the longest prefix of `text` that has none of `characters` and no byte up to
+// '\r'. Callers process such a prefix at once, and only the rest byte by byte.
+size_t get_plain_prefix_size(std::string_view text, std::same_as<char> auto... characters) {
+  const auto is_special = [&](auto bytes) {
+    return (bytes <= uint8_t{'\r'}) | ((bytes == static_cast<uint8_t>(characters)) | ...);
+  };
+  using Block [[gnu::vector_size(16)]] = uint8_t;
+  size_t size = 0;
+  for (Block block; size + sizeof(block) <= text.size(); size += sizeof(block)) {
+    std::memcpy(&block, text.data() + size, sizeof(block));
+    if (std::bit_cast<__int128>(is_special(block)) != 0) {
+      break;
+    }
+  }
+  while (size < text.size() && !is_special(static_cast<uint8_t>(text[size]))) {
+    ++size;
+  }
+  return size;
+}
+
 void append_text_field(std::string& output, std::string_view text, char delimiter) {
   if (text.starts_with(kByteOrderMark)) {
     output += "\\357";  // Its first byte, so that CopyReader keeps the character.
     text.remove_prefix(1);
   }
-  for (const char character : text) {
+  const size_t plain_size = get_plain_prefix_size(text, '\\', delimiter);
+  output += text.substr(0, plain_size);
+  for (const char character : text.substr(plain_size)) {
     if (character >= '\b' && character <= '\r') {
       output += {'\\', kControlEscapes[kControlCharacters.find(character)]};
     } else if (character == '\\' || character == delimiter) {
@@ -107,8 +131,10 @@ void append_copy_field(std::string& output, std::string_view text, const CopyOpt
     return character == options.delimiter || character == options.quote || character == '\n' ||
            character == '\r';
   };
+  const size_t plain_size = get_plain_prefix_size(text, options.quote, options.delimiter);
   if (!forces_quote && text != options.null_text && text != kEndMarker &&
-      !text.starts_with(kByteOrderMark) && std::ranges::none_of(text, is_special)) {
+      !text.starts_with(kByteOrderMark) &&
+      std::ranges::none_of(text.substr(plain_size), is_special)) {
     output += text;
     return;
   }
@@ -223,7 +249,11 @@ bool CopyReader::read_line() {
     return !is_in_quotes && (character == '\n' || character == '\r');
   };
   while (has_input()) {
-    const size_t size = std::ranges::find_if(chunk_, is_line_end) - chunk_.begin();
+    const size_t plain_size = is_escaped || is_in_quotes
+                                  ? 0
+                                  : get_plain_prefix_size(chunk_, is_csv ? options_.quote : '\\');
+    const size_t size =
+        std::ranges::find_if(chunk_.substr(plain_size), is_line_end) - chunk_.begin();
     types::check_value_size(line_.size() + size);
     line_ += chunk_.substr(0, size);
     chunk_.remove_prefix(size);
@@ -288,17 +318,26 @@ void CopyReader::read_header_line() {
 }
 
 void CopyReader::split_line() {
+  const bool is_csv = options_.format == CopyFormat::kCsv;
   types::Scanner scanner(line_);
   for (size_t index = 0; index < fields_.size(); ++index) {
     if (index > 0 && !scanner.consume(options_.delimiter)) {
       throw Error(kBadCopyFileFormat, "missing data for column \"{}\"",
                   options_.columns[index].name);
     }
-    fields_[index].bytes.clear();
-    if (options_.format == CopyFormat::kCsv) {
-      read_csv_field(scanner, options_, options_.columns[index], fields_[index]);
+    CopyField& field = fields_[index];
+    field.bytes.clear();
+    const auto rest = std::string_view(line_).substr(line_.size() - scanner.get_remaining_size());
+    const size_t size =
+        get_plain_prefix_size(rest, options_.delimiter, is_csv ? options_.quote : '\\');
+    if (size == rest.size() || rest[size] == options_.delimiter) {
+      field.bytes += rest.substr(0, size);
+      field.is_null = field.bytes == options_.null_text && !options_.columns[index].forces_not_null;
+      scanner = types::Scanner(rest.substr(size));
+    } else if (is_csv) {
+      read_csv_field(scanner, options_, options_.columns[index], field);
     } else {
-      read_text_field(scanner, options_, fields_[index]);
+      read_text_field(scanner, options_, field);
     }
   }
   if (!scanner.is_at_end()) {

@@ -20,11 +20,13 @@ const CopyOptions kCsvWithEscape{.format = CopyFormat::kCsv,
                                  .columns = kText.columns};
 const CopyOptions kBinary{.format = CopyFormat::kBinary, .columns = kText.columns};
 
-// Delivers `input` one byte at a time, so that every token spans a chunk boundary.
-Fields read_fields(const CopyOptions& options, std::string_view input) {
+// With the default `chunk_size`, every token spans a chunk boundary.
+Fields read_fields(const CopyOptions& options, std::string_view input, size_t chunk_size = 1) {
   size_t offset = 0;
   CopyReader reader(options, [&] {
-    return offset < input.size() ? std::optional(input.substr(offset++, 1)) : std::nullopt;
+    return offset < input.size()
+               ? std::optional(input.substr(std::exchange(offset, offset + chunk_size), chunk_size))
+               : std::nullopt;
   });
   Fields fields;
   while (reader.read_row()) {
@@ -66,7 +68,8 @@ TEST(CopyFormatTest, RejectsMalformedInput) {
 
 TEST(CopyFormatTest, FieldsSurviveRoundTrip) {
   EXPECT_TRUE(rc::check([] {
-    const auto generator = rc::gen::container<std::string>(rc::gen::elementOf("\\\"\r\n\t,.Nx0"s));
+    const std::string alphabet = "\\\"\r\n\t,.Nx0" + std::string(*rc::gen::element(0, 200), 'a');
+    const auto generator = rc::gen::container<std::string>(rc::gen::elementOf(alphabet));
     const Fields expected{*generator, *generator};
     for (const CopyOptions& options : {kText, kCsv, kCsvWithEscape}) {
       std::string line;
@@ -74,6 +77,7 @@ TEST(CopyFormatTest, FieldsSurviveRoundTrip) {
       line += options.delimiter;
       append_copy_field(line, *expected[1], options, /*forces_quote=*/false);
       RC_ASSERT((read_fields(options, line + "\n") == expected));
+      RC_ASSERT((read_fields(options, line + "\n", /*chunk_size=*/50) == expected));
     }
   }));
 }

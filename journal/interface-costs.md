@@ -1,0 +1,30 @@
+# The cost of each client interface
+
+## Problem
+
+The first run of `bench.interfaces` (four nodes each, PostgreSQL 18, one repetition) had point
+statements and decoding at or below PostgreSQL's CPU time, and these above it: COPY out in text
+format 4.5x, a grouped table scan 3.1x, COPY in 1.6x to 2.7x.
+
+## Method
+
+The figures below are nanoseconds of server CPU per row on one node: the median and range of five
+runs over 200,000 rows, alternating the old binary, the new one and PostgreSQL 18. Changes that were
+built together were measured on statements that run only one of them. The machine was saturated by
+other work, and a statement whose code had not changed measured 531 and 391, so differences below
+25% mean little.
+
+## COPY: search 16 bytes at a time
+
+`append_copy_field` was 22% of COPY out, because it appended each byte separately. It and the reader
+now find the prefix without special bytes with vector comparisons, and copy it at once.
+
+| One 96-byte text column | Before | After | PostgreSQL |
+|---|---|---|---|
+| Out, text | 951 (770-962) | 506 (455-718) | 273 |
+| Out, CSV | 767 (591-795) | 691 (674-722) | 309 |
+| In, text | 4,218 (3,338-4,464) | 4,028 (2,915-4,534) | 710 |
+| In, CSV | 3,469 (3,057-4,553) | 3,384 (2,920-3,811) | 776 |
+
+That parsing made COPY in slow was a wrong guess. The profile has 59% in `try_lock_key`: one store
+lookup and one lock table entry per row.
