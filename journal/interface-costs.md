@@ -28,3 +28,14 @@ now find the prefix without special bytes with vector comparisons, and copy it a
 
 That parsing made COPY in slow was a wrong guess. The profile has 59% in `try_lock_key`: one store
 lookup and one lock table entry per row.
+
+## Timestamps: no format strings, no calendar loop
+
+Output spent its time in fmt's zero padding and in Abseil's day normalization, which iterates over
+years. It now appends digits directly and uses `std::chrono`. Input no longer calls `strtol` and
+`atof` on copies, or looks up the UTC zone. The output plugins use the same output function.
+
+| One `timestamptz` column | Before | After | PostgreSQL |
+|---|---|---|---|
+| COPY out | 924 (722-1,183) | 601 (519-816) | 303 |
+| COPY in | 3,972 (3,925-4,748) | 3,753 (3,590-4,261) | 532 |

@@ -1,6 +1,6 @@
 #include "types/datetime.h"
 
-#include <fmt/compile.h>
+#include <chrono>
 
 #include "common/error.h"
 
@@ -11,15 +11,41 @@ constexpr int64_t kMinDate = absl::CivilDay(-4713, 11, 24) - kEpochDay;
 constexpr int64_t kEndDate = absl::CivilDay(5874898, 1, 1) - kEpochDay;
 constexpr int64_t kEndTimestamp = (absl::CivilDay(294277, 1, 1) - kEpochDay) * kMicrosecondsPerDay;
 
+// Appends `separator` and `number`, which is below 100. fmt's zero padding is several times slower.
+void append_two_digits(std::string& output, char separator, uint64_t number) {
+  output += separator;
+  output += static_cast<char>('0' + number / 10);
+  output += static_cast<char>('0' + number % 10);
+}
+
+void append_padded_number(std::string& output, uint64_t number, size_t width) {
+  const fmt::format_int digits(number);
+  for (size_t size = digits.size(); size < width; ++size) {
+    output += '0';
+  }
+  output.append(digits.data(), digits.size());
+}
+
 void append_zone_offset(std::string& output, int64_t offset_seconds) {
   const int64_t seconds = std::abs(offset_seconds);
-  output += fmt::format(FMT_COMPILE("{}{:02}"), offset_seconds < 0 ? '-' : '+', seconds / 3600);
+  append_two_digits(output, offset_seconds < 0 ? '-' : '+', seconds / 3600);
   if (seconds % 3600 != 0) {
-    output += fmt::format(":{:02}", seconds / 60 % 60);
+    append_two_digits(output, ':', seconds / 60 % 60);
   }
   if (seconds % 60 != 0) {
-    output += fmt::format(":{:02}", seconds % 60);
+    append_two_digits(output, ':', seconds % 60);
   }
+}
+
+// Abseil iterates over years and months. std::chrono does not, but ends at the year 32767.
+absl::CivilDay convert_date_to_day(int64_t date) {
+  constexpr int64_t kEndChronoDate = absl::CivilDay(32767, 1, 1) - kEpochDay;
+  if (date >= kEndChronoDate) {
+    return kEpochDay + date;
+  }
+  const std::chrono::year_month_day day(std::chrono::sys_days(2000y / 1 / 1) +
+                                        std::chrono::days(date));
+  return absl::CivilDay(int{day.year()}, unsigned{day.month()}, unsigned{day.day()});
 }
 
 }  // namespace
@@ -58,10 +84,12 @@ int64_t make_timestamp(absl::CivilDay day, int64_t time_of_day) {
 
 void append_clock_time(std::string& output, uint64_t microseconds) {
   const uint64_t seconds = microseconds / kMicrosecondsPerSecond;
-  output += fmt::format(FMT_COMPILE("{:02}:{:02}:{:02}"), seconds / 3600, seconds / 60 % 60,
-                        seconds % 60);
+  append_padded_number(output, seconds / 3600, 2);
+  append_two_digits(output, ':', seconds / 60 % 60);
+  append_two_digits(output, ':', seconds % 60);
   if (const uint64_t fraction = microseconds % kMicrosecondsPerSecond) {
-    output += fmt::format(FMT_COMPILE(".{:06}"), fraction);
+    output += '.';
+    append_padded_number(output, fraction, 6);
     output.resize(output.find_last_not_of('0') + 1);
   }
 }
@@ -76,9 +104,11 @@ void append_datetime(std::string& output, int64_t value, Oid type, const TimeZon
     return;
   }
   const int64_t local_time = type == kTimestamptz ? zone.convert_to_local(value) : value;
-  const absl::CivilDay day = type == kDate ? kEpochDay + value : get_civil_day(local_time);
-  output += fmt::format(FMT_COMPILE("{:04}-{:02}-{:02}"),
-                        day.year() > 0 ? day.year() : 1 - day.year(), day.month(), day.day());
+  const absl::CivilDay day =
+      convert_date_to_day(type == kDate ? value : convert_timestamp_to_date(local_time));
+  append_padded_number(output, day.year() > 0 ? day.year() : 1 - day.year(), 4);
+  append_two_digits(output, '-', day.month());
+  append_two_digits(output, '-', day.day());
   if (type != kDate) {
     output += ' ';
     append_clock_time(output, get_time_of_day(local_time));

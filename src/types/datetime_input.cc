@@ -1,6 +1,8 @@
+#include <absl/container/inlined_vector.h>
+
+#include <charconv>
 #include <cmath>
 #include <map>
-#include <vector>
 
 #include "common/error.h"
 #include "types/datetime.h"
@@ -20,6 +22,14 @@ int find_name(std::span<const std::string_view> names, std::string_view word) {
     return word.size() >= 3 && candidate.starts_with(word);
   });
   return name == names.end() ? 0 : static_cast<int>(name - names.begin()) + 1;
+}
+
+// Returns the microseconds of the digits after a decimal point. PostgreSQL rounds as a double.
+int64_t parse_fraction(std::string_view digits) {
+  constexpr int64_t kFactors[] = {0, 100'000, 10'000, 1000, 100, 10, 1};
+  return digits.size() < std::size(kFactors)
+             ? parse_digits(digits) * kFactors[digits.size()]
+             : std::lrint(std::atof(fmt::format("0.{}", digits).c_str()) * kMicrosecondsPerSecond);
 }
 
 // Accepts the fields in any order. An ambiguous date is month, day, year (DateStyle MDY).
@@ -176,7 +186,7 @@ class DatetimeParser {
   std::string_view text_;
   Oid type_;
   Scanner scanner_;
-  std::vector<std::string_view> date_fields_;
+  absl::InlinedVector<std::string_view, 3> date_fields_;
   int named_month_ = 0;
   bool is_bc_ = false;
   std::optional<int64_t> time_;
@@ -192,7 +202,9 @@ void throw_invalid_datetime(Oid type, std::string_view text) {
 }
 
 int64_t parse_digits(std::string_view digits) {
-  return std::strtol(std::string(digits).c_str(), nullptr, 10);
+  int64_t number = 0;
+  const std::errc error = std::from_chars(digits.begin(), digits.end(), number).ec;
+  return error == std::errc::result_out_of_range ? INT64_MAX : number;
 }
 
 std::optional<int64_t> read_clock_time(Scanner& scanner, int64_t first_field) {
@@ -212,10 +224,8 @@ std::optional<int64_t> read_clock_time(Scanner& scanner, int64_t first_field) {
     throw Error(sql_state::kDatetimeFieldOverflow,
                 "date/time field value out of range: \"{}:{:02}:{:02}\"", hours, minutes, seconds);
   }
-  const double fraction =
-      scanner.consume('.') ? std::atof(fmt::format("0.{}", scanner.read_digits()).c_str()) : 0;
   return ((hours * 60 + minutes) * 60 + seconds) * kMicrosecondsPerSecond +
-         std::lrint(fraction * kMicrosecondsPerSecond);
+         (scanner.consume('.') ? parse_fraction(scanner.read_digits()) : 0);
 }
 
 std::optional<int64_t> read_zone_offset(Scanner& scanner) {
@@ -243,7 +253,9 @@ int64_t parse_datetime(std::string_view text, Oid type, const TimeZone& zone) {
       {"+infinity", INT64_MAX},
       {"-infinity", INT64_MIN},
       {"epoch", -kPostgresEpochOffset / 1us}};
-  const auto special = special_values.find(convert_to_lower(trim_spaces(text)));
+  const auto special = !text.empty() && absl::ascii_isdigit(text[0])
+                           ? special_values.end()
+                           : special_values.find(convert_to_lower(trim_spaces(text)));
   if (special != special_values.end() && type != kTime) {
     return type == kDate ? convert_timestamp_to_date(special->second) : special->second;
   }

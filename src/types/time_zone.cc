@@ -82,6 +82,9 @@ WallTime TimeZone::convert_to_utc(int64_t local_time) const {
   if (!is_finite_timestamp(local_time)) {
     return local_time;
   }
+  if (zone_ == absl::TimeZone()) {
+    return check_timestamp_range(local_time);
+  }
   const int64_t time_of_day = get_time_of_day(local_time);
   const auto instants =
       zone_.At(absl::CivilSecond(get_civil_day(local_time)) + time_of_day / kMicrosecondsPerSecond);
