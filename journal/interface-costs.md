@@ -39,3 +39,9 @@ years. It now appends digits directly and uses `std::chrono`. Input no longer ca
 |---|---|---|---|
 | COPY out | 924 (722-1,183) | 601 (519-816) | 303 |
 | COPY in | 3,972 (3,925-4,748) | 3,753 (3,590-4,261) | 532 |
+
+## numeric: machine integers for up to 18 digits
+
+Each operation converted its operands from text, and its result to text, through Boost's general
+routines. Converting small values directly took `sum(price * quantity)` from 1,272 (1,080-1,405) to
+947 (804-1,115). PostgreSQL takes 166; it stores digits in binary and has a dedicated accumulator.

@@ -70,7 +70,11 @@ Value make_from_digits(bool is_negative, std::string digits, int64_t scale) {
 }
 
 Value make_from_coefficient(const BigInteger& coefficient, int64_t scale) {
-  return make_from_digits(coefficient < 0, abs(coefficient).str(), scale);
+  const BigInteger magnitude = abs(coefficient);
+  return make_from_digits(
+      coefficient < 0,
+      magnitude <= UINT64_MAX ? fmt::to_string(magnitude.convert_to<uint64_t>()) : magnitude.str(),
+      scale);
 }
 
 BigInteger compute_power_of_ten(int64_t exponent) {
@@ -82,6 +86,19 @@ int64_t get_scale(const Value& value) { return std::ssize(split_numeric(value).f
 // Returns `value` * 10^`scale`. `scale` must be at least that of `value`.
 BigInteger get_coefficient(const Value& value, int64_t scale) {
   const NumericParts parts = split_numeric(value);
+  // Boost's string conversions would dominate the arithmetic of small values.
+  if (std::ssize(parts.integer_digits) + scale <= std::numeric_limits<int64_t>::digits10) {
+    int64_t magnitude = 0;
+    for (const char digit : parts.integer_digits) {
+      magnitude = magnitude * 10 + (digit - '0');
+    }
+    for (int64_t index = 0; index < scale; ++index) {
+      magnitude =
+          magnitude * 10 +
+          (index < std::ssize(parts.fraction_digits) ? parts.fraction_digits[index] - '0' : 0);
+    }
+    return parts.is_negative ? -magnitude : magnitude;
+  }
   std::string digits(parts.integer_digits);
   digits.append(parts.fraction_digits).append(scale - parts.fraction_digits.size(), '0');
   // Boost reads a leading zero as an octal prefix.
