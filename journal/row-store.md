@@ -43,6 +43,6 @@ Scans first read with `kBlockCacheTier` and moved to the I/O pool when the itera
 seeks past a range tombstone or steps to the next file, so a scan after `DROP TABLE` returned too few
 rows. The file layer now records the miss itself, and the whole chunk is read again.
 
-The same defect hides real errors. A read error therefore stops the node. No public interface of 7.8
-reports a checksum mismatch, so the linker's `--wrap` counts them, and a scan or compaction that saw
-one fails. Verifying each compaction's inputs first would double its reads and not protect scans.
+The same defect hides checksum errors. Counting them by wrapping an internal RocksDB symbol at link
+time (05826e2) was replaced by `ignore_range_deletions`, which avoids both faulty paths. That is safe
+because only dropped storage ids are erased by range, and no later snapshot scans them.

@@ -16,12 +16,6 @@ add_module(runtime common library::boost_context)
 add_module(wal runtime)
 add_module(types common library::simdjson)
 add_module(storage runtime library::rocksdb)
-# See storage/checksum_monitor.h.
-set(verify_symbol
-  _ZN7rocksdb19VerifyBlockChecksumENS_12ChecksumTypeEPKcmRKNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEEEm)
-target_link_options(storage INTERFACE LINKER:--wrap=${verify_symbol} LINKER:-u,${verify_symbol})
-set_source_files_properties(storage/checksum_monitor.cc
-  PROPERTIES COMPILE_DEFINITIONS WALSHIFT_VERIFY_SYMBOL="${verify_symbol}")
 add_module(catalog storage types)
 add_module(transaction catalog wal)
 add_module(consensus wal)

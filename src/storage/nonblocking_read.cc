@@ -10,7 +10,6 @@
 #include <system_error>
 
 #include "common/log.h"
-#include "storage/checksum_monitor.h"
 
 namespace walshift::storage {
 namespace {
@@ -43,7 +42,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
       } else if (read_size == 0) {
         break;
       } else if (errno != EINTR) {
-        // RocksDB 7.8 can drop this error, and with it rows, from a scan or a compaction.
+        // A node with a failing disk stops, so that another one takes over.
         log_fatal("cannot read {} at offset {}: {}", path_, offset, get_errno_message());
       }
     }
@@ -65,10 +64,6 @@ class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions&,
                                         std::unique_ptr<rocksdb::FSRandomAccessFile>* result,
                                         rocksdb::IODebugContext*) override {
-    // A compaction opens its output files before it installs them.
-    if (has_current_compaction_read_corrupt_block()) {
-      return rocksdb::IOStatus::Corruption(path, "block checksum mismatch in an input file");
-    }
     const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0) {
       return rocksdb::IOStatus::IOError(path, get_errno_message());

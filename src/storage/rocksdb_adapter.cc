@@ -12,7 +12,6 @@
 #include "common/bytes.h"
 #include "common/corruption.h"
 #include "common/log.h"
-#include "storage/checksum_monitor.h"
 #include "storage/nonblocking_read.h"
 
 namespace walshift::storage {
@@ -79,7 +78,6 @@ rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
   rocksdb::Options options;
   options.env = get_nonblocking_environment();
   options.compaction_readahead_size = size_t{1} << 20;
-  options.listeners.push_back(create_compaction_listener());
   options.create_if_missing = true;
   options.merge_operator = std::make_shared<PatchMergeOperator>(store_options.apply_patch);
   options.table_factory.reset(

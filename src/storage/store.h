@@ -82,6 +82,7 @@ class Store {
   std::optional<Lsn> read_value(const SnapshotPtr& snapshot, std::string_view key,
                                 std::string& value) const;
 
+  // `range` must not overlap a range that was erased before `snapshot`.
   std::unique_ptr<Iterator> create_iterator(SnapshotPtr snapshot, KeyRange range,
                                             Direction direction = Direction::kForward) const;
 

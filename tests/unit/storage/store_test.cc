@@ -153,20 +153,24 @@ TEST_F(StoreTest, ReadsBlocksThatLeftThePageCache) {
   EXPECT_EQ(read_key("k5000x"), std::nullopt);
 }
 
-// A scan of both prefixes reads the first block, and then seeks past the erased prefix "a".
+// A backward scan of "b" fails to read the older file, and then meets the erased keys of the newer.
 class ErasedRangeTest : public StoreTest {
  protected:
   ErasedRangeTest() {
-    for (int index = 0; index < 200; ++index) {
-      write_key(MutationType::kPut, fmt::format("a{:04}", index), generate_random_bytes(5000));
+    for (int index = 0; index < 400; ++index) {
+      write_key(MutationType::kPut, fmt::format("{}{:04}", index < 200 ? 'b' : 'c', index),
+                index == 199 ? value : generate_random_bytes(5000));
     }
-    write_key(MutationType::kPut, "b", value);
     store->flush();
-    reopen_store();
-    read_key("a0000");
+    write_key(MutationType::kPut, "a1");
+    store->flush();
+    read_key("a1");
+    read_key("b0000");
     batch.erase_range(make_prefix_range("a"));
-    write_key(MutationType::kPut, "c", "last");
+    store->write_batch(batch, ++lsn);
   }
+
+  size_t count_rows() { return scan_values(make_prefix_range("b"), Direction::kBackward).size(); }
 
   void corrupt_value() {
     for (const auto& entry : std::filesystem::directory_iterator(directory.get_path() / "store")) {
@@ -181,12 +185,12 @@ class ErasedRangeTest : public StoreTest {
 
 TEST_F(ErasedRangeTest, ScanSurvivesCacheMiss) {
   evict_page_cache();
-  EXPECT_EQ(scan_values({"0", "d"}).size(), 2);
+  EXPECT_EQ(count_rows(), 200);
 }
 
 TEST_F(ErasedRangeTest, ScanReportsCorruptBlock) {
   corrupt_value();
-  EXPECT_EQ(capture_sql_state([&] { scan_values({"0", "d"}); }), "XX001");
+  EXPECT_EQ(capture_sql_state([&] { count_rows(); }), "XX001");
 }
 
 TEST_F(StoreTest, ConcurrentReaderNeverCachesAnOutdatedValue) {

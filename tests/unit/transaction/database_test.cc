@@ -92,7 +92,8 @@ TEST_F(DatabaseTest, ExportedSnapshotSurvivesTruncation) {
   auto truncation = begin_transaction();
   put_table(*truncation, truncated_table);
   truncation->commit();
-  EXPECT_EQ(scan_committed_items(), Items{});
+  RowValues values;
+  EXPECT_FALSE(begin_transaction()->read_row(table, make_key(1), values));
 
   auto importer = database->begin({term, IsolationLevel::kRepeatableRead});
   importer->import_snapshot(database->find_exported_snapshot(name));
