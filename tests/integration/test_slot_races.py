@@ -11,6 +11,7 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from psycopg.pq import DiagnosticField
 from slot_support import (CREATE_SLOT, DROP_SLOT, PEEK_CHANGES, SUCCESS, USE_FULL_COUNTS, Writers,
                           both_scopes, capture_sql_state, check_lean_mode_and_wal_removal,
                           connect_with_scope, create_slot, drop_all_slots, get_slot_column,
@@ -217,3 +218,36 @@ def test_crash_between_the_last_drop_and_the_off_record(cluster, scope, is_whole
         cluster.get_primary()
     cluster.start()
     check_lean_mode_and_wal_removal(cluster)
+
+
+def test_creations_without_a_quorum(cluster, writers):
+    *other_nodes, standby = cluster.nodes
+    with contextlib.ExitStack() as stack:
+        # psycopg's execute reports a closed connection instead of the fatal error before it.
+        persisting = stack.enter_context(contextlib.closing(standby.connect())).pgconn
+        with hold_injection_point(standby, "creation_before_persist") as wait_for_hits:
+            persisting.send_query((CREATE_SLOT % "'persisting'").encode())
+            wait_for_hits()
+            for node in other_nodes:
+                node.pause()
+                stack.callback(node.resume)
+        position = writers.get_position()
+        with standby.connect(options="-c statement_timeout=100") as connection:
+            assert capture_sql_state(connection, CREATE_SLOT, ["cancelled"]) == "57014"
+        assert persisting.get_result().error_field(DiagnosticField.SQLSTATE) == b"08007"
+    writers.wait_for_commits()
+    assert list_slots(standby) <= {"persisting"}
+    for name in list_slots(standby):
+        writers.check_slot(standby, name, position)
+
+
+def test_slot_decodes_after_its_node_dies_before_replying(cluster, writers):
+    primary = cluster.get_primary()
+    with open_creations([primary], "cluster", 1) as (executor, [creation]), \
+            hold_injection_point(primary, "creation_after_persist") as wait_for_hits:
+        creation.start_request(executor, writers)
+        wait_for_hits()
+        primary.kill()
+    writers.wait_for_commits()
+    for node in cluster.get_running_nodes():
+        writers.check_slot(node, creation.name, creation.position)

@@ -1,0 +1,61 @@
+# The slot state machine
+
+## Problem
+
+Creations, cancellations, off records and failovers interleave on four nodes, and messages to the
+primary can be lost or repeated. No interleaving may leave a valid slot that cannot decode.
+
+## Decisions
+
+The rejected options were compared on paper, not built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How does a standby learn a result? | The primary validates and replies. It must then track appended but unapplied state, and a reply can be lost with the primary. | The primary appends without validating. Applying is deterministic, so the standby computes the result at replay. A refused command costs a WAL record. |
+| How is forwarding idempotent? | A table of request ids. It needs expiry, and lets a cancellation overtake its creation. | One sequence number per node in the replicated state. Order then also fences confirmations, so slots need no id beside their name. A lost message delays that node's later commands by up to two 100 ms timer periods. |
+| What starts an activation? | A request that waits in the primary's memory. It is a second kind of presence, which a standby must cancel remotely. | The create record, whose slot has no position until the on record. Presence is one predicate, and a duplicate name never switches the mode. Creation takes three quorum round trips in lean mode and two in rich mode. |
+| Do local slots have their own logic? | A second implementation. | The same `SlotSet`, applied at once instead of through the log. |
+| Does a reader hold WAL? | A hold per stream, with which a stalled consumer outlives its slot's invalidation. | Only the slot holds WAL, and the reader checks it after each read. |
+
+## Bugs found
+
+| Found by | Bug | Fix |
+|---|---|---|
+| The fault checker, in 16 of 122 drops on a loaded machine | A standby acknowledged a drop, and the primary then still listed the slot. The wrong assumption was that the primary applies first. | The primary's views wait for the commit LSN. |
+| Reading the code for that bug | The applied LSN was published before the slot record took effect, so a client that waited for replay could see the old slots. | Readers wait for the record being applied. |
+| Writing the cancellation test | `CHECKPOINT` skipped its wait when the applied level was lean, although a cancelled creation's on record could be in flight. | It always synchronizes with the primary, at the cost of two records. |
+| Simulator, seed 28 | In the simulator: a deposed primary's record at a committed LSN hid all later records. | Such records are discarded. |
+
+The simulator found no bug in the state machine. It does not model the threads of `SlotService`,
+where all three product bugs were.
+
+## Simulation
+
+The first simulator modelled the replicated log: 1.8 ms of CPU per seed, and 100,000 seeds passed.
+Running the production consensus under it costs 6 ms per seed, with a flat profile. It also makes
+failovers rarer: a failover lost an off record 6 times in 1,000 seeds, against 63 with the model.
+The exhaustive search makes up for that, because it tries a failover in every state.
+
+With equal fault and request rates in all seeds, 2,000 seeds reached an advance after a revocation
+10 times. Rates that vary by seed, with twice the steps, reached it 180 times.
+
+| Scopes on node 1 and node 2 | States in the exhaustive search |
+|---|---|
+| local, local | 14,476 |
+| cluster, local | 180,118 |
+| local, cluster | 188,695 |
+| cluster, cluster | 3,570,555 |
+
+Each of these temporary mutations of `state_machine.cc` failed the random simulation:
+
+| Mutation | First seed | Violation |
+|---|---|---|
+| Skip the barrier | 0 | a lean transaction follows an on record |
+| A cancellation clears the flag | 2 | a rejected writer would encode lean again |
+| No invalidation at the off record | 0 | a valid slot spans an off record |
+| Keep creating slots at a term start | 1 | an unfinished slot survived a term change |
+| Return success before the quorum | 1 | a created cluster slot disappeared without a drop |
+| Retain WAL by the unsaved position | 12 | a valid slot lost its WAL |
+| Append the off record behind an unapplied creation | 1 | an off record follows a valid cluster slot |
+| Accept a delayed join of an earlier incarnation | 5 | the cluster does not become quiescent |
+| Restore local slots without checking the last status record | 16 | a valid slot spans an off record |
