@@ -230,6 +230,7 @@ class Transaction {
                                                 const catalog::Index& index,
                                                 const RowValues& values);
   LockedRow make_locked_row(const catalog::Table& table, const LockedKey& locked) const;
+  LockedKey allocate_row_id_key(const catalog::Table& table);
   void add_row(const catalog::Table& table, const RowValues& values, EntryType type);
   bool add_index_entry(const IndexEntry& entry);
   void remove_index_entry(const IndexEntry& entry);

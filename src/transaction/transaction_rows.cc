@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "transaction/database.h"
 #include "transaction/keys.h"
 #include "transaction/primary_state.h"
@@ -255,12 +257,21 @@ void Transaction::remove_index_entry(const IndexEntry& entry) {
       {.type = EntryType::kErase, .key = locked.key, .old_value = locked.value});
 }
 
+// A new row id cannot exist or conflict, so it needs no lock and no read. Other transactions find
+// the row only after it is applied, or through a unique key, whose pending version needs the row's.
+Transaction::LockedKey Transaction::allocate_row_id_key(const catalog::Table& table) {
+  const std::string key = make_row_id_key(
+      table, get_primary_state().get_counters().allocate_value(get_row_id_sequence()));
+  return std::ranges::any_of(table.indexes, &catalog::Index::is_unique)
+             ? lock_key(key)
+             : LockedKey{get_workspace().copy_bytes(key)};
+}
+
 void Transaction::add_row(const catalog::Table& table, const RowValues& values, EntryType type) {
   const bool is_rewrite = type == EntryType::kPut;
-  const LockedKey locked = lock_key(
-      table.primary_key ? make_index_key(table, *table.primary_key, values)
-                        : make_row_id_key(table, get_primary_state().get_counters().allocate_value(
-                                                     get_row_id_sequence())));
+  const LockedKey locked = table.primary_key
+                               ? lock_key(make_index_key(table, *table.primary_key, values))
+                               : allocate_row_id_key(table);
   if (locked.value) {
     throw_unique_violation(*get_catalog(), table, table.primary_key.value(), values, is_rewrite);
   }

@@ -71,6 +71,10 @@ const Write* WriteSet::find_visible_write(uint32_t last_index, size_t write_coun
 }
 
 const Write* WriteSet::find_write(std::string_view key, size_t write_count) const {
+  // A load in key order needs no search.
+  if (last_indexes_.empty() || key > last_indexes_.rbegin()->first) {
+    return nullptr;
+  }
   const auto found = last_indexes_.find(key);
   return found == last_indexes_.end() ? nullptr : find_visible_write(found->second, write_count);
 }
