@@ -100,8 +100,17 @@ class MergingScan final : public Scan {
 }  // namespace
 
 bool Transaction::read_row(const catalog::Table& table, std::string_view key, RowValues& values) {
-  return ReadSource{database_.store_, prepare_read(), workspace_.get()}.read_row(table, key,
-                                                                                 values);
+  const StatementView& view = prepare_read();
+  if (view.write_count == 0 || workspace_->get_write_set().find_write(key) == nullptr) {
+    // The store caches the newest version, which is usually the snapshot's.
+    std::string row;
+    const std::optional<Lsn> lsn = database_.store_.read_value(nullptr, key, row);
+    if (lsn && *lsn <= view.snapshot->lsn) {
+      table.decode_row(row, values);
+      return true;
+    }
+  }
+  return ReadSource{database_.store_, view, workspace_.get()}.read_row(table, key, values);
 }
 
 std::unique_ptr<Scan> Transaction::open_scan(const catalog::Table& table, const ScanRange& range) {

@@ -132,6 +132,9 @@ TEST_F(ConcurrencyTest, RepeatableReadRejectsEvenAnUpdateWithoutEffect) {
   first->insert_row(table, make_row({3, 3, 0}));
   first->commit();
   EXPECT_EQ(scan_items(*reader), (Items{{1, 1, 0}, {2, 2, 0}}));
+  RowValues values;
+  EXPECT_TRUE(reader->read_row(table, make_key(2), values));
+  EXPECT_FALSE(reader->read_row(table, make_key(3), values));
   EXPECT_FALSE(reader->lock_row(table, make_key(3)));
   EXPECT_EQ(capture_sql_state([&] { reader->lock_row(table, make_key(1)); }), "40001");
   EXPECT_EQ(capture_sql_state([&] { reader->lock_row(table, make_key(2)); }), "40001");
