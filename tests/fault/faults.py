@@ -237,6 +237,7 @@ def interrupt_reseed(trial, targets):
 bind = functools.partial
 # Each kind of fault with its possible targets.
 FAULTS = {
+    "none": (lambda trial, targets: contextlib.nullcontext(), []),  # A measurement's baseline.
     "kill": (kill_processes, ALL_TARGETS),
     "pause": (pause_processes, ALL_TARGETS),
     "stop": (stop_processes, ["primary", "upstream", "all"]),

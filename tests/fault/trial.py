@@ -34,13 +34,11 @@ def check_history(history):
 
 
 class Trial:
-    def __init__(self, nodes, workload, order_load, seed, recovery_timeout):
+    def __init__(self, nodes, workload, seed, recovery_timeout):
         self.nodes = nodes
         self.workload = workload
-        self.order_load = order_load
         self.recovery_timeout = recovery_timeout
         self.random = random.Random(seed)
-        self.history = None  # Set when the trial has passed its check.
         self._seeds = random.Random(seed)
 
     def run_fault(self, name, seconds):
@@ -87,8 +85,11 @@ class Trial:
 
 
 @contextlib.contextmanager
-def run_trial(options, seed, consumer_count=0, **node_options):
-    """Yields a Trial, and then checks its history, the nodes' WAL and what they retain."""
+def run_trial(options, seed, consumer_count=0, check_results=None, **node_options):
+    """Yields a Trial, and then checks its history, the nodes' WAL and what they retain.
+
+    Finally calls check_results(history, order_commits). The files are kept if a check fails.
+    """
     with (create_directory("walshift-faults-") as directory,
           start_nodes(options.binary.resolve(), directory, **node_options) as nodes):
         dsns = [node.dsn for node in nodes]
@@ -96,7 +97,7 @@ def run_trial(options, seed, consumer_count=0, **node_options):
             load_schema(wait_for_roles(nodes)[0], PARCEL_COUNT)
         with Workload(dsns, directory, consumer_count) as workload:
             with OrderLoad(dsns, directory, options.sessions, options.rate) as order_load:
-                trial = Trial(nodes, workload, order_load, seed, options.recovery_timeout)
+                trial = Trial(nodes, workload, seed, options.recovery_timeout)
                 trial.wait_for_clients(120)
                 yield trial
             workload.finish()
@@ -106,5 +107,7 @@ def run_trial(options, seed, consumer_count=0, **node_options):
                 run_command(options.binary, "wal", "verify", node.directory)
         history = load_history(directory)
         check_history(history)
-        print_progress(f"Order commits: {len(order_load.read_commits())}")
-        trial.history = history
+        order_commits = order_load.read_commits()
+        print_progress(f"Order commits: {len(order_commits)}")
+        if check_results:
+            check_results(history, order_commits)
