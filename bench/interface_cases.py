@@ -31,7 +31,8 @@ UPDATE_CHECK = "SELECT sum(parcel_id * scan_count) FROM parcels"
 RANGE_SCAN = ("SELECT parcel_id, depot_id, label FROM parcels "
               "WHERE parcel_id >= {key} AND parcel_id < {key} + {row_count} ORDER BY parcel_id;")
 CREATE_EVENTS = """DROP TABLE IF EXISTS events; CREATE TABLE events (
-    id bigint PRIMARY KEY, depot_id integer, price numeric(10, 2), note text, created timestamptz)"""
+    id bigint PRIMARY KEY, depot_id integer, price numeric(10, 2), note text,
+    created timestamptz)"""
 INSERT_EVENTS = """INSERT INTO events SELECT i, i % 400, i % 9000 / 100.0, repeat(md5(i::text), 3),
     to_timestamp(1700000000 + i) FROM generate_series(1, {row_count}) AS i"""
 EVENTS_CHECK = "SELECT count(*), sum(price), max(note), max(created) FROM events"

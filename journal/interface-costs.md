@@ -45,3 +45,15 @@ years. It now appends digits directly and uses `std::chrono`. Input no longer ca
 Each operation converted its operands from text, and its result to text, through Boost's general
 routines. Converting small values directly took `sum(price * quantity)` from 1,272 (1,080-1,405) to
 947 (804-1,115). PostgreSQL takes 166; it stores digits in binary and has a dedicated accumulator.
+
+## Value: 16 bytes instead of a std::variant
+
+The variant's copy, move and destructor were out-of-line calls, and 11% of a scan's profile. `Value`
+is now two words with a tag byte and its own reference count. The old binary also lacked two storage
+changes, so only the last line isolates this one. This table and the next have nine runs.
+
+| Statement | Before | After | PostgreSQL |
+|---|---|---|---|
+| COPY out, five columns | 1,036 (815-1,255) | 725 (587-943) | 629 |
+| Filter and group | 800 (521-829) | 678 (374-747) | 288 |
+| Arithmetic over `generate_series` | 317 (299-347) | 244 (226-255) | 245 |

@@ -13,18 +13,50 @@ void check_value_size(size_t size) {
   }
 }
 
+template <typename Contents>
+struct Value::ObjectBlock : Block {
+  Contents contents;
+};
+
+void Value::throw_wrong_kind(Tag tag, Tag expected_tag) {
+  throw Error(sql_state::kInternalError, "value has kind {}, expected {}", tag & kKindMask,
+              expected_tag & kKindMask);
+}
+
+void Value::release_block(Block* block, Tag tag) noexcept {
+  // The only owner needs no atomic decrement.
+  if (block->reference_count.load(std::memory_order_acquire) != 1 &&
+      block->reference_count.fetch_sub(1, std::memory_order_acq_rel) != 1) {
+    return;
+  }
+  if (tag == kArrayTag) {
+    delete static_cast<ObjectBlock<Array>*>(block);
+  } else if (tag == kRecordTag) {
+    delete static_cast<ObjectBlock<Record>*>(block);
+  } else {
+    operator delete(block);
+  }
+}
+
 Value Value::from_bytes(std::string_view bytes) {
-  if (bytes.size() <= sizeof(InlineBytes::data)) {
-    InlineBytes inline_bytes{{}, static_cast<uint8_t>(bytes.size())};
-    bytes.copy(inline_bytes.data.data(), bytes.size());
-    return {std::in_place, inline_bytes};
+  if (bytes.size() < sizeof(Data)) {
+    Value value(static_cast<Tag>(kInlineBytesTag | bytes.size() << kInlineSizeShift), uint64_t{0});
+    bytes.copy(reinterpret_cast<char*>(&value.data_), bytes.size());
+    return value;
   }
   check_value_size(bytes.size());
-  const auto size = static_cast<uint32_t>(bytes.size());
-  auto block = std::make_shared_for_overwrite<char[]>(sizeof(size) + size);
-  std::memcpy(block.get(), &size, sizeof(size));
-  bytes.copy(block.get() + sizeof(size), size);
-  return {std::in_place, SharedBytes(std::move(block))};
+  Value value(kSharedBytesTag, new (operator new(sizeof(Block) + bytes.size())) Block);
+  value.data_.tail |= bytes.size();
+  bytes.copy(reinterpret_cast<char*>(value.get_block() + 1), bytes.size());
+  return value;
+}
+
+const Array& Value::get_array() const {
+  return static_cast<ObjectBlock<Array>*>(get_payload<Block*>(kArrayTag))->contents;
+}
+
+const Record& Value::get_record() const {
+  return static_cast<ObjectBlock<Record>*>(get_payload<Block*>(kRecordTag))->contents;
 }
 
 Value Value::from_array(std::vector<Value> elements, int32_t lower_bound) {
@@ -34,11 +66,13 @@ Value Value::from_array(std::vector<Value> elements, int32_t lower_bound) {
     throw Error(sql_state::kProgramLimitExceeded, "array lower bound is too large: {}",
                 lower_bound);
   }
-  return {std::in_place, std::make_shared<const Array>(Array{std::move(elements), lower_bound})};
+  Block* block = new ObjectBlock<Array>{{}, {std::move(elements), lower_bound}};
+  return {kArrayTag, block};
 }
 
 Value Value::from_record(Record record) {
-  return {std::in_place, std::make_shared<const Record>(std::move(record))};
+  Block* block = new ObjectBlock<Record>{{}, std::move(record)};
+  return {kRecordTag, block};
 }
 
 bool Value::operator==(const Value& other) const {

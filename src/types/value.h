@@ -1,11 +1,10 @@
 #pragma once
 
-#include <array>
+#include <atomic>
+#include <bit>
 #include <cstdint>
-#include <cstring>
-#include <memory>
 #include <string_view>
-#include <variant>
+#include <utility>
 #include <vector>
 
 #include "common/identifiers.h"
@@ -34,62 +33,109 @@ class Value {
   // NULL.
   Value() = default;
 
+  Value(const Value& other) : data_(other.data_) {
+    if (is_shared()) {
+      get_block()->reference_count.fetch_add(1, std::memory_order_relaxed);
+    }
+  }
+  Value(Value&& other) noexcept : data_(std::exchange(other.data_, {})) {}
+  Value& operator=(Value other) noexcept {
+    std::swap(data_, other.data_);
+    return *this;
+  }
+  ~Value() {
+    if (is_shared()) {
+      release_block(get_block(), get_tag());
+    }
+  }
+
   static Value from_bool(bool value) { return from_integer(value ? 1 : 0); }
-  static Value from_integer(int64_t value) { return {std::in_place, value}; }
+  static Value from_integer(int64_t value) { return {kIntegerTag, value}; }
   static Value from_lsn(Lsn lsn) { return from_integer(static_cast<int64_t>(lsn)); }
-  static Value from_float(double value) { return {std::in_place, value}; }
+  static Value from_float(double value) { return {kFloatTag, value}; }
   // Throws 54000 above kMaxValueSize.
   static Value from_bytes(std::string_view bytes);
   static Value from_text(std::string_view text) { return from_bytes(text); }
   static Value from_array(std::vector<Value> elements, int32_t lower_bound = 1);
   static Value from_record(Record record);
 
-  Kind get_kind() const {
-    return std::holds_alternative<SharedBytes>(data_) ? Kind::kBytes
-                                                      : static_cast<Kind>(data_.index());
-  }
-  bool is_null() const { return data_.index() == 0; }
+  Kind get_kind() const { return static_cast<Kind>(get_tag() & kKindMask); }
+  bool is_null() const { return get_tag() == kNullTag; }
   // For a nullable bool: false for NULL.
   bool is_true() const { return !is_null() && get_bool(); }
 
-  // Each accessor requires the matching kind. Views and references are valid until this object is
-  // moved, assigned or destroyed.
+  // Each accessor throws XX000 for another kind. Views and references are valid until this object
+  // is moved, assigned or destroyed.
   bool get_bool() const { return get_integer() != 0; }
-  int64_t get_integer() const { return std::get<int64_t>(data_); }
+  int64_t get_integer() const { return get_payload<int64_t>(kIntegerTag); }
   Lsn get_lsn() const { return static_cast<Lsn>(get_integer()); }
-  double get_float() const { return std::get<double>(data_); }
+  double get_float() const { return get_payload<double>(kFloatTag); }
   std::string_view get_bytes() const {
-    if (const auto* bytes = std::get_if<InlineBytes>(&data_)) {
-      return {bytes->data.data(), bytes->size};
+    if ((get_tag() & (kKindMask | kSharedFlag)) == kInlineBytesTag) {
+      return {reinterpret_cast<const char*>(&data_), size_t{get_tag()} >> kInlineSizeShift};
     }
-    const char* block = std::get<SharedBytes>(data_).get();
-    uint32_t size;
-    std::memcpy(&size, block, sizeof(size));
-    return {block + sizeof(size), size};
+    return {reinterpret_cast<const char*>(get_payload<Block*>(kSharedBytesTag) + 1),
+            static_cast<uint32_t>(data_.tail)};
   }
   std::string_view get_text() const { return get_bytes(); }
-  const Array& get_array() const { return *std::get<std::shared_ptr<const Array>>(data_); }
-  const Record& get_record() const { return *std::get<std::shared_ptr<const Record>>(data_); }
+  const Array& get_array() const;
+  const Record& get_record() const;
 
   // Compares representations: NULL equals NULL, and numeric 1.0 differs from 1.00. SQL equality is
   // in types/compare.h.
   bool operator==(const Value& other) const;
 
  private:
-  struct InlineBytes {
-    std::array<char, 15> data;
-    uint8_t size;
+  // A tag has the Kind in bits 0-2, the size of inline bytes in bits 3-6, and kSharedFlag.
+  static constexpr uint8_t kKindMask = 7;
+  static constexpr int kInlineSizeShift = 3;
+  static constexpr uint8_t kSharedFlag = 0x80;
+  enum Tag : uint8_t {
+    kNullTag,
+    kIntegerTag,
+    kFloatTag,
+    kInlineBytesTag,
+    kSharedBytesTag = kInlineBytesTag | kSharedFlag,
+    kArrayTag,
+    kRecordTag,
   };
-  // A uint32_t size followed by the bytes, in one allocation.
-  using SharedBytes = std::shared_ptr<const char[]>;
 
-  template <typename T>
-  Value(std::in_place_t, T data) : data_(std::in_place_type<T>, std::move(data)) {}
+  // Not a std::variant, whose copies, moves and destructor are calls. The last byte is the tag, and
+  // inline bytes use the other 15. Shared bytes have their size in the low half of `tail`.
+  struct Data {
+    uint64_t payload;
+    uint64_t tail;
+  };
+  static constexpr int kTagShift = 56;
+  static_assert(std::endian::native == std::endian::little);
 
-  // In the order of Kind, then SharedBytes.
-  std::variant<std::monostate, int64_t, double, InlineBytes, std::shared_ptr<const Array>,
-               std::shared_ptr<const Record>, SharedBytes>
-      data_;
+  // The header of a shared allocation.
+  struct Block {
+    std::atomic<uint64_t> reference_count = 1;
+  };
+  template <typename Contents>
+  struct ObjectBlock;
+
+  template <typename Payload>
+  Value(Tag tag, Payload payload)
+      : data_{std::bit_cast<uint64_t>(payload), uint64_t{tag} << kTagShift} {}
+
+  Tag get_tag() const { return static_cast<Tag>(data_.tail >> kTagShift); }
+  bool is_shared() const { return (get_tag() & kSharedFlag) != 0; }
+  Block* get_block() const { return std::bit_cast<Block*>(data_.payload); }
+
+  template <typename Payload>
+  Payload get_payload(Tag expected_tag) const {
+    if (get_tag() != expected_tag) [[unlikely]] {
+      throw_wrong_kind(get_tag(), expected_tag);
+    }
+    return std::bit_cast<Payload>(data_.payload);
+  }
+
+  [[noreturn]] static void throw_wrong_kind(Tag tag, Tag expected_tag);
+  static void release_block(Block* block, Tag tag) noexcept;
+
+  Data data_{};
 };
 
 using Row = std::vector<Value>;
