@@ -57,3 +57,13 @@ changes, so only the last line isolates this one. This table and the next have n
 | COPY out, five columns | 1,036 (815-1,255) | 725 (587-943) | 629 |
 | Filter and group | 800 (521-829) | 678 (374-747) | 288 |
 | Arithmetic over `generate_series` | 317 (299-347) | 244 (226-255) | 245 |
+
+## Scans: skip unused columns
+
+The planner passes the columns that nothing reads, and the scan does not allocate their values. The
+gain is small, because iterating over the store costs more than decoding.
+
+| Statement | Before | After | PostgreSQL |
+|---|---|---|---|
+| `count(*)` | 607 (541-619) | 547 (474-567) | 105 |
+| Filter and group | 678 (374-747) | 637 (384-707) | 288 |

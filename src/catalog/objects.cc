@@ -20,13 +20,14 @@ const Index* find_index_by(const Table& table, const Key& key, Member member) {
 
 }  // namespace
 
-void Table::decode_row(std::string_view encoded_row, types::Row& values) const {
+void Table::decode_row(std::string_view encoded_row, types::Row& values,
+                       types::ColumnMask skipped_columns) const {
   values.clear();
   values.resize(columns.size());
   if (!missing_values.empty()) {
     types::decode_row(missing_values, values);
   }
-  types::decode_row(encoded_row, values);
+  types::decode_row(encoded_row, values, skipped_columns);
   for (const Column& column : columns) {
     if (column.is_dropped) {
       values[column.number - 1] = {};

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/identifiers.h"
+#include "types/row_codec.h"
 #include "types/type.h"
 #include "types/value.h"
 
@@ -83,8 +84,10 @@ struct Table {
   // An encoded patch with the values that added columns have in rows written before them.
   std::string missing_values;
 
-  // Replaces `values` with one value per element of `columns`. Dropped columns are NULL.
-  void decode_row(std::string_view encoded_row, types::Row& values) const;
+  // Replaces `values` with one value per element of `columns`. Dropped columns are NULL, and the
+  // values of `skipped_columns` are unspecified.
+  void decode_row(std::string_view encoded_row, types::Row& values,
+                  types::ColumnMask skipped_columns = 0) const;
 
   const Column& get_column(AttributeNumber number) const { return columns[number - 1]; }
   std::vector<std::string> get_column_names(const std::vector<AttributeNumber>& numbers) const;

@@ -32,7 +32,8 @@ class MergingScan final : public Scan {
         table_(table),
         secondary_index_(range.index != nullptr && !is_primary_key(*range.index) ? range.index
                                                                                  : nullptr),
-        is_forward_(range.direction == storage::Direction::kForward) {
+        is_forward_(range.direction == storage::Direction::kForward),
+        unused_columns_(range.unused_columns) {
     storage::KeyRange key_range = make_key_range(table, range);
     if (view_.write_count > 0) {
       writes_.emplace(source.workspace->get_write_set(), view_.write_count, key_range,
@@ -76,7 +77,7 @@ class MergingScan final : public Scan {
   void load_row(std::string_view key, std::string_view value, TableRow& row) const {
     if (secondary_index_ == nullptr) {
       row.key = key;
-      table_.decode_row(value, row.values);
+      table_.decode_row(value, row.values, unused_columns_);
       return;
     }
     row.key = get_indexed_row_key(table_, *secondary_index_, key, value);
@@ -92,6 +93,7 @@ class MergingScan final : public Scan {
   const catalog::Table& table_;
   const catalog::Index* const secondary_index_;
   const bool is_forward_;
+  const types::ColumnMask unused_columns_;
   std::unique_ptr<storage::Iterator> stored_;
   std::optional<WriteSet::Cursor> writes_;
   std::optional<Write> next_write_;

@@ -161,10 +161,13 @@ std::string encode_row(std::span<const Value> values) {
   return row;
 }
 
-void decode_row(std::string_view row, std::span<Value> values) {
+void decode_row(std::string_view row, std::span<Value> values, ColumnMask skipped_columns) {
   for (FieldCursor cursor(row); cursor.get_attribute_number() - 1 < values.size();
        cursor.advance_field()) {
-    values[cursor.get_attribute_number() - 1] = cursor.get_value();
+    const size_t index = cursor.get_attribute_number() - 1;
+    if (index >= kColumnMaskSize || (skipped_columns >> index & 1) == 0) {
+      values[index] = cursor.get_value();
+    }
   }
 }
 

@@ -19,6 +19,10 @@ namespace walshift::types {
 // A column's 1-based number (attnum), which never changes and is never reused.
 using AttributeNumber = int16_t;
 
+// Bit i stands for the column with index i. Only the first 64 columns can be members.
+using ColumnMask = uint64_t;
+inline constexpr size_t kColumnMaskSize = 64;
+
 // Appends one field. Calls must be in ascending `attribute_number`.
 void append_field(std::string& output, AttributeNumber attribute_number, const Value& value);
 
@@ -27,7 +31,7 @@ std::string encode_row(std::span<const Value> values);
 
 // Assigns the fields of a row or patch to `values`, ignoring those beyond its size. An absent
 // column is not assigned, so the caller first sets added columns to their missing values.
-void decode_row(std::string_view row, std::span<Value> values);
+void decode_row(std::string_view row, std::span<Value> values, ColumnMask skipped_columns = 0);
 
 // Returns one column of `row`, or `missing_value` if it is absent.
 Value decode_field(std::string_view row, AttributeNumber attribute_number,

@@ -88,7 +88,8 @@ RowStream TableScan::open_stream(Execution& execution) const {
   ScanRange range{
       .index = path.index,
       .equal_values = types::Row(path.equalities.size()),
-      .direction = path.is_backward ? storage::Direction::kBackward : storage::Direction::kForward};
+      .direction = path.is_backward ? storage::Direction::kBackward : storage::Direction::kForward,
+      .unused_columns = unused_columns};
   if (!evaluate_equalities(path, execution, range.equal_values) ||
       !evaluate_bound(path.lower_bound, execution, range.lower_bound) ||
       !evaluate_bound(path.upper_bound, execution, range.upper_bound)) {

@@ -45,6 +45,7 @@ struct TableScan {
   const FromItem* item;
   AccessPath path;
   std::optional<VariableIndex> row_key_variable;  // Receives the key for Transaction::lock_row.
+  types::ColumnMask unused_columns = 0;
 
   RowStream open_stream(Execution& execution) const;
 };

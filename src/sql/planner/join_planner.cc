@@ -221,8 +221,14 @@ Operator Planner::plan_source(const FromItem& item, Conjuncts conjuncts) {
 }
 
 Operator Planner::plan_table(const FromItem& item, AccessChoice choice) {
-  return add_filter(TableScan{&item, std::move(choice.path), get_row_key_variable(item)},
-                    std::move(choice.remaining_conditions));
+  types::ColumnMask unused_columns = 0;
+  for (uint32_t i = 0; i < item.variables.count && i < types::kColumnMaskSize; ++i) {
+    unused_columns |= types::ColumnMask{!usage_.read_variables.contains(item.variables.first + i)}
+                      << i;
+  }
+  return add_filter(
+      TableScan{&item, std::move(choice.path), get_row_key_variable(item), unused_columns},
+      std::move(choice.remaining_conditions));
 }
 
 // Orders the inputs greedily, and applies each conjunct as early as possible.

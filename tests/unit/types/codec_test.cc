@@ -41,6 +41,25 @@ std::string make_key(const Value& value, Oid type, KeyOrder order = {}) {
   return key;
 }
 
+TEST(ValueTest, CopyOutlivesItsSource) {
+  for (const size_t size : {0, 8, 15, 16, 1000}) {
+    const std::string bytes(size, '\xFF');
+    Value value = Value::from_record({.fields = {Value::from_array({Value::from_bytes(bytes)})}});
+    value = value.get_record().fields[0].get_array().elements[0];
+    EXPECT_EQ(value.get_kind(), Value::Kind::kBytes);
+    EXPECT_EQ(value.get_bytes(), bytes);
+    EXPECT_EQ(capture_sql_state([&] { value.get_integer(); }), sql_state::kInternalError);
+  }
+}
+
+TEST(RowCodecTest, SkipsOnlyColumnsOfTheMask) {
+  Row expected(kColumnMaskSize + 2, Value::from_integer(7));
+  Row decoded(expected.size());
+  decode_row(encode_row(expected), decoded, /*skipped_columns=*/0b10);
+  expected[1] = {};
+  EXPECT_TRUE(decoded == expected);
+}
+
 TEST(KeyCodecTest, ByteOrderIsValueOrder) {
   constexpr KeyOrder kReversed{.is_descending = true, .are_nulls_first = true};
   for (auto& [type, values] : make_samples()) {
