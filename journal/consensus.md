@@ -44,6 +44,19 @@ on all nodes. Seven runs each; every change of primary took exactly one term.
 | SIGKILL | 263 ms | 341 ms |
 | SIGSTOP | 1,200 ms | 1,252 ms |
 
+A sender waits for the current local sync, at most 1 ms, before its next batch (`kMaxBatchDelay`). Three
+alternating runs with and without that wait:
+
+| Measurement | With | Without |
+|---|---|---|
+| pgbench as above, commits/s | 5,881; 5,993; 5,816 | 7,142; 4,671; 8,633 |
+| The same, replication threads' CPU per commit, us | 31.8; 24.7; 26.6 | 26.8; 31.4; 30.9 |
+| Four WALs without SQL, 50,000 appends/s, load average near 30: CPU per record, us | 12.1; 14.0; 13.3 | 18.2; 15.9; 15.0 |
+| The same, median commit latency, ms | 16; 47; 19 | 11; 20; 11 |
+
+The wait saved CPU only at the high rate, less than expected, and latency was worse in all three pairs.
+Scheduling delays dominate these figures, so the wait stays until it is measured on an idle machine.
+
 An idle replication thread used 0.2% of a core.
 
 The simulator passed 1,000 seeds of 60 faults for each cluster size from 1 to 6. Six deliberate bugs
