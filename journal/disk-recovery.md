@@ -20,8 +20,9 @@ so the row store needs the full path anyway. The cost is a full copy for one bad
 it from destroying a cluster:
 
 - At run time only checksum failures count. Any other XX001 may come from a bug that every node has.
-- A working node waits until its vote is not needed.
-- The old files stay until the node has recovered, and its vote file keeps a nonzero term. The first
+- At run time the node keeps its WAL and its vote until it has the seed. The first version restarted it
+  empty; the fault test then corrupted two nodes within a second, and the cluster had no election quorum.
+- At startup the old files stay until the node has recovered, and its vote file keeps a nonzero term. The first
   version removed that file; four nodes corrupt at once would have started a new, empty cluster.
 
 **The vote file is overwritten in place.** Replacing it by rename needs free space, so an election would

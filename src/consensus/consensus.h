@@ -95,6 +95,10 @@ struct MemberState {
     bool is_lagging = false;
   } progress;
 
+  bool is_responsive_voter(TimePoint since) const {
+    return is_connected && progress.acknowledgment.is_voter && progress.acknowledged_at > since;
+  }
+
   void record_durable_lsn(Lsn lsn) {
     durable_lsn = lsn;
     highest_durable_lsn = std::max(highest_durable_lsn, lsn);
@@ -125,6 +129,10 @@ class Consensus {
   // Asks the primary, if one is known, to transfer leadership here. Repeat it until that happens.
   void request_leadership();
 
+  // From now on, this node transfers leadership whenever it has it. It still stands for election,
+  // because it may have the only log that can win.
+  void decline_leadership() { declines_leadership_ = true; }
+
   // Returns the node to stream WAL from, or kNoNode.
   NodeId get_upstream_id() const;
 
@@ -140,10 +148,6 @@ class Consensus {
   bool is_recovering() const { return state_.is_recovering; }
   bool is_voter() const { return is_voter_; }
   const std::vector<MemberState>& get_members() const { return members_; }
-
-  // Returns false if the other members are known to form an election quorum, or this one cannot
-  // vote.
-  bool is_vote_needed() const;
 
   // Returns the first commit LSN that this node learned, as a voter, from a primary with a lease.
   // kInvalidLsn until then.
@@ -243,7 +247,7 @@ class Consensus {
   Term announced_term_ = 0;  // The latest term whose first commit this node has announced.
   std::optional<Transfer> transfer_;
   bool is_forced_primary_ = false;
-  uint32_t voter_count_ = 0;  // As of the latest heartbeat, sent or received.
+  bool declines_leadership_ = false;
 
   bool is_upstream_lagging_ = false;
   TimePoint heartbeat_sent_at_ = kNever;     // On the primary's clock.

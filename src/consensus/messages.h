@@ -66,11 +66,10 @@ struct Heartbeat {
   bool is_upstream_lagging = false;  // Refers to the recipient's configured upstream.
   wal::TermHistory history;
   std::vector<Lsn> durable_lsns;  // For each member, in ascending order of id.
-  uint32_t voter_count = 0;       // The responsive voters, including the primary.
 
   auto get_fields() {
     return std::tie(term, sent_at, end_lsn, commit_lsn, is_commit_current, is_upstream_lagging,
-                    history, durable_lsns, voter_count);
+                    history, durable_lsns);
   }
 };
 

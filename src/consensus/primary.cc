@@ -59,8 +59,7 @@ void Consensus::run_primary_timer(TimePoint now) {
   const TimePoint contact_threshold = now - 2 * configuration_.election_timeout;
   const size_t responsive_peer_count = count_peers(
       [&](const MemberState& peer) { return peer.progress.acknowledged_at > contact_threshold; });
-  voter_count_ = count_voters(now);
-  is_forced_primary_ &= voter_count_ < get_election_quorum(members_.size());
+  is_forced_primary_ &= count_voters(now) < get_election_quorum(members_.size());
   if (!is_forced_primary_ && 1 + responsive_peer_count < get_commit_quorum(members_.size())) {
     step_down(now);
     return;
@@ -69,12 +68,17 @@ void Consensus::run_primary_timer(TimePoint now) {
   for (MemberState& member : members_) {
     update_lag(member.progress, now);
   }
-  if (environment_.get_disk_wait_start() < now - 4 * configuration_.election_timeout) {
-    // The local disk has stalled, and no commit is acknowledged before it is durable here.
+  // No commit is acknowledged before it is durable here.
+  const bool is_disk_stalled =
+      environment_.get_disk_wait_start() < now - 4 * configuration_.election_timeout;
+  if (is_disk_stalled || declines_leadership_) {
+    // During a stall, only a successor that is ahead has shown that its own disk works.
+    const Lsn required_lsn =
+        is_disk_stalled ? environment_.get_flush_position().lsn + 1 : kInvalidLsn;
     const auto successor = std::ranges::find_if(members_, [&](const MemberState& member) {
-      return member.id != configuration_.node_id && member.progress.acknowledgment.is_voter &&
+      return member.is_responsive_voter(now - get_lease_duration()) &&
              !member.progress.is_lagging &&
-             member.progress.acknowledgment.flush_position > environment_.get_flush_position();
+             member.progress.acknowledgment.flush_position.lsn >= required_lsn;
     });
     if (successor != members_.end()) {
       begin_transfer(successor->id, now);
@@ -102,8 +106,7 @@ void Consensus::send_heartbeats(TimePoint now) {
                       .end_lsn = environment_.get_insert_position().lsn,
                       .commit_lsn = commit_lsn_,
                       .is_commit_current = is_commit_current(now),
-                      .history = primary_history_,
-                      .voter_count = voter_count_};
+                      .history = primary_history_};
   for (const MemberState& member : members_) {
     heartbeat.durable_lsns.push_back(member.durable_lsn);
   }
@@ -178,11 +181,9 @@ void Consensus::process_message(MemberState& sender, const TransferRequest& requ
 }
 
 uint32_t Consensus::count_voters(TimePoint now) const {
-  const auto is_responsive_voter = [&](const MemberState& peer) {
-    return peer.is_connected && peer.progress.acknowledgment.is_voter &&
-           peer.progress.acknowledged_at + get_lease_duration() > now;
-  };
-  return 1 + count_peers(is_responsive_voter);
+  return 1 + count_peers([&](const MemberState& peer) {
+           return peer.is_responsive_voter(now - get_lease_duration());
+         });
 }
 
 void Consensus::begin_transfer(NodeId successor_id, TimePoint now) {

@@ -74,11 +74,6 @@ void Consensus::try_become_voter(TimePoint now) {
   schedule_election(defers_to_first_member ? now + configuration_.election_timeout : now);
 }
 
-bool Consensus::is_vote_needed() const {
-  return is_voter_ &&
-         (primary_id_ == kNoNode || voter_count_ <= get_election_quorum(members_.size()));
-}
-
 // Until an election quorum has recovered, a forced primary never steps down for lack of peers, and
 // members that start accept its term alone. Commits need the usual quorum.
 void Consensus::become_forced_primary(TimePoint now) {

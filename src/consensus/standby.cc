@@ -20,7 +20,6 @@ void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat,
   heartbeat_sent_at_ = std::max(heartbeat_sent_at_, heartbeat.sent_at);
   granted_lease_expiry_ = now + get_lease_duration();
   primary_timeout_at_ = now + configuration_.election_timeout;
-  voter_count_ = heartbeat.voter_count;
   is_upstream_lagging_ = heartbeat.is_upstream_lagging;
   if (heartbeat.durable_lsns.size() == members_.size()) {
     for (size_t index = 0; index < members_.size(); ++index) {

@@ -20,7 +20,7 @@ DiskMonitor::DiskMonitor(const NodeOptions& options, Node& node, const Replayer&
 void DiskMonitor::run_checks() {
   const Path quarantine_directory = get_quarantine_directory(options_.directory);
   bool has_quarantine = std::filesystem::exists(quarantine_directory);
-  while (!has_requested_reopen_) {
+  while (true) {
     check_free_space();
     check_corruption();
     if (has_quarantine && node_.get_role() != Role::kRecovering) {
@@ -55,24 +55,12 @@ void DiskMonitor::check_free_space() {
 }
 
 void DiskMonitor::check_corruption() {
-  if (!has_checksum_failure()) {
-    return;
+  if (has_checksum_failure() && !std::exchange(has_requested_reseed_, true)) {
+    log_warning("stored data is corrupt; the node will replace it with a copy from a peer");
+    node_.get_replicator().request_reseed();
   }
-  if (!std::exchange(has_logged_corruption_, true)) {
-    log_warning(
-        "stored data is corrupt; the node will replace it once the other members form an "
-        "election quorum");
-  }
-  if (!options_.can_recover_from_peers()) {
-    if (replayer_.has_failed()) {
-      log_fatal("cannot replay WAL: stored data is corrupt");
-    }
-    return;
-  }
-  // An empty node cannot vote, so one that still works keeps its files while its vote is needed.
-  if (replayer_.has_failed() || !node_.get_replicator().get_status().is_vote_needed) {
-    has_requested_reopen_ = true;
-    options_.on_reopen_required();
+  if (replayer_.has_failed() && options_.replication.members.size() == 1) {
+    log_fatal("cannot replay WAL: stored data is corrupt");
   }
 }
 

@@ -26,8 +26,7 @@ class DiskMonitor {
   const Replayer& replayer_;
   Checkpointer& checkpointer_;
   bool is_space_exhausted_ = false;
-  bool has_logged_corruption_ = false;
-  bool has_requested_reopen_ = false;
+  bool has_requested_reseed_ = false;
   runtime::Worker worker_;
 };
 

@@ -81,6 +81,9 @@ Role Node::get_role() const {
   if (get_writable_term() != 0) {
     return Role::kPrimary;
   }
+  if (has_checksum_failure()) {
+    return Role::kRecovering;
+  }
   const Lsn required_lsn =
       std::max(redo_end_lsn_, replicator_.get_catch_up_lsn().value_or(kMaxLsn));
   return database_.get_applied_watermark().get_lsn() >= required_lsn ? Role::kStandby
@@ -121,15 +124,12 @@ void Node::export_seed(const Path& output_directory, NodeId recipient_id) {
 void Node::verify_seed_file(const Path& path) { storage::verify_store_file(path); }
 
 std::unique_ptr<Node> open_node(const NodeOptions& options) {
-  if (!options.can_recover_from_peers()) {
-    return std::make_unique<Node>(options);
-  }
   try {
-    if (!has_checksum_failure()) {
-      return std::make_unique<Node>(options);
-    }
+    clear_checksum_failure();
+    return std::make_unique<Node>(options);
   } catch (const Error& error) {
-    if (error.get_state() != sql_state::kDataCorrupted) {
+    // With fewer than three members, the others cannot elect a primary to recover from.
+    if (error.get_state() != sql_state::kDataCorrupted || options.replication.members.size() < 3) {
       throw;
     }
     log_warning("{}", error.what());

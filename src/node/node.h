@@ -11,7 +11,7 @@
 namespace walshift::node {
 
 enum class Role {
-  kRecovering,  // Has not caught up since it started, and answers no client.
+  kRecovering,  // Has not caught up since it started, or is corrupt, and answers no client.
   kStandby,     // Includes an elected primary before its end of recovery.
   kPrimary,
 };
@@ -31,9 +31,6 @@ struct NodeOptions {
   // Asks the owner to destroy the node and call open_node, which replaces its files. Must not
   // block.
   std::function<void()> on_reopen_required = [] {};
-
-  // With fewer than three members, the others cannot elect a primary.
-  bool can_recover_from_peers() const { return replication.members.size() >= 3; }
 };
 
 // One member of a cluster, without its clients: the WAL, the tables, replication and the slots.

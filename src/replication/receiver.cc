@@ -34,9 +34,14 @@ void Receiver::restart_stream(NodeId upstream_id, NodeId primary_id) {
   }
 }
 
+void Receiver::request_reseed() {
+  is_reseed_requested_ = true;
+  restart_stream(upstream_id_, primary_id_);
+}
+
 void Receiver::run_stream() {
   FailureLog failure_log;
-  while (true) {
+  while (!is_reseed_requested_) {
     try {
       receive_from(upstream_id_);
       if (upstream_id_ != primary_id_) {
@@ -48,6 +53,7 @@ void Receiver::run_stream() {
     }
     runtime::sleep_for(options_.heartbeat_interval / 4);
   }
+  runtime::check_interrupts();
   is_reseeding_ = true;
   loop_.spawn([this] { run_reseed(); });
 }
@@ -69,8 +75,7 @@ void Receiver::run_reseed() {
   for (const Member& source : sources) {
     FailureLog failure_log;
     const Lsn end_lsn = wal_.get_insert_position().lsn;
-    log_info("the WAL at {} is no longer available; reseeding from {}", format_lsn(end_lsn),
-             source.name);
+    log_info("the local WAL ends at {}; reseeding from {}", format_lsn(end_lsn), source.name);
     for (int attempt = 0; attempt < kSeedAttemptsPerSource; ++attempt) {
       try {
         Channel channel =

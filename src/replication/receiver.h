@@ -16,6 +16,9 @@ class Receiver {
   // continues, because it copies only committed data.
   void restart_stream(NodeId upstream_id, NodeId primary_id);
 
+  // Reseeds as soon as the node is a standby.
+  void request_reseed();
+
  private:
   void run_stream();
   void receive_from(NodeId source_id);
@@ -30,6 +33,7 @@ class Receiver {
   NodeId upstream_id_ = kNoNode;
   NodeId primary_id_ = kNoNode;
   std::shared_ptr<runtime::Task> stream_task_;
+  bool is_reseed_requested_ = false;
   bool is_reseeding_ = false;
 };
 

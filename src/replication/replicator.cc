@@ -283,7 +283,6 @@ class Replicator::Implementation final : private consensus::Environment {
       status_changed_.notify_all();
     }
     status_.upstream_id = upstream_id;
-    status_.is_vote_needed = consensus_.is_vote_needed();
     status_.is_voter = consensus_.is_voter();
     auto peer = status_.peers.begin();
     for (const consensus::MemberState& member : consensus_.get_members()) {
@@ -368,6 +367,13 @@ bool Replicator::wait_for_lease() const {
   const auto is_deposed = [&] { return !leadership.is_primary || leadership.term != term; };
   implementation_->status_changed_.wait_until(lock, [&] { return has_lease() || is_deposed(); });
   return !is_deposed();
+}
+
+void Replicator::request_reseed() {
+  implementation_->loop_.post([this] {
+    implementation_->consensus_.decline_leadership();
+    implementation_->receiver_.request_reseed();
+  });
 }
 
 void Replicator::release_peer_wal() {

@@ -63,7 +63,6 @@ struct Status {
   Leadership leadership;
   NodeId upstream_id = kNoNode;  // The node that this one receives WAL from.
   bool is_voter = false;         // False until peers have confirmed that the local disk is current.
-  bool is_vote_needed = true;    // Whether an election could fail for lack of this voter.
   std::vector<PeerStatus> peers;
 };
 
@@ -120,6 +119,9 @@ class Replicator {
   // Like has_lease, but waits while an overload delays the renewal. Returns false once this node
   // is not the primary. Lock-free while the lease is valid; otherwise interruptible.
   bool wait_for_lease() const;
+
+  // Gives up leadership and downloads a seed. The node keeps voting meanwhile.
+  void request_reseed();
 
   // Stops retaining the WAL of members that lag far behind, to free disk space. They will reseed.
   void release_peer_wal();

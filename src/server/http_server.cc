@@ -68,7 +68,6 @@ HttpResponse HttpServer::report_status() const {
       {"oldest_lsn", format_lsn(node_.get_wal().get_retention().get_oldest_lsn())},
       {"flush_lsn", format_lsn(node_.get_wal().get_flush_watermark().get_lsn())},
       {"flush_term", node_.get_wal().get_flush_position().term},
-      {"is_vote_needed", replication.is_vote_needed},
       {"applied_lsn", format_lsn(node_.get_database().get_applied_watermark().get_lsn())},
       {"barrier_rejection_count", node_.get_wal().get_barrier_rejection_count()},
   };

@@ -179,21 +179,17 @@ def create_numbers(cluster):
 
 
 def wait_for_repair(node):
-    wait_until(lambda: "removed the corrupt files" in node.read_log(), f"the repair of {node.name}")
+    wait_until(lambda: "installed the seed" in node.read_log(), f"the repair of {node.name}")
+    wait_until(lambda: node in node.cluster.get_standbys(), f"{node.name} to catch up")
 
 
-def test_corrupt_table_file_is_repaired_when_its_vote_is_not_needed(cluster):
+def test_corrupt_primary_keeps_its_vote_and_is_repaired(cluster):
     create_numbers(cluster)
     node = cluster.get_primary()
-    stopped_node = cluster.get_standbys()[0]
-    stopped_node.kill()
-    wait_until(lambda: node.get_status()["is_vote_needed"], "the primary to notice the failure")
+    cluster.get_standbys()[0].kill()
     corrupt_table_file(node)
-    with pytest.raises(psycopg.errors.DataCorrupted):
+    with pytest.raises(psycopg.Error):
         node.execute("SELECT count(*) FROM numbers")
-    wait_until(lambda: "stored data is corrupt" in node.read_log(), "the corruption to be logged")
-    node.execute("CREATE TABLE still_writable (id int)")
-    stopped_node.start()
     wait_for_repair(node)
     assert node.fetch_value("SELECT count(*) FROM numbers") == 50000
 

@@ -170,12 +170,14 @@ TEST_P(ScenarioTest, ForcedPrimaryRestoresThreeEmptyDisks) {
   EXPECT_TRUE(cluster.run_until_commit(1s));
 }
 
-TEST_P(ScenarioTest, VoteIsNeededOnceAnotherMemberIsDown) {
-  EXPECT_FALSE(get_consensus(2).is_vote_needed());
-  cluster.crash_node(3);
-  cluster.run_for(200ms);
-  EXPECT_TRUE(get_consensus(1).is_vote_needed());
-  EXPECT_TRUE(get_consensus(2).is_vote_needed());
+TEST_P(ScenarioTest, NodeThatDeclinesLeadershipPassesOnItsLog) {
+  cluster.isolate_node(2);
+  cluster.isolate_node(4);
+  ASSERT_TRUE(cluster.run_until_commit(1s));
+  get_consensus(3).decline_leadership();
+  cluster.crash_node(1);
+  cluster.blocked_links.clear();
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.find_primary() == 2; }, 2s));
 }
 
 }  // namespace
