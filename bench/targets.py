@@ -3,6 +3,7 @@
 import itertools
 import time
 from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from functools import partial
@@ -10,6 +11,7 @@ from typing import NamedTuple
 
 from bench.checker.streams import read_transactions
 from bench.cluster import Cluster
+from bench.counting_consumer import CountingConsumer
 from bench.experiment import Experiment, wait_for_write
 from bench.system import wait_until
 from bench.workload import (MIX_WEIGHTS, SCAN_WEIGHTS, UNLIMITED_SECONDS, LogEntry, PgbenchRun,
@@ -110,24 +112,35 @@ def measure_slot_creation(experiment: Experiment, load: Load) -> Figures:
 
 def measure_backlog_drain(experiment: Experiment, load: Load) -> Figures:
     consumer = experiment.create_consumer(experiment.cluster.get_primary())
+    counter = CountingConsumer(consumer.server)
     entries = experiment.start_traffic(load.session_count, load.seconds).wait_for_exit()
     experiment.cluster.wait_for_replay(timeout=600)
     start_time = time.monotonic()
     consumer.start()
     experiment.drain_consumers(consumer)
-    return {"transactions/s": len(entries) / (time.monotonic() - start_time)}
+    drain_rate = len(entries) / (time.monotonic() - start_time)
+    return {"transactions/s": drain_rate, "counted only, 1/s": counter.measure_drain_rate()}
 
 
 def measure_fan_out(experiment: Experiment, load: Load) -> Figures:
     cluster = experiment.cluster
     primary = cluster.get_primary()
     consumers = [experiment.attach_consumer(primary) for _ in range(load.consumer_count)]
+    counter = CountingConsumer(primary)
     initial_cpu_seconds = cluster.measure_cpu_seconds()
-    experiment.start_traffic(load.session_count, load.seconds, load.equal_rate).wait_for_exit()
-    experiment.drain_consumers(*consumers)
+    with ThreadPoolExecutor(1) as executor:
+        delays_ms = executor.submit(counter.measure_delivery_ms)
+        try:
+            traffic = experiment.start_traffic(load.session_count, load.seconds, load.equal_rate)
+            traffic.wait_for_process()
+        finally:
+            experiment.drain_consumers(*consumers)
     cpu_seconds = cluster.measure_cpu_seconds() - initial_cpu_seconds
     row_count = sum(len(each.changes) for each in read_transactions(consumers[0].stream))
-    return {"server CPU/row, us": cpu_seconds * 1e6 / (row_count * len(consumers))}
+    entries = exclude_warmup(traffic.wait_for_exit())
+    return {"server CPU/row, us": cpu_seconds * 1e6 / (row_count * (len(consumers) + 1)),
+            "delivery p99, ms": compute_percentile(delays_ms.result()[-len(entries):], 99),
+            "commit p99, ms": compute_latency_ms(entries, 99)}
 
 
 def measure_wal_bytes(is_rich: bool, experiment: Experiment, load: Load) -> Figures:
