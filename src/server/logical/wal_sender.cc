@@ -1,5 +1,6 @@
 #include "server/logical/wal_sender.h"
 
+#include <atomic>
 #include <deque>
 
 #include "node/node.h"
@@ -33,6 +34,13 @@ constexpr Duration kAdvanceInterval = 100ms;
 constexpr Duration kProgressInterval = 50ms;
 constexpr Duration kIdleProgressInterval = 1s;
 
+// A wakeup and a send cost more than the decoding of a transaction. Each stream therefore sends at
+// most once per interval, which grows with the number of streams (journal/shared-decoding.md).
+constexpr Duration kSendIntervalPerStream = 25us;
+constexpr Duration kMaxSendInterval = 10ms;
+
+std::atomic<int> stream_count = 0;
+
 class WalSender final : private decoding::MessageSink {
  public:
   WalSender(Session& session, const ReplicationCommand& command)
@@ -46,9 +54,11 @@ class WalSender final : private decoding::MessageSink {
         restart_points_{slot_.restart_lsn},
         confirmed_lsn_(slot_.confirmed_lsn) {
     status_.is_streaming = true;
+    ++stream_count;
   }
 
   ~WalSender() override {
+    --stream_count;
     status_.is_streaming = false;
     submit_advance();
   }
@@ -56,17 +66,12 @@ class WalSender final : private decoding::MessageSink {
   void run_stream() {
     protocol::write_copy_response(connection_.get_output(), BackendType::kCopyBothResponse,
                                   protocol::Format::kText, 0);
-    while (read_client_messages()) {
+    for (bool may_have_input = true; !may_have_input || read_client_messages();) {
       runtime::check_interrupts();
       const bool is_caught_up = decode_batch();
       const TimePoint next_timer = run_timers();
       flush_output();
-      if (is_caught_up) {
-        const runtime::Watermark::Alarm alarm(applied_watermark_, reader_.get_lsn() + 1);
-        if (applied_watermark_.get_lsn() <= reader_.get_lsn()) {
-          connection_.get_socket().wait_readable(next_timer);
-        }
-      }
+      may_have_input = !is_caught_up || wait_for_work(next_timer);
     }
     protocol::write_empty_message(connection_.get_output(), BackendType::kCopyDone);
   }
@@ -91,6 +96,31 @@ class WalSender final : private decoding::MessageSink {
   }
 
   void flush_output() { connection_.flush(timeout_ > 0s ? make_deadline(timeout_) : kNoDeadline); }
+
+  // Waits for input, `next_timer`, or new WAL and the next send interval. Returns false only if the
+  // socket had no input.
+  bool wait_for_work(TimePoint next_timer) {
+    runtime::Socket& socket = connection_.get_socket();
+    const TimePoint now = get_monotonic_time();
+    const Duration interval =
+        std::min(kSendIntervalPerStream * stream_count.load(), kMaxSendInterval);
+    bool has_waited = false;
+    // At a lower rate of commits, the timer would only add a wakeup.
+    if (now - std::exchange(last_wait_time_, now) < 2 * interval) {
+      // All streams use the same instants, so that one timer expiry serves an event loop.
+      const TimePoint send_time = now + interval - now.time_since_epoch() % interval;
+      for (; get_monotonic_time() < send_time; has_waited = true) {
+        if (socket.wait_readable(send_time)) {
+          return true;
+        }
+      }
+    }
+    if (applied_watermark_.get_lsn() > reader_.get_lsn()) {
+      return !has_waited;
+    }
+    const runtime::Watermark::Alarm alarm(applied_watermark_, reader_.get_lsn() + 1);
+    return socket.wait_readable(next_timer);
+  }
 
   // Returns true if it reached the end of the applied WAL.
   bool decode_batch() {
@@ -223,6 +253,7 @@ class WalSender final : private decoding::MessageSink {
   bool has_unreported_transaction_ = false;
 
   WallTime batch_time_ = 0;
+  TimePoint last_wait_time_;
   TimePoint last_advance_time_;
   TimePoint last_keepalive_time_;
   TimePoint last_reply_time_ = get_monotonic_time();
