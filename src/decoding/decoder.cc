@@ -1,5 +1,7 @@
 #include "decoding/decoder.h"
 
+#include <algorithm>
+
 #include "decoding/output_plugin.h"
 #include "runtime/task.h"
 #include "types/row_codec.h"
@@ -33,8 +35,11 @@ class Decoder::Implementation {
         plugin_(get_plugin_factory(plugin_name)(state_, options)) {}
 
   const OutputPlugin& get_plugin() const { return *plugin_; }
+  const StreamState& get_state() const { return state_; }
 
   void decode_transaction(const wal::Record& record) {
+    state_.is_output_reusable = true;
+    state_.dependencies.described_table_oids.clear();
     // Writers hold their table locks until their commit is applied, so the catalog before the
     // record has the definitions with which its rows were written.
     set_catalog(history_.get_catalog_at(record.start_lsn));
@@ -69,6 +74,8 @@ class Decoder::Implementation {
   void set_catalog(catalog::CatalogPtr catalog) {
     if (catalog != state_.catalog) {
       state_.catalog = std::move(catalog);
+      state_.dependencies.catalog = state_.catalog;
+      state_.is_output_reusable = false;
       plugin_->invalidate_caches();
     }
   }
@@ -143,6 +150,18 @@ void Decoder::decode_record(const wal::Record& record) {
   if (record.type == wal::RecordType::kRichTransaction) {
     implementation_->decode_transaction(record);
   }
+}
+
+const OutputDependencies* Decoder::get_output_dependencies() const {
+  const StreamState& state = implementation_->get_state();
+  return state.is_output_reusable ? &state.dependencies : nullptr;
+}
+
+bool Decoder::can_reuse_output(const OutputDependencies& dependencies) const {
+  return dependencies.catalog == implementation_->get_state().catalog &&
+         std::ranges::all_of(dependencies.described_table_oids, [&](Oid table_oid) {
+           return implementation_->get_plugin().is_table_described(table_oid);
+         });
 }
 
 bool Decoder::has_binary_output() const {

@@ -44,6 +44,12 @@ struct DecoderEnvironment {
       compile_row_filter;
 };
 
+// The stream state on which the output of one transaction relies.
+struct OutputDependencies {
+  catalog::CatalogPtr catalog;
+  std::vector<Oid> described_table_oids;  // Tables that earlier messages must have described.
+};
+
 // Throws 58P01 unless an output plugin is named `plugin_name`.
 void check_plugin_exists(std::string_view plugin_name);
 
@@ -60,6 +66,14 @@ class Decoder {
   // applied records, in log order. Throws XX000 for a lean transaction. After any exception the
   // decoder must be discarded.
   void decode_record(const wal::Record& record);
+
+  // Returns the dependencies of the last transaction's output. Returns null if that transaction
+  // changed the stream state or gave a warning, so that every stream must decode it itself.
+  const OutputDependencies* get_output_dependencies() const;
+
+  // True if the stream may send, instead of decoding a record, the output that another decoder with
+  // the same plugin, options and environment produced from it with `dependencies`.
+  bool can_reuse_output(const OutputDependencies& dependencies) const;
 
   // True if messages are not text, so that only the *_binary_changes functions can return them.
   bool has_binary_output() const;

@@ -39,6 +39,11 @@ void OutputPlugin::send_output(bool is_metadata) {
   output_.clear();
 }
 
+void OutputPlugin::report_warning(const Error& warning) {
+  state_.is_output_reusable = false;
+  state_.sink.report_warning(warning);
+}
+
 void OutputPlugin::flush_deferred_messages() {
   is_deferring_ = false;
   for (const auto& [lsn, bytes, is_metadata] : std::exchange(deferred_messages_, {})) {

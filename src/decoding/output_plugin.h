@@ -38,19 +38,26 @@ struct StreamState {
   Lsn get_commit_lsn() const { return end_lsn - 1; }
   uint32_t get_protocol_xid() const { return static_cast<uint32_t>(commit.xid); }
   std::string format_commit_time() const;
+
+  // The plugin adds to these while it writes the current transaction.
+  OutputDependencies dependencies;
+  bool is_output_reusable = false;
 };
 
 // Formats the events of one stream. A message that is not transactional arrives without a
 // transaction around it. Not thread-safe. `state` must outlive the plugin.
 class OutputPlugin {
  public:
-  explicit OutputPlugin(const StreamState& state) : state_(state) {}
+  explicit OutputPlugin(StreamState& state) : state_(state) {}
   virtual ~OutputPlugin() = default;
 
   virtual bool has_binary_output() const = 0;
 
   // Discards what was derived from the previous `state.catalog`.
   virtual void invalidate_caches() = 0;
+
+  // True if the client has the description of the table `table_oid` of `state.catalog`.
+  virtual bool is_table_described(Oid /*table_oid*/) const { return true; }
 
   virtual void begin_transaction() = 0;
   virtual void write_row_change(const RowChange& change) = 0;
@@ -62,6 +69,8 @@ class OutputPlugin {
   // Sends `output_` as one message at `state.change_lsn`, and clears it.
   void send_output(bool is_metadata = false);
 
+  void report_warning(const Error& warning);
+
   // Between these calls, send_output buffers its messages, so that an exception sends none of them.
   void defer_messages() { is_deferring_ = true; }
   void flush_deferred_messages();
@@ -69,7 +78,7 @@ class OutputPlugin {
   // Returns the text format of `value`, valid until the next call.
   std::string_view format_value(const types::Value& value, Oid type);
 
-  const StreamState& state_;
+  StreamState& state_;
   std::string output_;
 
  private:
@@ -84,10 +93,9 @@ class OutputPlugin {
   std::vector<DeferredMessage> deferred_messages_;
 };
 
-std::unique_ptr<OutputPlugin> make_pgoutput(const StreamState& state, const PluginOptions& options);
-std::unique_ptr<OutputPlugin> make_test_decoding(const StreamState& state,
-                                                 const PluginOptions& options);
-std::unique_ptr<OutputPlugin> make_wal2json(const StreamState& state, const PluginOptions& options);
+std::unique_ptr<OutputPlugin> make_pgoutput(StreamState& state, const PluginOptions& options);
+std::unique_ptr<OutputPlugin> make_test_decoding(StreamState& state, const PluginOptions& options);
+std::unique_ptr<OutputPlugin> make_wal2json(StreamState& state, const PluginOptions& options);
 
 // An option without a value is true. These throw 22023.
 bool parse_boolean_option(const PluginOption& option);

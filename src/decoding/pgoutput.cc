@@ -111,7 +111,7 @@ bool sets_row_filter(std::string_view payload) {
 
 class PgoutputPlugin final : public OutputPlugin {
  public:
-  PgoutputPlugin(const StreamState& state, const PluginOptions& options)
+  PgoutputPlugin(StreamState& state, const PluginOptions& options)
       : OutputPlugin(state), settings_(parse_settings(options)) {}
 
   bool has_binary_output() const override { return true; }
@@ -127,13 +127,17 @@ class PgoutputPlugin final : public OutputPlugin {
         has_row_filters_ |= has_row_filter(*publication);
       } else if (missing_publications_.insert(name).second) {
         // An error would make a slot that is older than its publication unusable.
-        state_.sink.report_warning(
-            Error(sql_state::kObjectNotInPrerequisiteState, "skipped loading publication \"{}\"",
-                  name)
-                .with_detail("The publication does not exist at this point in the WAL.")
-                .with_hint("Create the publication if it does not exist."));
+        report_warning(Error(sql_state::kObjectNotInPrerequisiteState,
+                             "skipped loading publication \"{}\"", name)
+                           .with_detail("The publication does not exist at this point in the WAL.")
+                           .with_hint("Create the publication if it does not exist."));
       }
     }
+  }
+
+  bool is_table_described(Oid table_oid) const override {
+    const auto entry = tables_.find(table_oid);
+    return entry != tables_.end() && entry->second.is_relation_sent;
   }
 
   // Begin is deferred, so that a transaction without published changes is not sent.
@@ -247,8 +251,13 @@ class PgoutputPlugin final : public OutputPlugin {
 
   void send_relation_once(const catalog::Table& table, TableState& table_state) {
     if (std::exchange(table_state.is_relation_sent, true)) {
+      std::vector<Oid>& oids = state_.dependencies.described_table_oids;
+      if (oids.empty() || oids.back() != table.oid) {
+        oids.push_back(table.oid);
+      }
       return;
     }
+    state_.is_output_reusable = false;
     output_ += 'R';
     writer_.write_big_endian(table.oid);
     append_string(state_.catalog->find_schema(table.schema_oid)->name);
@@ -314,8 +323,7 @@ class PgoutputPlugin final : public OutputPlugin {
 
 }  // namespace
 
-std::unique_ptr<OutputPlugin> make_pgoutput(const StreamState& state,
-                                            const PluginOptions& options) {
+std::unique_ptr<OutputPlugin> make_pgoutput(StreamState& state, const PluginOptions& options) {
   return std::make_unique<PgoutputPlugin>(state, options);
 }
 

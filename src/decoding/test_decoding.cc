@@ -11,7 +11,7 @@ namespace {
 
 class TestDecodingPlugin final : public OutputPlugin {
  public:
-  TestDecodingPlugin(const StreamState& state, const PluginOptions& options) : OutputPlugin(state) {
+  TestDecodingPlugin(StreamState& state, const PluginOptions& options) : OutputPlugin(state) {
     for (const PluginOption& option : options) {
       if (option.name == "include-xids") {
         includes_xids_ = parse_boolean_option(option);
@@ -171,8 +171,7 @@ class TestDecodingPlugin final : public OutputPlugin {
 
 }  // namespace
 
-std::unique_ptr<OutputPlugin> make_test_decoding(const StreamState& state,
-                                                 const PluginOptions& options) {
+std::unique_ptr<OutputPlugin> make_test_decoding(StreamState& state, const PluginOptions& options) {
   return std::make_unique<TestDecodingPlugin>(state, options);
 }
 

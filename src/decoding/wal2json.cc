@@ -29,7 +29,7 @@ struct TableLayout {
 // What the formats share.
 class Wal2jsonPlugin : public OutputPlugin {
  public:
-  Wal2jsonPlugin(const StreamState& state, Wal2jsonSettings settings)
+  Wal2jsonPlugin(StreamState& state, Wal2jsonSettings settings)
       : OutputPlugin(state),
         settings_(std::move(settings)),
         json_(output_, settings_.is_pretty && settings_.format_version == 1) {}
@@ -43,9 +43,9 @@ class Wal2jsonPlugin : public OutputPlugin {
       return;
     }
     if (change.old_row != nullptr && layout.identity.empty()) {
-      state_.sink.report_warning(Error(
-          sql_state::kWarning, "table \"{}\" without primary key or replica identity is nothing",
-          change.table.name));
+      report_warning(Error(sql_state::kWarning,
+                           "table \"{}\" without primary key or replica identity is nothing",
+                           change.table.name));
       return;
     }
     write_selected_change(change, layout);
@@ -374,8 +374,7 @@ class RowFormat final : public Wal2jsonPlugin {
 
 }  // namespace
 
-std::unique_ptr<OutputPlugin> make_wal2json(const StreamState& state,
-                                            const PluginOptions& options) {
+std::unique_ptr<OutputPlugin> make_wal2json(StreamState& state, const PluginOptions& options) {
   Wal2jsonSettings settings(options);
   if (settings.format_version == 1) {
     return std::make_unique<TransactionFormat>(state, std::move(settings));

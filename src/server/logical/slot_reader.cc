@@ -35,10 +35,11 @@ SlotReader::SlotReader(Session& session, const std::string& slot_name, Lsn start
                acquisition_.get_slot().plugin, options, sink,
                {session.get_format_options(), sql::make_row_filter_compiler(session)}) {}
 
-std::optional<wal::RecordType> SlotReader::decode_next_record(Lsn limit_lsn) {
+std::optional<wal::RecordType> SlotReader::decode_next_record(Lsn limit_lsn,
+                                                              const DecodeFunction& decode_record) {
   const auto record = read_slot_record(acquisition_, wal_reader_, limit_lsn);
   if (record && record->end_lsn > start_lsn_) {
-    decoder_.decode_record(*record);
+    decode_record(decoder_, *record);
     if (record->type == wal::RecordType::kRichTransaction) {
       acquisition_.count_transaction(record->payload.size());
     }

@@ -12,14 +12,17 @@ class Session;
 // uses it. `session` and `sink` must outlive it.
 class SlotReader {
  public:
+  using DecodeFunction = std::function<void(decoding::Decoder&, const wal::Record&)>;
+
   // Skips the transactions that end at or before `start_lsn` or the slot's confirmed position.
   SlotReader(Session& session, const std::string& slot_name, Lsn start_lsn,
              const decoding::PluginOptions& options, decoding::MessageSink& sink);
 
   // Passes the next record's whole transaction, if it has one, to the sink. Returns its type, or
   // nullopt at `limit_lsn`, which the node must have applied. Throws 55000 once the slot is
-  // unusable.
-  std::optional<wal::RecordType> decode_next_record(Lsn limit_lsn);
+  // unusable. A `decode_record` function may produce the output without the decoder.
+  std::optional<wal::RecordType> decode_next_record(
+      Lsn limit_lsn, const DecodeFunction& decode_record = &decoding::Decoder::decode_record);
 
   // Returns a record boundary: every transaction before it was passed to the sink or skipped.
   Lsn get_lsn() const { return wal_reader_.get_lsn(); }

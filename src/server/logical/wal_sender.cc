@@ -5,6 +5,7 @@
 
 #include "node/node.h"
 #include "protocol/backend_messages.h"
+#include "server/logical/output_cache.h"
 #include "server/logical/slot_reader.h"
 #include "server/session.h"
 #include "transaction/database.h"
@@ -41,6 +42,19 @@ constexpr Duration kMaxSendInterval = 10ms;
 
 std::atomic<int> stream_count = 0;
 
+std::vector<std::string> describe_output_format(const std::string& plugin_name,
+                                                const decoding::PluginOptions& options,
+                                                const Settings& settings) {
+  std::vector<std::string> format = {plugin_name, settings.get_text(Setting::kTimeZone),
+                                     settings.get_text(Setting::kExtraFloatDigits),
+                                     settings.get_text(Setting::kSearchPath)};
+  for (const auto& [name, value] : options) {
+    format.push_back(name);
+    format.push_back(value ? "=" + *value : "");
+  }
+  return format;
+}
+
 class WalSender final : private decoding::MessageSink {
  public:
   WalSender(Session& session, const ReplicationCommand& command)
@@ -51,6 +65,8 @@ class WalSender final : private decoding::MessageSink {
         timeout_(session.get_settings().get_duration(Setting::kWalSenderTimeout)),
         reader_(session, command.slot_name, command.start_lsn, command.plugin_options, *this),
         slot_(reader_.get_acquisition().get_slot()),
+        output_cache_(OutputCache::get_for_format(
+            describe_output_format(slot_.plugin, command.plugin_options, session.get_settings()))),
         restart_points_{slot_.restart_lsn},
         confirmed_lsn_(slot_.confirmed_lsn) {
     status_.is_streaming = true;
@@ -87,6 +103,7 @@ class WalSender final : private decoding::MessageSink {
       writer.write_bytes(bytes);
     }
     if (connection_.get_unsent_size() >= kFlushThreshold) {
+      is_transaction_buffered_ = false;
       flush_output();
     }
   }
@@ -127,7 +144,11 @@ class WalSender final : private decoding::MessageSink {
     batch_time_ = get_wall_time();
     const Lsn limit_lsn = applied_watermark_.get_lsn();
     const Lsn batch_end_lsn = restart_points_.back() + kBatchSize;
-    while (const auto type = reader_.decode_next_record(limit_lsn)) {
+    const SlotReader::DecodeFunction decode_record = [this](decoding::Decoder& decoder,
+                                                            const wal::Record& record) {
+      write_record(decoder, record);
+    };
+    while (const auto type = reader_.decode_next_record(limit_lsn, decode_record)) {
       has_unreported_transaction_ |= *type == wal::RecordType::kRichTransaction;
       if (reader_.get_lsn() >= batch_end_lsn) {
         restart_points_.push_back(reader_.get_lsn());
@@ -136,6 +157,27 @@ class WalSender final : private decoding::MessageSink {
     }
     status_.sent_lsn = reader_.get_lsn();
     return reader_.get_lsn() >= limit_lsn;
+  }
+
+  void write_record(decoding::Decoder& decoder, const wal::Record& record) {
+    if (output_cache_.use_count() == 1 || record.type != wal::RecordType::kRichTransaction) {
+      decoder.decode_record(record);
+      return;
+    }
+    std::string& output = connection_.get_output();
+    if (const OutputCache::Entry* entry = output_cache_->find_entry(record.start_lsn, batch_time_);
+        entry != nullptr && decoder.can_reuse_output(entry->dependencies)) {
+      output += entry->bytes;
+      return;
+    }
+    const size_t start_offset = output.size();
+    is_transaction_buffered_ = true;
+    decoder.decode_record(record);
+    if (const auto* dependencies = decoder.get_output_dependencies();
+        dependencies != nullptr && is_transaction_buffered_) {
+      output_cache_->add_entry({record.start_lsn, *dependencies, output.substr(start_offset)},
+                               batch_time_);
+    }
   }
 
   // Returns the time at which the next timer is due.
@@ -244,6 +286,8 @@ class WalSender final : private decoding::MessageSink {
   const Duration timeout_;  // Zero disables it.
   SlotReader reader_;
   const slot::Slot& slot_;
+  const std::shared_ptr<OutputCache> output_cache_;
+  bool is_transaction_buffered_ = false;  // No flush has followed the current transaction's start.
 
   // Record boundaries, ascending; the first is at or before confirmed_lsn_. A client can confirm
   // any LSN, but reading must restart at a boundary.
