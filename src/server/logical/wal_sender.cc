@@ -97,9 +97,9 @@ class WalSender final : private decoding::MessageSink {
     {
       protocol::MessageWriter writer(connection_.get_output(), BackendType::kCopyData);
       writer.write_fixed(kXLogData);
-      writer.write_big_endian(is_metadata ? kInvalidLsn : lsn);
-      writer.write_big_endian(is_metadata ? kInvalidLsn : lsn);
-      writer.write_big_endian(batch_time_);
+      const Lsn encoded_lsn = swap_bytes(is_metadata ? kInvalidLsn : lsn);
+      const uint64_t header[] = {encoded_lsn, encoded_lsn, swap_bytes<uint64_t>(batch_time_)};
+      writer.write_bytes({reinterpret_cast<const char*>(header), sizeof(header)});
       writer.write_bytes(bytes);
     }
     if (connection_.get_unsent_size() >= kFlushThreshold) {
