@@ -184,13 +184,17 @@ bool Socket::wait_readable(TimePoint deadline) {
   return !state_->is_readiness_wait_pending;
 }
 
+void Socket::wait_writable(TimePoint deadline, Interrupts interrupts) {
+  const Completion completion = await_operation(deadline, interrupts, [&](auto handler) {
+    state_->socket.async_wait(TcpSocket::wait_write, handler);
+  });
+  check_success(completion.error, "send to", state_->peer_address);
+}
+
 void Socket::write_all(std::string_view bytes, TimePoint deadline, Interrupts interrupts) {
   for (bytes.remove_prefix(try_write(bytes)); !bytes.empty();
        bytes.remove_prefix(try_write(bytes))) {
-    const Completion completion = await_operation(deadline, interrupts, [&](auto handler) {
-      state_->socket.async_wait(TcpSocket::wait_write, handler);
-    });
-    check_success(completion.error, "send to", state_->peer_address);
+    wait_writable(deadline, interrupts);
   }
 }
 

@@ -43,6 +43,9 @@ class Socket {
   // true in the first case. Does not check interrupts.
   bool wait_readable(TimePoint deadline);
 
+  // Waits until try_write can make progress.
+  void wait_writable(TimePoint deadline, Interrupts interrupts);
+
   // If this throws, an unknown prefix of `bytes` has been sent.
   void write_all(std::string_view bytes, TimePoint deadline = kNoDeadline,
                  Interrupts interrupts = Interrupts::kFatalOnly);

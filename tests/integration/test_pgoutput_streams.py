@@ -24,13 +24,15 @@ def create_slot(node, slot_name):
 
 
 @contextlib.contextmanager
-def open_stream(node, slot_name="s", start_lsn=0):
-    wait_until(lambda: not node.execute("SELECT 1 FROM pg_replication_slots WHERE active"))
+def open_stream(node, slot_name="s", start_lsn=0, settings="", **options):
+    wait_until(lambda: not node.fetch_value(
+        "SELECT active FROM pg_replication_slots WHERE slot_name = %s", [slot_name]))
     with contextlib.closing(psycopg2.connect(
-            node.dsn, connection_factory=psycopg2.extras.LogicalReplicationConnection)) as session:
+            node.dsn, options=settings,
+            connection_factory=psycopg2.extras.LogicalReplicationConnection)) as session:
         cursor = session.cursor()
         cursor.start_replication(slot_name, start_lsn=start_lsn, status_interval=1,
-                                 options={"proto_version": "1", "publication_names": "p"})
+                                 options={"proto_version": "1", "publication_names": "p", **options})
         yield cursor
 
 
@@ -112,3 +114,54 @@ def test_row_filter_error_ends_the_stream_between_transactions(publisher):
         assert len(read_transaction(stream)) == 3
         with pytest.raises(psycopg2.DatabaseError, match="division by zero"):
             read_message(stream)
+
+
+def test_termination_of_a_slow_consumer_ends_the_stream_between_transactions(publisher):
+    # The transaction exceeds the socket buffers, so the termination finds the server inside it.
+    publisher.execute("INSERT INTO t SELECT generate_series(1, 200), 1, repeat('x', 100000)")
+    with open_stream(publisher) as stream:
+        message_types = [read_message(stream).payload[:1]]
+        publisher.execute("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots")
+        wait_until(lambda: not publisher.fetch_value("SELECT active FROM pg_replication_slots"))
+
+        def consume_message(message):
+            message_types.append(message.payload[:1])
+            stream.send_feedback(force=True)
+
+        with pytest.raises(psycopg2.DatabaseError, match="administrator command"):
+            stream.consume_stream(consume_message)
+    assert b"".join(message_types) == b"BR" + b"I" * 200 + b"C"
+
+
+def test_concurrent_streams_equal_separately_decoded_ones(node):
+    """The streams of one event loop share decoded output, whenever each of them started."""
+    node.restart({"worker_threads": 1})
+    node.execute("""
+        CREATE TABLE t (id int, time timestamptz DEFAULT now(), ratio float8 DEFAULT 1 / 3.0);
+        CREATE TABLE rare (id int);
+        CREATE PUBLICATION p FOR ALL TABLES;
+        CREATE PUBLICATION even FOR TABLE t WHERE (mod(id, 2) = 0)""")
+    formats = [("", {}), ("", {"binary": "true"}), ("", {"publication_names": "even"}),
+               ("-c TimeZone=Asia/Tokyo", {}), ("-c extra_float_digits=-5", {})] * 3
+    with contextlib.ExitStack() as stack:
+        writer = stack.enter_context(node.connect())
+        streams = []
+        for index, (settings, options) in enumerate(formats):
+            for slot_name in f"live{index}", f"reference{index}":
+                create_slot(writer, slot_name)
+            streams.append(stack.enter_context(
+                open_stream(node, f"live{index}", settings=settings, **options)))
+            for row_id, table in enumerate(["t", "t", "t", "t", "rare", "rare"]):
+                writer.execute(f"INSERT INTO {table} (id) VALUES ({row_id})")
+            if index % 6 == 0:
+                writer.execute(f"INSERT INTO t VALUES (8); ALTER TABLE t ADD column{index} int")
+                writer.execute("INSERT INTO t VALUES (8); INSERT INTO rare VALUES (8)")
+                writer.execute("INSERT INTO t (id) SELECT generate_series(1, 2000)")
+        for index, (settings, options) in enumerate(formats):
+            arguments = {"proto_version": "1", "publication_names": "p", **options}
+            with node.connect(options=settings) as session:
+                expected = [data for (data,) in session.execute(
+                    "SELECT data FROM pg_logical_slot_peek_binary_changes("
+                    "%s, NULL, NULL, VARIADIC %s::text[])",
+                    [f"reference{index}", [text for item in arguments.items() for text in item]])]
+            assert [read_message(streams[index]).payload for _ in expected] == expected

@@ -1,5 +1,8 @@
 #include "server/logical/wal_sender.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <array>
 #include <atomic>
 #include <deque>
 
@@ -40,7 +43,31 @@ constexpr Duration kIdleProgressInterval = 1s;
 constexpr Duration kSendIntervalPerStream = 25us;
 constexpr Duration kMaxSendInterval = 10ms;
 
+// A terminated stream buffers the rest of its transaction up to this size, so that it releases the
+// slot at once. The client then has this time to read the buffer and the error.
+constexpr size_t kMaxFinalOutputSize = 64 << 20;
+constexpr Duration kFinalOutputTimeout = 2s;
+
 std::atomic<int> stream_count = 0;
+
+bool is_termination(const Error& error) { return error.get_state() == sql_state::kAdminShutdown; }
+
+// Sends the buffered output and `error`, and closes the connection.
+void send_final_output(protocol::Connection& connection, const Error& error) {
+  runtime::Socket& socket = connection.get_socket();
+  const absl::Cleanup shut_down_socket = [&] { socket.shut_down(); };
+  const TimePoint deadline = make_deadline(kFinalOutputTimeout);
+  protocol::write_error(connection.get_output(), error);
+  while (!connection.try_flush()) {
+    socket.wait_writable(deadline, runtime::Interrupts::kNone);
+  }
+  // Feedback that arrives after the close would reset the connection and discard the kernel's
+  // buffer.
+  std::array<char, 4096> input;
+  while (get_monotonic_time() < deadline && socket.try_read(input) != size_t{0}) {
+    socket.wait_readable(deadline);
+  }
+}
 
 std::vector<std::string> describe_output_format(const std::string& plugin_name,
                                                 const decoding::PluginOptions& options,
@@ -87,7 +114,7 @@ class WalSender final : private decoding::MessageSink {
       const bool is_caught_up = decode_batch();
       const TimePoint next_timer = run_timers();
       flush_output();
-      may_have_input = !is_caught_up || wait_for_work(next_timer);
+      may_have_input = !is_caught_up || is_terminating_ || wait_for_work(next_timer);
     }
     protocol::write_empty_message(connection_.get_output(), BackendType::kCopyDone);
   }
@@ -112,7 +139,22 @@ class WalSender final : private decoding::MessageSink {
     session_.send_notice(sql::NoticeSeverity::kWarning, warning);
   }
 
-  void flush_output() { connection_.flush(timeout_ > 0s ? make_deadline(timeout_) : kNoDeadline); }
+  // A termination only ends the wait: it stays pending and is thrown between transactions.
+  void flush_output() {
+    const TimePoint deadline = timeout_ > 0s ? make_deadline(timeout_) : kNoDeadline;
+    if (is_terminating_ && connection_.get_unsent_size() <= kMaxFinalOutputSize) {
+      return;
+    }
+    try {
+      while (!connection_.try_flush()) {
+        connection_.get_socket().wait_writable(deadline, runtime::Interrupts::kFatalOnly);
+      }
+    } catch (const Error& error) {
+      if (!is_termination(error) || std::exchange(is_terminating_, true)) {
+        throw;
+      }
+    }
+  }
 
   // Waits for input, `next_timer`, or new WAL and the next send interval. Returns false only if the
   // socket had no input.
@@ -295,6 +337,7 @@ class WalSender final : private decoding::MessageSink {
   Lsn confirmed_lsn_;
   Lsn reported_lsn_ = kInvalidLsn;
   bool has_unreported_transaction_ = false;
+  bool is_terminating_ = false;
 
   WallTime batch_time_ = 0;
   TimePoint last_wait_time_;
@@ -307,7 +350,14 @@ class WalSender final : private decoding::MessageSink {
 }  // namespace
 
 void stream_changes(Session& session, const ReplicationCommand& command) {
-  WalSender(session, command).run_stream();
+  try {
+    WalSender(session, command).run_stream();
+  } catch (const Error& error) {
+    if (is_termination(error) && session.get_connection().get_unsent_size() != 0) {
+      send_final_output(session.get_connection(), error);
+    }
+    throw;
+  }
 }
 
 }  // namespace walshift::server
