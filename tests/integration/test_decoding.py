@@ -144,6 +144,18 @@ def generate_all_literals():
                f'INSERT INTO "Sales".typed VALUES {rows}; DROP TABLE "Sales".typed')
 
 
+def generate_identity_changes():
+    """Yields a transaction in which one table has each replica identity in turn."""
+    writes = "INSERT INTO varied VALUES (1, 2); UPDATE varied SET id = 3; DELETE FROM varied"
+    yield "; ".join(f"{statement}; {writes}" for statement in [
+        "CREATE TABLE varied (id int, code int NOT NULL)",
+        "ALTER TABLE varied ADD PRIMARY KEY (id)",
+        "ALTER TABLE varied REPLICA IDENTITY NOTHING",
+        "CREATE UNIQUE INDEX varied_code ON varied (code)",
+        "ALTER TABLE varied REPLICA IDENTITY USING INDEX varied_code",
+        "ALTER TABLE varied REPLICA IDENTITY FULL"])
+
+
 def normalize_text(messages):
     pattern = rb'(?<=^BEGIN) .*|(?<=^COMMIT) .*|((?:xid|lsn|timestamp)":)(\d+|"[^"]*")'
     return [re.sub(pattern, rb"\1?", message) for message in messages]
@@ -194,7 +206,7 @@ def servers(request, shared_node, postgres, plugins):
     """Walshift and PostgreSQL, each with the same backlog in one slot per plugin."""
     generator = WorkloadGenerator(request.param)
     transactions = [generator.generate_transaction() for _ in range(200)]
-    transactions += generate_all_literals()
+    transactions += [*generate_all_literals(), *generate_identity_changes()]
     for server in shared_node, postgres:
         with server.connect() as session:
             session.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")

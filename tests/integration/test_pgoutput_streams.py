@@ -31,8 +31,9 @@ def open_stream(node, slot_name="s", start_lsn=0, settings="", **options):
             node.dsn, options=settings,
             connection_factory=psycopg2.extras.LogicalReplicationConnection)) as session:
         cursor = session.cursor()
-        cursor.start_replication(slot_name, start_lsn=start_lsn, status_interval=1,
-                                 options={"proto_version": "1", "publication_names": "p", **options})
+        cursor.start_replication(
+            slot_name, start_lsn=start_lsn, status_interval=1,
+            options={"proto_version": "1", "publication_names": "p", **options})
         yield cursor
 
 
