@@ -41,6 +41,8 @@ of themselves. The forced node instead skips one election, in a much higher term
 - In the fault test, a disk that filled between two free-space checks gave no client 53100: every session
   was already waiting in a commit that could not be written. The WAL now allocates 1 MiB ahead. A
   ballast file was rejected, because the process that filled the disk takes the freed blocks.
+- The same hang remained when a RocksDB flush found the disk full first, because RocksDB then rejects
+  writes and replay stops. Flushes now wait for space inside the file system wrapper.
 - A model review found that an older disk went unnoticed after a restart of all nodes, so that the
   other holder of a commit could be outvoted. That election now prefers unanimity for 1.2 s.
 - The first forced primary committed nothing with a second survivor that had restarted, because that

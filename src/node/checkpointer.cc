@@ -2,6 +2,7 @@
 
 #include "common/corruption.h"
 #include "common/log.h"
+#include "node/disk_space.h"
 
 namespace walshift::node {
 
@@ -25,6 +26,12 @@ void Checkpointer::take_checkpoint() {
   const std::lock_guard lock(checkpoint_mutex_);
   const Checkpoint checkpoint = replayer_.capture_checkpoint();
   if (checkpoint.redo_lsn > redo_hold_->get_lsn()) {
+    if (const DiskSpace space = get_disk_space(directory_.get_path());
+        !space.can_take_checkpoint()) {
+      throw Error(sql_state::kDiskFull,
+                  "cannot take a checkpoint with {} bytes of disk space available",
+                  space.available_size);
+    }
     store_.flush();
     runtime::pause_at_injection_point("checkpoint_before_save");
     directory_.save_checkpoint(checkpoint);

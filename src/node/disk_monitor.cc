@@ -38,8 +38,7 @@ void DiskMonitor::check_free_space() {
   if (space.available_size < space.reserve_size &&
       wal.get_flush_watermark().get_lsn() >
           wal.get_retention().get_oldest_lsn() + wal::WalOptions().segment_size) {
-    // A flush that runs out of space stops replay, including that of the records that free space.
-    if (space.available_size > space.reserve_size / 8) {
+    if (space.can_take_checkpoint()) {
       checkpointer_.request_checkpoint();
     }
     node_.get_replicator().release_peer_wal();

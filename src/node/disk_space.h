@@ -11,6 +11,9 @@ struct DiskSpace {
   uint64_t available_size = 0;
   // With less than this available, the node invalidates slots and takes checkpoints to remove WAL.
   uint64_t reserve_size = 0;
+
+  // A flush that runs out of space waits for it, and cannot be cancelled.
+  bool can_take_checkpoint() const { return available_size > reserve_size / 8; }
 };
 
 inline DiskSpace get_disk_space(const Path& directory) {

@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "common/log.h"
+#include "storage/waiting_file.h"
 
 namespace walshift::storage {
 namespace {
@@ -57,7 +58,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
 
 class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  NonblockingFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+  NonblockingFileSystem() : FileSystemWrapper(make_waiting_file_system()) {}
 
   const char* Name() const override { return "walshift.nonblocking"; }
 

@@ -75,7 +75,8 @@ class Store::Writer {
     rocksdb::WriteOptions options;
     options.disableWAL = true;
     rocksdb::Status status;
-    // After a flush has failed for lack of space, RocksDB rejects writes until it finds space.
+    // After a sync or a rename has failed for lack of space, RocksDB rejects writes until it finds
+    // space.
     while ((status = database_.Write(options, &output)).IsNoSpace()) {
       runtime::sleep_for(200ms);
     }
