@@ -22,6 +22,19 @@ The row cache raises the rate more than it saves CPU, probably because it shorte
 the busiest row is locked. RocksDB's own row cache was not tried: it is keyed by file, so it saves
 neither the memtable search nor the folding of merge operands.
 
+**On a cluster.** Four nodes and pgbench (800 sessions, 4 threads, no consumer) on one 32-core VM,
+release builds, 1,000,000 parcels, 8 s per run including connecting, tables checked. Each pair ran
+alternately, three times; the figures are thousands of commits/s, in the order of the runs.
+
+| Change | Mix before | Mix after | Scan before | Scan after |
+|---|---|---|---|---|
+| `RWF_NOWAIT` reads (2853dfe) | 38.8, 38.5, 33.6 | 50.1, 51.4, 50.0 | 104, 102, 101 | 89, 103, 105 |
+| Row cache on top of that (d2190de) | 22.9, 46.4, 44.7 | 55.9, 44.5, 49.2 | 58, 81, 102 | 100, 101, 99 |
+
+`RWF_NOWAIT` gains 30% on the mix. The row cache shows no gain beyond the noise: its "before" runs
+waited longer for the host's CPUs (17-66 s against 1-10 s), and the same commit reached 50 in the
+first pair. Neither change moves the scan, whose limit near 100,000/s is elsewhere.
+
 A standby applies an update as a merge operand, without a read. So that a busy row does not collect
 thousands of operands, an approximate counter rewrites a row whole after 8. That number is not tuned.
 
