@@ -35,6 +35,9 @@ class LogEntry(NamedTuple):
     start_time: float
     end_time: float
     is_acknowledged: bool  # False after a serialization failure or deadlock.
+    # pgbench reads the clock for the latency and again for the log line. If it is descheduled in
+    # between, the times above are late, by at most the time since the thread's previous line.
+    max_clock_delay: float
 
 
 def run_psql(server: Server, *arguments: object) -> str:
@@ -109,7 +112,7 @@ class PgbenchRun:
         self.was_interrupted = status != 0
         for path in self._output_directory.glob("log.*"):
             with path.open() as log:
-                self.attempts.extend(map(self._parse_entry, log))
+                self.attempts.extend(self._parse_log(log))
         self.entries = [entry for entry in self.attempts if entry.is_acknowledged]
         has_errors = "ERROR:" in output or len(self.entries) < len(self.attempts)
         if (not self.entries or (self.was_interrupted and not allow_disconnect)
@@ -117,9 +120,13 @@ class PgbenchRun:
             raise CommandError(f"pgbench failed with status {status}:\n{output[:2000]}")
         return self.entries
 
-    def _parse_entry(self, line: str) -> LogEntry:
-        client_index, _, latency, script_index, seconds, microseconds, *lag = map(
-            int, line.replace("failed", "0").split())
-        end = seconds * 1_000_000 + microseconds
-        return LogEntry(client_index, self.scripts[script_index], (end - latency) / 1e6,
-                        (end - latency + sum(lag)) / 1e6, end / 1e6, "failed" not in line)
+    def _parse_log(self, lines: Iterable[str]) -> Iterable[LogEntry]:
+        previous_end = self.start_time * 1e6
+        for line in lines:
+            client_index, _, latency, script_index, seconds, microseconds, *lag = map(
+                int, line.replace("failed", "0").split())
+            end = seconds * 1_000_000 + microseconds
+            yield LogEntry(client_index, self.scripts[script_index], (end - latency) / 1e6,
+                           (end - latency + sum(lag)) / 1e6, end / 1e6, "failed" not in line,
+                           (end - previous_end) / 1e6)
+            previous_end = end

@@ -25,3 +25,11 @@ starts and ends separately: the k-th commit lies between the k-th start and the 
 (spread over a process pool), 0.1 s for the tables and 0.3 s for each stream. pgbench's Zipfian
 sampler rejects about 120 candidates per order at parameter 1.001, by calculation. Streams with
 identical bytes are parsed once.
+
+## A false violation from pgbench's clock
+
+The checker once rejected a stream of stock PostgreSQL for its order. It took a transaction's start to be
+the logged time minus the latency, but pgbench reads the clock separately for the two, and on a loaded
+machine it had lost up to 4 ms in between. A fixed tolerance would be both unsound and lax. The start is
+now the later of two provable bounds: the client's previous log line, and the computed start minus the
+time since its thread's previous line.

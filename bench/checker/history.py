@@ -44,10 +44,13 @@ def replay_client(parcel_count: int, interrupted_scripts: Sequence[str], start_t
                   seed: int, entries: list[LogEntry]) -> list[Request]:
     generator = Generator(seed)
     signatures = [draw_signature(generator, entry.script, parcel_count) for entry in entries]
-    requests = [(signature, (entry.start_time, entry.end_time))
-                for signature, entry in zip(signatures, entries) if entry.is_acknowledged]
+    idle_times = [start_time] + [entry.end_time for entry in entries]
+    requests = [
+        (signature, (max(idle_time, entry.start_time - entry.max_clock_delay), entry.end_time))
+        for signature, entry, idle_time in zip(signatures, entries, idle_times)
+        if entry.is_acknowledged]
     # The log does not say which script was running when the connection was lost.
-    interval = entries[-1].end_time if entries else start_time, UNACKNOWLEDGED
+    interval = idle_times[-1], UNACKNOWLEDGED
     return requests + [(draw_signature(copy.copy(generator), script, parcel_count), interval)
                        for script in interrupted_scripts]
 
