@@ -133,6 +133,9 @@ class Consensus {
   // because it may have the only log that can win.
   void decline_leadership() { declines_leadership_ = true; }
 
+  // From now on, this node wins no election. It still votes.
+  void stop_candidacy() { can_be_elected_ = false; }
+
   // Returns the node to stream WAL from, or kNoNode.
   NodeId get_upstream_id() const;
 
@@ -239,6 +242,7 @@ class Consensus {
   std::optional<Term> forced_term_;         // The latest term that a forced primary has reported.
   std::optional<Lsn> recovery_target_lsn_;  // In the log of the current term's primary.
 
+  bool can_be_elected_ = true;
   bool is_candidate_ = false;
   std::optional<TimePoint> pre_vote_started_at_;
   Term deferred_term_ = 0;  // The latest term for which this node deferred to another candidate.

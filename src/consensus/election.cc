@@ -37,6 +37,9 @@ void Consensus::start_election(VoteKind kind, TimePoint now) {
 }
 
 void Consensus::count_votes(TimePoint now) {
+  if (!can_be_elected_) {
+    return;
+  }
   // Votes expire, so that a voter that loses its disk knows when they can no longer be counted.
   const TimePoint oldest_valid_time = now - configuration_.election_timeout * 9 / 10;
   const size_t quorum = get_election_quorum(members_.size());

@@ -14,13 +14,13 @@ constexpr int kSeedAttemptsPerSource = 3;
 }  // namespace
 
 Receiver::Receiver(runtime::EventLoop& loop, const Options& options, Incarnation incarnation,
-                   wal::Wal& wal, Listener& listener, ReceiverCallbacks callbacks)
+                   wal::Wal& wal, Listener& listener, consensus::Consensus& consensus)
     : loop_(loop),
       options_(options),
       incarnation_(incarnation),
       wal_(wal),
       listener_(listener),
-      callbacks_(std::move(callbacks)) {}
+      consensus_(consensus) {}
 
 void Receiver::restart_stream(NodeId upstream_id, NodeId primary_id) {
   upstream_id_ = upstream_id;
@@ -62,7 +62,19 @@ void Receiver::receive_from(NodeId source_id) {
   runtime::check_interrupts();  // If this task has been replaced, `source_id` may be kNoNode.
   Channel channel =
       Channel::connect(loop_, options_, incarnation_, source_id, ChannelPurpose::kWalStream);
-  receive_wal_stream(channel, wal_, callbacks_, options_.election_timeout);
+  receive_wal_stream(channel, wal_, consensus_, options_.election_timeout);
+}
+
+// The node may have been elected during the download, and must not forget a record that it has.
+void Receiver::accept_seed(Lsn seed_end_lsn) {
+  const Lsn end_lsn = wal_.get_insert_position().lsn;
+  if (seed_end_lsn < end_lsn || consensus_.is_primary()) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "a seed that ends at {} cannot replace the WAL of this {}, which ends at {}",
+                format_lsn(seed_end_lsn), consensus_.is_primary() ? "primary" : "standby",
+                format_lsn(end_lsn));
+  }
+  consensus_.stop_candidacy();
 }
 
 void Receiver::run_reseed() {
@@ -80,7 +92,7 @@ void Receiver::run_reseed() {
       try {
         Channel channel =
             Channel::connect(loop_, options_, incarnation_, source.id, ChannelPurpose::kSeed);
-        receive_seed(channel, options_.directory, end_lsn);
+        receive_seed(channel, options_.directory, std::bind_front(&Receiver::accept_seed, this));
         listener_.on_seed_received();
         return;
       } catch (const Error& error) {

@@ -10,7 +10,7 @@ class Receiver {
  public:
   // The referenced objects must outlive the Receiver.
   Receiver(runtime::EventLoop& loop, const Options& options, Incarnation incarnation, wal::Wal& wal,
-           Listener& listener, ReceiverCallbacks callbacks);
+           Listener& listener, consensus::Consensus& consensus);
 
   // Ends the current stream and, unless `upstream_id` is kNoNode, starts another. A reseed
   // continues, because it copies only committed data.
@@ -22,6 +22,7 @@ class Receiver {
  private:
   void run_stream();
   void receive_from(NodeId source_id);
+  void accept_seed(Lsn seed_end_lsn);
   void run_reseed();
 
   runtime::EventLoop& loop_;
@@ -29,7 +30,7 @@ class Receiver {
   const Incarnation incarnation_;
   wal::Wal& wal_;
   Listener& listener_;
-  const ReceiverCallbacks callbacks_;
+  consensus::Consensus& consensus_;
   NodeId upstream_id_ = kNoNode;
   NodeId primary_id_ = kNoNode;
   std::shared_ptr<runtime::Task> stream_task_;

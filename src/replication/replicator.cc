@@ -77,9 +77,7 @@ class Replicator::Implementation final : private consensus::Environment {
         network_(loop_, options_, incarnation_,
                  {std::bind_front(&Implementation::handle_connection_change, this),
                   std::bind_front(&Implementation::handle_control_frame, this)}),
-        receiver_(loop_, options_, incarnation_, wal, listener,
-                  {std::bind_front(&consensus::Consensus::can_replicate, &consensus_),
-                   std::bind_front(&consensus::Consensus::advance_commit_lsn, &consensus_)}) {
+        receiver_(loop_, options_, incarnation_, wal, listener, consensus_) {
     for (const consensus::MemberState& member : consensus_.get_members()) {
       if (member.id != options_.node_id) {
         status_.peers.push_back({.id = member.id});

@@ -231,7 +231,8 @@ void send_seed(Channel& channel, const Options& options, wal::Wal& wal,
   sender.send_wal(*hold, commit_watermark);
 }
 
-void receive_seed(Channel& channel, const Path& directory, Lsn minimum_end_lsn) {
+void receive_seed(Channel& channel, const Path& directory,
+                  const std::function<void(Lsn end_lsn)>& accept_seed) {
   const Manifest manifest = decode_manifest(channel.read_frame(kIdleTimeout));
   const Path seed_directory = directory / kPartialSeedDirectory;
   run_file_operation([&] {
@@ -247,12 +248,7 @@ void receive_seed(Channel& channel, const Path& directory, Lsn minimum_end_lsn) 
     reused_size += receive_file(channel, seed_directory / path, size);
   }
   const Lsn end_lsn = receive_wal(channel, seed_directory / "wal", manifest);
-  // A shorter log would forget records that this node has acknowledged.
-  if (end_lsn < minimum_end_lsn) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "the seed ends at {}, before the end of the local WAL at {}", format_lsn(end_lsn),
-                format_lsn(minimum_end_lsn));
-  }
+  accept_seed(end_lsn);
   run_file_operation([&] {
     fs::rename(seed_directory, directory / kCompleteSeedDirectory);
     sync_directory(directory);

@@ -13,8 +13,10 @@ void send_seed(Channel& channel, const Options& options, wal::Wal& wal,
                const runtime::Watermark& commit_watermark, Listener& listener);
 
 // Runs in a coroutine of the recipient, and returns when the seed is durable. Reuses the unchanged
-// parts of an interrupted download. Throws 55000 if the seed ends before `minimum_end_lsn`.
-void receive_seed(Channel& channel, const Path& directory, Lsn minimum_end_lsn);
+// parts of an interrupted download. `accept_seed` runs just before the seed becomes installable,
+// and refuses it by throwing.
+void receive_seed(Channel& channel, const Path& directory,
+                  const std::function<void(Lsn end_lsn)>& accept_seed);
 
 // Moves a complete seed, if there is one, into `directory`, and removes leftover exports. Call it
 // with the directory locked, before anything in it is opened. Safe to repeat after a crash.

@@ -112,7 +112,7 @@ void send_wal_stream(Channel& channel, const wal::Wal& wal, const Watermark& com
   }
 }
 
-void receive_wal_stream(Channel& channel, wal::Wal& wal, const ReceiverCallbacks& callbacks,
+void receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& consensus,
                         Duration idle_timeout) {
   wal::LogPosition position = wal.get_insert_position();
   std::string request;
@@ -130,13 +130,13 @@ void receive_wal_stream(Channel& channel, wal::Wal& wal, const ReceiverCallbacks
     const auto end_term = frame.read_fixed<Term>();
     const std::string_view records = frame.get_remaining();
     const wal::LogPosition end{end_term, position.lsn + records.size()};
-    if (!wal.append_replicated(position, records, [&] { return callbacks.can_append(end); })) {
+    if (!wal.append_replicated(position, records, [&] { return consensus.can_replicate(end); })) {
       throw Error(sql_state::kObjectNotInPrerequisiteState,
                   "WAL of term {} at {} does not continue the current primary's log", end_term,
                   format_lsn(position.lsn));
     }
     position = end;
-    callbacks.on_commit_received(std::min(commit_lsn, end.lsn));
+    consensus.advance_commit_lsn(std::min(commit_lsn, end.lsn));
     if (end.lsn > kMaxUnflushedSize) {
       wal.get_flush_watermark().wait_for(end.lsn - kMaxUnflushedSize);
     }

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <functional>
-
+#include "consensus/consensus.h"
 #include "replication/channel.h"
 #include "wal/wal.h"
 
@@ -13,15 +12,9 @@ namespace walshift::replication {
 void send_wal_stream(Channel& channel, const wal::Wal& wal,
                      const runtime::Watermark& commit_watermark, Duration idle_timeout);
 
-struct ReceiverCallbacks {
-  // Called just before the log is extended to `end`, with no wait in between.
-  std::function<bool(wal::LogPosition end)> can_append;
-  std::function<void(Lsn commit_lsn)> on_commit_received;
-};
-
 // Throws when the channel fails or a batch is refused, and returns if the sender cannot read the
 // WAL that follows the local log.
-void receive_wal_stream(Channel& channel, wal::Wal& wal, const ReceiverCallbacks& callbacks,
+void receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& consensus,
                         Duration idle_timeout);
 
 }  // namespace walshift::replication

@@ -170,6 +170,18 @@ TEST_P(ScenarioTest, ForcedPrimaryRestoresThreeEmptyDisks) {
   EXPECT_TRUE(cluster.run_until_commit(1s));
 }
 
+TEST_P(ScenarioTest, NodeThatStoppedItsCandidacyStillVotes) {
+  get_consensus(2).stop_candidacy();
+  cluster.isolate_node(2);
+  ASSERT_TRUE(cluster.run_until_commit(1s));
+  cluster.crash_node(1);
+  cluster.blocked_links.clear();
+  EXPECT_TRUE(cluster.run_until_commit(1s));
+  cluster.run_for(200ms);
+  get_consensus(2).request_leadership();
+  EXPECT_FALSE(cluster.run_until([&] { return cluster.find_primary() == 2; }, 2s));
+}
+
 TEST_P(ScenarioTest, NodeThatDeclinesLeadershipPassesOnItsLog) {
   cluster.isolate_node(2);
   cluster.isolate_node(4);
