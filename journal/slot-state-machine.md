@@ -24,10 +24,11 @@ The rejected options were compared on paper, not built.
 | The fault checker, in 16 of 122 drops on a loaded machine | A standby acknowledged a drop, and the primary then still listed the slot. The wrong assumption was that the primary applies first. | The primary's views wait for the commit LSN. |
 | Reading the code for that bug | The applied LSN was published before the slot record took effect, so a client that waited for replay could see the old slots. | Readers wait for the record being applied. |
 | Writing the cancellation test | `CHECKPOINT` skipped its wait when the applied level was lean, although a cancelled creation's on record could be in flight. | It always synchronizes with the primary, at the cost of two records. |
+| Code review | The sender read no feedback inside a transaction, so a client that confirms each message could block in a large one. | It reads at each flush and while the socket is full. |
 | Simulator, seed 28 | In the simulator: a deposed primary's record at a committed LSN hid all later records. | Such records are discarded. |
 
-The simulator found no bug in the state machine. It does not model the threads of `SlotService`,
-where all three product bugs were.
+The simulator found no bug in the state machine in 1,000,000 seeds. It models neither the threads of
+`SlotService` nor the sender, where all the product bugs were.
 
 ## Simulation
 

@@ -8,7 +8,7 @@ import pytest
 from psycopg2.extras import LogicalReplicationConnection
 from slot_support import DROP_SLOT, capture_sql_state, create_slot, get_slot_column, list_slots
 
-from bench.server import parse_lsn
+from bench.server import format_lsn, parse_lsn
 from bench.system import run_command, wait_until
 
 
@@ -131,6 +131,18 @@ def test_consumer_that_stops_reading_times_out(node):
     node.execute("SELECT pg_logical_emit_message(true, 'large', repeat('x', 30000000))")
     with open_stream(node, options="-c wal_sender_timeout=1s"):
         wait_until(lambda: not get_slot_column(node, "orders", "active"), "the slot's release")
+
+
+def test_feedback_is_read_inside_a_transaction(node):
+    create_table_and_slot(node)
+    node.execute("SELECT pg_logical_emit_message(true, 'large', repeat('x', 30000000))")
+    end_lsn = parse_lsn(node.fetch_value("SELECT pg_current_wal_lsn()"))
+    with open_stream(node) as stream:
+        stream.send_feedback(flush_lsn=end_lsn, force=True)
+        wait_until(lambda: node.execute("SELECT flush_lsn FROM pg_stat_replication")
+                   == [(format_lsn(end_lsn),)], "the feedback to be read")
+    wait_until(lambda: not get_slot_column(node, "orders", "active"), "the slot's release")
+    assert get_confirmed_lsn(node) < end_lsn
 
 
 def test_off_record_ends_a_local_stream_with_its_reason(cluster):

@@ -26,6 +26,7 @@ constexpr char kStatusUpdate = 'r';
 constexpr char kHotStandbyFeedback = 'h';
 
 constexpr size_t kFlushThreshold = 128 << 10;
+constexpr Duration kMaxFlushPollInterval = 32ms;
 
 // The WAL that is decoded between two checks for input, and the most by which restart_lsn trails.
 constexpr Lsn kBatchSize = 256 << 10;
@@ -109,12 +110,17 @@ class WalSender final : private decoding::MessageSink {
   void run_stream() {
     protocol::write_copy_response(connection_.get_output(), BackendType::kCopyBothResponse,
                                   protocol::Format::kText, 0);
-    for (bool may_have_input = true; !may_have_input || read_client_messages();) {
+    while (!has_received_copy_done_) {
       runtime::check_interrupts();
       const bool is_caught_up = decode_batch();
       const TimePoint next_timer = run_timers();
+      const TimePoint previous_reply_time = last_reply_time_;
       flush_output();
-      may_have_input = !is_caught_up || is_terminating_ || wait_for_work(next_timer);
+      // A message that was read during the flush can have made a timer due.
+      if (!is_caught_up || is_terminating_ || last_reply_time_ != previous_reply_time ||
+          wait_for_work(next_timer)) {
+        read_client_messages();
+      }
     }
     protocol::write_empty_message(connection_.get_output(), BackendType::kCopyDone);
   }
@@ -132,6 +138,7 @@ class WalSender final : private decoding::MessageSink {
     if (connection_.get_unsent_size() >= kFlushThreshold) {
       is_transaction_buffered_ = false;
       flush_output();
+      read_client_messages();
     }
   }
 
@@ -141,19 +148,44 @@ class WalSender final : private decoding::MessageSink {
 
   // A termination only ends the wait: it stays pending and is thrown between transactions.
   void flush_output() {
-    const TimePoint deadline = timeout_ > 0s ? make_deadline(timeout_) : kNoDeadline;
     if (is_terminating_ && connection_.get_unsent_size() <= kMaxFinalOutputSize) {
       return;
     }
     try {
-      while (!connection_.try_flush()) {
-        connection_.get_socket().wait_writable(deadline, runtime::Interrupts::kFatalOnly);
+      if (!connection_.try_flush()) {
+        wait_for_flush();
       }
     } catch (const Error& error) {
       if (!is_termination(error) || std::exchange(is_terminating_, true)) {
         throw;
       }
     }
+  }
+
+  // Reads while it waits, because a client that is blocked in sending feedback does not read. The
+  // socket's buffer is full, so polling for space does not starve the client.
+  void wait_for_flush() {
+    const TimePoint start_time = get_monotonic_time();
+    for (Duration interval = 1ms; !connection_.try_flush();) {
+      runtime::Task::get_current().check_interrupts(runtime::Interrupts::kFatalOnly);
+      const TimePoint now = get_monotonic_time();
+      if (timeout_ > 0s && now >= std::max(start_time, last_reply_time_) + timeout_) {
+        connection_.get_socket().shut_down();
+        throw_timeout();
+      }
+      if (connection_.get_socket().wait_readable(now + interval)) {
+        read_client_messages();
+      } else {
+        interval = std::min(2 * interval, kMaxFlushPollInterval);
+      }
+    }
+  }
+
+  [[noreturn]] void throw_timeout() const {
+    throw Error(sql_state::kConnectionFailure,
+                "terminating the stream of slot \"{}\": no reply within wal_sender_timeout ({} ms)",
+                slot_.name, timeout_ / 1ms)
+        .mark_fatal();
   }
 
   // Waits for input, `next_timer`, or new WAL and the next send interval. Returns false only if the
@@ -191,6 +223,7 @@ class WalSender final : private decoding::MessageSink {
       write_record(decoder, record);
     };
     while (const auto type = reader_.decode_next_record(limit_lsn, decode_record)) {
+      decoded_lsn_ = reader_.get_lsn();
       has_unreported_transaction_ |= *type == wal::RecordType::kRichTransaction;
       if (reader_.get_lsn() >= batch_end_lsn) {
         restart_points_.push_back(reader_.get_lsn());
@@ -238,7 +271,8 @@ class WalSender final : private decoding::MessageSink {
     }
     const Duration progress_interval =
         has_unreported_transaction_ ? kProgressInterval : kIdleProgressInterval;
-    if (reader_.get_lsn() > reported_lsn_ && is_due(last_keepalive_time_ + progress_interval)) {
+    if (std::exchange(is_keepalive_requested_, false) ||
+        (reader_.get_lsn() > reported_lsn_ && is_due(last_keepalive_time_ + progress_interval))) {
       write_keepalive(now, false);
     }
     if (timeout_ > 0s && !reply_deadline_ && is_due(last_reply_time_ + timeout_ / 2)) {
@@ -246,11 +280,7 @@ class WalSender final : private decoding::MessageSink {
       write_keepalive(now, true);
     }
     if (reply_deadline_ && is_due(*reply_deadline_)) {
-      throw Error(
-          sql_state::kConnectionFailure,
-          "terminating the stream of slot \"{}\": no reply within wal_sender_timeout ({} ms)",
-          slot_.name, timeout_ / 1ms)
-          .mark_fatal();
+      throw_timeout();
     }
     return next_timer;
   }
@@ -267,17 +297,20 @@ class WalSender final : private decoding::MessageSink {
     writer.write_fixed(is_reply_requested);
   }
 
-  // Returns false after CopyDone.
-  bool read_client_messages() {
-    while (const auto message = connection_.try_read_message()) {
+  // Can run inside a transaction, so it writes nothing.
+  void read_client_messages() {
+    while (const auto message =
+               has_received_copy_done_ ? std::nullopt : connection_.try_read_message()) {
       last_reply_time_ = get_monotonic_time();
       reply_deadline_.reset();
+      runtime::yield_if_due(runtime::Interrupts::kNone);
       switch (message->type) {
         case FrontendType::kCopyData:
           read_feedback(message->body);
           break;
         case FrontendType::kCopyDone:
-          return false;
+          has_received_copy_done_ = true;
+          break;
         case FrontendType::kTerminate:
           throw Error(sql_state::kConnectionFailure, "client closed the connection").mark_fatal();
         default:
@@ -286,7 +319,6 @@ class WalSender final : private decoding::MessageSink {
               .mark_fatal();
       }
     }
-    return true;
   }
 
   void read_feedback(std::string_view body) {
@@ -296,12 +328,9 @@ class WalSender final : private decoding::MessageSink {
       status_.write_lsn = reader.read_big_endian<Lsn>();
       status_.flush_lsn = reader.read_big_endian<Lsn>();
       status_.replay_lsn = reader.read_big_endian<Lsn>();
-      confirmed_lsn_ =
-          std::max(confirmed_lsn_, std::min<Lsn>(status_.flush_lsn, reader_.get_lsn()));
+      confirmed_lsn_ = std::max(confirmed_lsn_, std::min<Lsn>(status_.flush_lsn, decoded_lsn_));
       reader.read_big_endian<WallTime>();
-      if (const bool is_reply_requested = reader.read_fixed<bool>(); is_reply_requested) {
-        write_keepalive(last_reply_time_, false);
-      }
+      is_keepalive_requested_ |= reader.read_fixed<bool>();
     } else if (type != kHotStandbyFeedback) {
       throw Error(sql_state::kProtocolViolation, "invalid feedback message type {}", int{type})
           .mark_fatal();
@@ -316,7 +345,7 @@ class WalSender final : private decoding::MessageSink {
       restart_points_.pop_front();
     }
     const bool is_known_boundary =
-        confirmed_lsn_ == reported_lsn_ || confirmed_lsn_ == reader_.get_lsn();
+        confirmed_lsn_ == reported_lsn_ || confirmed_lsn_ == decoded_lsn_;
     reader_.get_acquisition().advance(is_known_boundary ? confirmed_lsn_ : restart_points_.front(),
                                       confirmed_lsn_);
   }
@@ -335,7 +364,10 @@ class WalSender final : private decoding::MessageSink {
   // any LSN, but reading must restart at a boundary.
   std::deque<Lsn> restart_points_;
   Lsn confirmed_lsn_;
+  Lsn decoded_lsn_ = kInvalidLsn;  // Unlike reader_.get_lsn(), excludes a partly sent transaction.
   Lsn reported_lsn_ = kInvalidLsn;
+  bool is_keepalive_requested_ = false;
+  bool has_received_copy_done_ = false;
   bool has_unreported_transaction_ = false;
   bool is_terminating_ = false;
 
