@@ -32,7 +32,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--plugins", nargs="+", choices=PLUGINS, default=PLUGINS,
                         help="output plugins, which PostgreSQL must have too")
     add_count_option(parser, "--repeats", 3, "repetitions of each measurement")
-    add_count_option(parser, "--statements", 40_000, "point reads per run; other counts scale",
+    add_count_option(parser, "--statements", 20_000, "point reads per run; other counts scale",
                      minimum=100)
     add_count_option(parser, "--rows", 200_000, "rows of a large COPY or transaction", minimum=100)
     add_count_option(parser, "--sessions", 800, "sessions that connect at once")

@@ -47,6 +47,7 @@ Value concatenate_arrays(const FunctionCall& call) {
 
 // Returns how many elements of call[`probe_index`] occur in the other array. NULL matches nothing.
 size_t count_shared_elements(const FunctionCall& call, size_t probe_index) {
+  check_comparable_type(call.argument_types[0].oid);
   const auto make_key = [type =
                              get_element_type(call.argument_types[0].oid)](const Value& element) {
     std::string key;
@@ -72,6 +73,7 @@ Value find_element_position(const FunctionCall& call) {
   if (call[0].is_null()) {
     return {};
   }
+  check_comparable_type(call.argument_types[0].oid);
   int64_t position = call[0].get_array().lower_bound;
   for (const Value& element : call[0].get_array().elements) {
     if (compare_values(element, call[1], call.argument_types[1].oid) == 0) {

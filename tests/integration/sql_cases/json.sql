@@ -68,3 +68,5 @@ SELECT rank() OVER (ORDER BY j) FROM documents
 SELECT rank() OVER (PARTITION BY j) FROM documents
 SELECT greatest(j, j) FROM documents
 SELECT ARRAY[j] = ARRAY[j] FROM documents
+SELECT ARRAY[j] @> ARRAY[j] FROM documents
+SELECT array_position(ARRAY[j], j) FROM documents
