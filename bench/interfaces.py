@@ -51,7 +51,7 @@ def measure_sessions(subject: Subject, samples: Samples) -> None:
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(session_count) as executor:
         def open_session(index: int) -> object:
             return stack.enter_context(primary.connect()).execute(
-                "SELECT label FROM parcels WHERE parcel_id = %s", [index], prepare=True).fetchall()
+                "SELECT id FROM logins WHERE id = %s", [index], prepare=True).fetchall()
 
         add_result(samples, subject.measure_call(
             f"{session_count} sessions connect and read, per session", session_count,
@@ -98,13 +98,14 @@ def start_subjects(stack: contextlib.ExitStack, options: argparse.Namespace) -> 
     if not options.no_postgres:
         clusters.append(stack.enter_context(start_postgres(options.postgres_binary_directory, 4, {
             "shared_buffers": "512MB", "max_wal_size": "64GB", "checkpoint_timeout": "1d",
+            "output_plugin_libraries": ", ".join(options.plugins),
             "max_connections": max(options.sessions, 64) + SPARE_CONNECTION_COUNT})))
     directory = stack.enter_context(create_directory("walshift-clients-"))
     subjects = []
     for cluster in clusters:
-        load_schema(cluster.get_primary(), options.parcels)
         connection = stack.enter_context(cluster.get_primary().connect(prepare_threshold=None))
-        connection.execute("VACUUM ANALYZE parcels")
+        connection.execute("CREATE TABLE logins (id integer PRIMARY KEY); "
+                           "INSERT INTO logins VALUES (1)")
         cluster.wait_for_replay()
         subjects.append(Subject(cluster, connection, directory, options))
     return subjects
@@ -116,13 +117,19 @@ def main() -> None:
     postgres: Samples = defaultdict(list)
     with contextlib.ExitStack() as stack:
         subjects = dict(zip(start_subjects(stack, options), (walshift, postgres)))
-        for name in options.groups * options.repeats:
+        # Before the load, after which the nodes free memory in the background.
+        for _ in range(options.repeats if "sessions" in options.groups else 0):
+            print_progress("Measuring sessions")
+            for subject, samples in subjects.items():
+                measure_sessions(subject, samples)
+        for subject in subjects:
+            load_schema(subject.cluster.get_primary(), options.parcels)
+            subject.connection.execute("VACUUM ANALYZE parcels")
+            subject.cluster.wait_for_replay()
+        for name in [name for name in options.groups if name != "sessions"] * options.repeats:
             print_progress(f"Measuring {name}")
             if name == "ceiling":
                 measure_ceiling(options, walshift)
-            elif name == "sessions":
-                for subject, samples in subjects.items():
-                    measure_sessions(subject, samples)
             else:
                 measure_group(name, subjects)
     print_summary(walshift, postgres, "PostgreSQL")
