@@ -67,3 +67,17 @@ gain is small, because iterating over the store costs more than decoding.
 |---|---|---|---|
 | `count(*)` | 607 (541-619) | 547 (474-567) | 105 |
 | Filter and group | 678 (374-747) | 637 (384-707) | 288 |
+
+## Tried and dropped
+
+COPY parses a SELECT and an INSERT of its own. Taking their parse trees from the plan cache changed a
+10-row COPY out from 28.0 to 26.4 us, and COPY in from 88 to 90 us: no measurable gain.
+
+The benchmark first reported -37 KiB per idle session, because the nodes were still freeing memory
+after the load. It now measures sessions first.
+
+## What remains slower than PostgreSQL
+
+RocksDB's `Next` is 53% of `count(*)`, which alone exceeds PostgreSQL's whole scan, and PostgreSQL
+also scans in parallel. A large COPY in pays for a lock table entry on the primary and a memtable
+insertion on each node, per row. Closing either gap needs a change in storage.
