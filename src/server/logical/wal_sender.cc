@@ -289,7 +289,8 @@ class WalSender final : private decoding::MessageSink {
   void write_keepalive(TimePoint now, bool is_reply_requested) {
     last_keepalive_time_ = now;
     reported_lsn_ = reader_.get_lsn();
-    has_unreported_transaction_ = false;
+    // The end of a backlog is reported promptly, also if only slot records remain.
+    has_unreported_transaction_ &= reported_lsn_ < applied_watermark_.get_lsn();
     protocol::MessageWriter writer(connection_.get_output(), BackendType::kCopyData);
     writer.write_fixed(kKeepalive);
     writer.write_big_endian(reported_lsn_);
