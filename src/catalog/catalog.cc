@@ -65,6 +65,14 @@ CatalogPtr Catalog::create_successor(std::span<const Change> changes, uint64_t v
 }
 
 void Catalog::apply_change(const Change& change) {
+  if (const auto* access = std::get_if<ObjectAccessPtr>(&change.object)) {
+    accesses_.set_value(change.oid, *access);
+    return;
+  }
+  if (std::holds_alternative<std::monostate>(change.object)) {
+    accesses_.erase_key(change.oid);
+  }
+  update_shared_map(roles_, change);
   update_shared_map(schemas_, change);
   update_shared_map(publications_, change);
   update_lookup_maps(change.oid, false);
@@ -140,6 +148,15 @@ const Publication* Catalog::find_publication(std::string_view name) const {
   return find_object_by_name(*publications_, name);
 }
 
+const Role* Catalog::find_role(std::string_view name) const {
+  return find_object_by_name(*roles_, name);
+}
+
+const ObjectAccess* Catalog::find_access(Oid object_oid) const {
+  const ObjectAccessPtr* access = accesses_.find_value(object_oid);
+  return access == nullptr ? nullptr : access->get();
+}
+
 Relation Catalog::find_relation(Oid oid) const { return find_relation_in(relations_by_oid_, oid); }
 
 Relation Catalog::find_relation(Oid schema_oid, std::string_view name) const {
@@ -203,6 +220,8 @@ void Catalog::encode_objects(ByteWriter& writer) const {
   append_objects(list_tables());
   append_objects(list_sequences());
   append_objects(get_publications());
+  append_objects(get_roles());
+  append_objects(list_accesses());
   writer.write_varint(version_);
   encode_changes(changes, writer);
 }

@@ -49,6 +49,8 @@ class Catalog {
   const Table* find_table(Oid schema_oid, std::string_view name) const;
   const Sequence* find_sequence(Oid oid) const;
   const Publication* find_publication(std::string_view name) const;
+  const Role* find_role(std::string_view name) const;
+  const ObjectAccess* find_access(Oid object_oid) const;
   Relation find_relation(Oid oid) const;
   Relation find_relation(Oid schema_oid, std::string_view name) const;
 
@@ -75,6 +77,10 @@ class Catalog {
 
   const std::map<Oid, SchemaPtr>& get_schemas() const { return *schemas_; }
   const std::map<Oid, PublicationPtr>& get_publications() const { return *publications_; }
+  const std::map<Oid, RolePtr>& get_roles() const { return *roles_; }
+  std::vector<std::pair<Oid, ObjectAccessPtr>> list_accesses() const {
+    return accesses_.list_entries();
+  }
   std::vector<std::pair<Oid, TablePtr>> list_tables() const { return tables_.list_entries(); }
   std::vector<std::pair<Oid, SequencePtr>> list_sequences() const {
     return sequences_.list_entries();
@@ -87,6 +93,7 @@ class Catalog {
  private:
   using RelationName = std::pair<Oid, std::string_view>;
   using Schemas = std::map<Oid, SchemaPtr>;
+  using Roles = std::map<Oid, RolePtr>;
   using Publications = std::map<Oid, PublicationPtr>;
 
   CatalogPtr create_successor(std::span<const Change> changes, uint64_t version) const;
@@ -98,6 +105,8 @@ class Catalog {
   uint64_t instance_id_ = 0;
   std::shared_ptr<const Schemas> schemas_ = std::make_shared<Schemas>();
   std::shared_ptr<const Publications> publications_ = std::make_shared<Publications>();
+  std::shared_ptr<const Roles> roles_ = std::make_shared<Roles>();
+  PersistentMap<Oid, ObjectAccessPtr> accesses_;
   PersistentMap<Oid, TablePtr> tables_;
   PersistentMap<Oid, SequencePtr> sequences_;
 

@@ -40,6 +40,14 @@ auto tie_fields(T& object) {
   } else if constexpr (std::same_as<Object, Publication>) {
     return std::tie(object.oid, object.name, object.has_all_tables, object.is_via_partition_root,
                     object.actions, object.schema_oids, object.tables);
+  } else if constexpr (std::same_as<Object, Role>) {
+    return std::tie(object.oid, object.name, object.is_superuser, object.can_login,
+                    object.can_replicate, object.inherits, object.password_verifier,
+                    object.parent_oids);
+  } else if constexpr (std::same_as<Object, Grant>) {
+    return std::tie(object.grantee_oid, object.privileges);
+  } else if constexpr (std::same_as<Object, ObjectAccess>) {
+    return std::tie(object.oid, object.owner_oid, object.grants);
   } else {
     static_assert(std::same_as<Object, Change>);
     return std::tie(object.oid, object.object);
@@ -95,7 +103,7 @@ struct FieldDecoder {
 
   void read(ObjectVariant& object) {
     const ObjectVariant alternatives[] = {
-        {}, SchemaPtr(), TablePtr(), SequencePtr(), PublicationPtr()};
+        {}, SchemaPtr(), TablePtr(), SequencePtr(), PublicationPtr(), RolePtr(), ObjectAccessPtr()};
     const uint64_t kind = reader.read_varint();
     if (kind >= std::size(alternatives)) {
       throw Error(sql_state::kDataCorrupted, "unknown catalog object kind {}", kind);

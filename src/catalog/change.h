@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "catalog/access.h"
 #include "catalog/objects.h"
 #include "common/bytes.h"
 
@@ -14,11 +15,16 @@ using SchemaPtr = std::shared_ptr<const Schema>;
 using TablePtr = std::shared_ptr<const Table>;
 using SequencePtr = std::shared_ptr<const Sequence>;
 using PublicationPtr = std::shared_ptr<const Publication>;
+using RolePtr = std::shared_ptr<const Role>;
+using ObjectAccessPtr = std::shared_ptr<const ObjectAccess>;
 
-// Creates or replaces the object `oid`, or drops it if `object` is std::monostate.
+// Creates or replaces the object `oid`, or drops it if `object` is std::monostate. An
+// ObjectAccessPtr replaces only the owner and the grants of the object.
 struct Change {
   Oid oid = kInvalidOid;
-  std::variant<std::monostate, SchemaPtr, TablePtr, SequencePtr, PublicationPtr> object;
+  std::variant<std::monostate, SchemaPtr, TablePtr, SequencePtr, PublicationPtr, RolePtr,
+               ObjectAccessPtr>
+      object;
 };
 
 template <typename Object>

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/identifiers.h"
+
+// The catalog objects for access control. Immutable once shared.
+namespace walshift::catalog {
+
+struct Role {
+  Oid oid = kInvalidOid;
+  std::string name;
+  bool is_superuser = false;
+  bool can_login = false;
+  bool can_replicate = false;
+  bool inherits = true;           // Has the privileges of `parent_oids` without SET ROLE.
+  std::string password_verifier;  // In PostgreSQL's SCRAM-SHA-256 format. Empty without a password.
+  std::vector<Oid> parent_oids;   // The roles of which this role is a direct member.
+};
+
+struct Grant {
+  Oid grantee_oid = kInvalidOid;  // kInvalidOid is PUBLIC.
+  uint32_t privileges = 0;        // A bit mask.
+};
+
+// The owner and the grants of the object `oid`. It is dropped with that object.
+struct ObjectAccess {
+  Oid oid = kInvalidOid;
+  Oid owner_oid = kInvalidOid;
+  std::vector<Grant> grants;
+};
+
+}  // namespace walshift::catalog
