@@ -3,6 +3,7 @@
 #include "common/corruption.h"
 #include "common/log.h"
 #include "storage/verification.h"
+#include "storage/waiting_file.h"
 #include "wal/reader.h"
 
 namespace walshift::node {
@@ -70,6 +71,7 @@ void Node::start() {
 }
 
 void Node::stop() {
+  storage::set_waiting_for_space(false);
   disk_monitor_.reset();
   checkpointer_.reset();
   replayer_.reset();

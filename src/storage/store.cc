@@ -12,6 +12,7 @@
 #include "storage/nonblocking_read.h"
 #include "storage/rocksdb_adapter.h"
 #include "storage/value_cache.h"
+#include "storage/waiting_file.h"
 
 namespace walshift::storage {
 namespace {
@@ -152,10 +153,12 @@ std::string get_prefix_end(std::string_view prefix) {
 
 Store::Store(const StoreOptions& options) {
   std::filesystem::create_directory(options.directory);  // Otherwise RocksDB logs an error.
+  set_waiting_for_space(false);                          // Opening on a full disk fails with 53100.
   rocksdb::DB* database = nullptr;
   check_status(rocksdb::DB::Open(make_rocksdb_options(options), options.directory, &database),
                "open");
   database_.reset(database);
+  set_waiting_for_space(true);
   writer_ = std::make_unique<Writer>(*database_, options);
 }
 

@@ -1,5 +1,8 @@
 #include "storage/waiting_file.h"
 
+#include <rocksdb/file_system.h>
+
+#include <atomic>
 #include <thread>
 
 #include "common/clock.h"
@@ -9,10 +12,12 @@ namespace {
 
 constexpr Duration kSpaceRetryInterval = 100ms;
 
+std::atomic<bool> is_waiting_enabled = true;
+
 template <typename Operation>
 rocksdb::IOStatus retry_while_disk_full(Operation operation) {
   rocksdb::IOStatus status;
-  while ((status = operation()).IsNoSpace()) {
+  while ((status = operation()).IsNoSpace() && is_waiting_enabled) {
     std::this_thread::sleep_for(kSpaceRetryInterval);
   }
   return status;
@@ -67,5 +72,7 @@ class WaitingFileSystem final : public rocksdb::FileSystemWrapper {
 std::shared_ptr<rocksdb::FileSystem> make_waiting_file_system() {
   return std::make_shared<WaitingFileSystem>();
 }
+
+void set_waiting_for_space(bool is_enabled) { is_waiting_enabled = is_enabled; }
 
 }  // namespace walshift::storage

@@ -1,6 +1,10 @@
 #pragma once
 
-#include <rocksdb/file_system.h>
+#include <memory>
+
+namespace rocksdb {
+class FileSystem;
+}
 
 namespace walshift::storage {
 
@@ -8,5 +12,9 @@ namespace walshift::storage {
 // rejects all writes, which would stop replay and the commits in flight; during a waiting flush,
 // the next memtable takes them. Compactions still fail, so that they release their output files.
 std::shared_ptr<rocksdb::FileSystem> make_waiting_file_system();
+
+// While disabled, current and later writes fail on a full disk, so that a store can close. Opening
+// a store enables it. Process-wide and thread-safe.
+void set_waiting_for_space(bool is_enabled);
 
 }  // namespace walshift::storage
