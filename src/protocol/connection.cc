@@ -12,6 +12,12 @@ constexpr size_t kInitialInputSize = 8 << 10;
 // A buffer that a large message has grown beyond this size is freed once it is empty.
 constexpr size_t kMaxRetainedBufferSize = 256 << 10;
 
+void check_not_closed(size_t received_size) {
+  if (received_size == 0) {
+    throw Error(sql_state::kConnectionFailure, "client closed the connection").mark_fatal();
+  }
+}
+
 }  // namespace
 
 std::optional<Message> Connection::read_message(TimePoint deadline,
@@ -85,10 +91,57 @@ std::span<char> Connection::reserve_input() {
 }
 
 void Connection::add_input(size_t size) {
-  if (size == 0) {
-    throw Error(sql_state::kConnectionFailure, "client closed the connection").mark_fatal();
+  check_not_closed(size);
+  if (tls_ == nullptr) {
+    input_end_ += size;
+  } else {
+    tls_->add_ciphertext({input_.data() + input_end_, size});
+    decrypt_input();
   }
-  input_end_ += size;
+}
+
+void Connection::decrypt_input() {
+  while (const size_t size = tls_->decrypt_input(reserve_input())) {
+    input_end_ += size;
+  }
+}
+
+void Connection::start_tls(const TlsContext& context, TimePoint deadline) {
+  flush(deadline);
+  // These bytes could have been injected, and would be read as if they had been encrypted.
+  if (input_start_ != input_end_) {
+    throw Error(sql_state::kProtocolViolation, "received unencrypted data after SSL request")
+        .mark_fatal();
+  }
+  tls_ = context.create_session();
+  while (!tls_->continue_handshake()) {
+    prepare_output();
+    flush(deadline);
+    const std::span<char> buffer = reserve_input();
+    const size_t size = socket_.read_some(buffer, deadline);
+    check_not_closed(size);
+    tls_->add_ciphertext({buffer.data(), size});
+  }
+  prepare_output();
+  flush(deadline);
+  decrypt_input();
+}
+
+std::string& Connection::prepare_output() {
+  if (tls_ == nullptr) {
+    return output_;
+  }
+  tls_->encrypt_output(output_, encrypted_output_);
+  output_.clear();
+  return encrypted_output_;
+}
+
+void Connection::end_output() {
+  if (tls_ != nullptr) {
+    prepare_output();
+    tls_->end_output();
+  }
+  try_flush();
 }
 
 void Connection::flush(TimePoint deadline) {
@@ -96,7 +149,7 @@ void Connection::flush(TimePoint deadline) {
     return;
   }
   try {
-    socket_.write_all(std::string_view(output_).substr(sent_size_), deadline);
+    socket_.write_all(std::string_view(prepare_output()).substr(sent_size_), deadline);
   } catch (const Error&) {
     socket_.shut_down();
     clear_output();
@@ -106,8 +159,9 @@ void Connection::flush(TimePoint deadline) {
 }
 
 bool Connection::try_flush() {
+  std::string& output = prepare_output();
   if (get_unsent_size() != 0) {
-    sent_size_ += socket_.try_write(std::string_view(output_).substr(sent_size_));
+    sent_size_ += socket_.try_write(std::string_view(output).substr(sent_size_));
   }
   if (get_unsent_size() == 0) {
     clear_output();
@@ -115,7 +169,7 @@ bool Connection::try_flush() {
   }
   // A caller that appends as fast as the client reads never empties the buffer.
   if (sent_size_ >= get_unsent_size()) {
-    output_.erase(0, sent_size_);
+    output.erase(0, sent_size_);
     sent_size_ = 0;
   }
   return false;
@@ -123,9 +177,11 @@ bool Connection::try_flush() {
 
 void Connection::clear_output() {
   sent_size_ = 0;
-  output_.clear();
-  if (output_.capacity() > kMaxRetainedBufferSize) {
-    output_.shrink_to_fit();
+  for (std::string* buffer : {&output_, &encrypted_output_}) {
+    buffer->clear();
+    if (buffer->capacity() > kMaxRetainedBufferSize) {
+      buffer->shrink_to_fit();
+    }
   }
 }
 

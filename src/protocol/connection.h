@@ -7,6 +7,7 @@
 
 #include "common/clock.h"
 #include "protocol/message.h"
+#include "protocol/tls.h"
 #include "runtime/socket.h"
 
 namespace walshift::protocol {
@@ -34,11 +35,15 @@ class Connection {
   // Like read_message, for the first packets of a connection, which have no type byte.
   std::optional<std::string_view> read_startup_packet(TimePoint deadline);
 
+  // Sends the output buffer unencrypted, then runs the server's side of the TLS handshake.
+  void start_tls(const TlsContext& context, TimePoint deadline);
+  bool is_encrypted() const { return tls_ != nullptr; }
+
   void set_max_message_size(size_t size) { max_message_size_ = size; }
 
   // Callers append whole messages to this buffer.
   std::string& get_output() { return output_; }
-  size_t get_unsent_size() const { return output_.size() - sent_size_; }
+  size_t get_unsent_size() const { return output_.size() + encrypted_output_.size() - sent_size_; }
 
   // Sends the output buffer. A missed `deadline` counts as a lost connection. After any failure
   // the socket is shut down, because a partial message may have been sent.
@@ -47,6 +52,9 @@ class Connection {
   // Sends what the socket accepts without waiting. Returns true if nothing remains.
   bool try_flush();
 
+  // Like try_flush, for the last output of the connection.
+  void end_output();
+
   // Bounds the output buffer while a long result is produced.
   void flush_if_full() {
     if (get_unsent_size() >= kFlushThreshold) {
@@ -54,6 +62,7 @@ class Connection {
     }
   }
 
+  // Input is decrypted as it arrives, so a wait for the socket's readiness also works with TLS.
   runtime::Socket& get_socket() { return socket_; }
 
  private:
@@ -65,6 +74,8 @@ class Connection {
                                              runtime::Interrupts interrupts);
   std::span<char> reserve_input();
   void add_input(size_t size);
+  void decrypt_input();
+  std::string& prepare_output();  // Returns the buffer that `sent_size_` refers to.
   void clear_output();
 
   runtime::Socket socket_;
@@ -74,6 +85,8 @@ class Connection {
   size_t input_end_ = 0;
   std::string output_;
   size_t sent_size_ = 0;
+  std::unique_ptr<TlsSession> tls_;
+  std::string encrypted_output_;
 };
 
 }  // namespace walshift::protocol

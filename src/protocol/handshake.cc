@@ -70,6 +70,7 @@ std::string_view read_sasl_response(Connection& connection, TimePoint deadline) 
 }  // namespace
 
 std::variant<StartupRequest, CancelRequest> read_first_request(Connection& connection,
+                                                               const TlsContext* tls,
                                                                TimePoint deadline) {
   constexpr int kMaxEncryptionRequestCount = 2;  // GSS, then SSL.
   for (int request_count = 0;; ++request_count) {
@@ -79,11 +80,16 @@ std::variant<StartupRequest, CancelRequest> read_first_request(Connection& conne
       return CancelRequest{reader.read_big_endian<int32_t>(), std::string(reader.get_remaining())};
     }
     if ((code != kSslRequestCode && code != kGssEncryptionRequestCode) ||
-        request_count == kMaxEncryptionRequestCount) {
+        request_count == kMaxEncryptionRequestCount || connection.is_encrypted()) {
       return parse_startup_request(code, reader, connection.get_output());
     }
-    connection.get_output().push_back('N');
-    connection.flush(deadline);
+    if (code == kSslRequestCode && tls != nullptr) {
+      connection.get_output().push_back('S');
+      connection.start_tls(*tls, deadline);
+    } else {
+      connection.get_output().push_back('N');
+      connection.flush(deadline);
+    }
   }
 }
 

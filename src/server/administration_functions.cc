@@ -129,6 +129,14 @@ Value signal_session(const FunctionCall& call) {
   return Value::from_bool(exists);
 }
 
+// The certificate is the only part of the configuration that can change at run time.
+Value reload_configuration(const FunctionCall& call) {
+  if (protocol::TlsContext* tls = get_session(call.session).get_server().tls) {
+    runtime::run_blocking([tls] { tls->load_files(); });
+  }
+  return Value::from_bool(true);
+}
+
 Value export_snapshot(const FunctionCall& call) {
   if (get_session(call.session).get_transaction_block().has_savepoints()) {
     throw Error(sql_state::kActiveSqlTransaction, "cannot export a snapshot from a subtransaction");
@@ -169,6 +177,7 @@ void register_administration_functions(sql::FunctionRegistry& functions) {
                        signal_session<cancel_statement>, kVolatile);
   functions.add_scalar("pg_terminate_backend", {{types::kInt4, "pid"}}, types::kBool,
                        signal_session<terminate_session>, kVolatile);
+  functions.add_scalar("pg_reload_conf", {}, types::kBool, reload_configuration, kVolatile);
   functions.add_scalar("pg_export_snapshot", {}, types::kText, export_snapshot, kVolatile);
   // Connection pools call this to reset a session. No function takes an advisory lock.
   functions.add_scalar(

@@ -120,7 +120,7 @@ void authenticate_user(const ServerContext& server, protocol::Connection& connec
 void serve_connection(const ServerContext& server, protocol::Connection& connection) {
   const TimePoint deadline =
       make_deadline(server.settings.get_duration(Setting::kAuthenticationTimeout));
-  const auto first_request = read_first_request(connection, deadline);
+  const auto first_request = read_first_request(connection, server.tls, deadline);
   if (const auto* request = std::get_if<protocol::CancelRequest>(&first_request)) {
     server.sessions.visit_session(request->process_id, [request](const SessionStatus& status) {
       if (are_secrets_equal(status.cancel_key, request->cancel_key)) {
@@ -131,6 +131,10 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
   }
 
   const auto& request = std::get<protocol::StartupRequest>(first_request);
+  if (!connection.is_encrypted() && server.settings.get_number(Setting::kRequireSsl) != 0) {
+    throw Error(sql_state::kInvalidAuthorizationSpecification, "the server requires TLS")
+        .with_hint("Connect with sslmode=verify-full.");
+  }
   if (server.node.get_role() == node::Role::kRecovering) {
     throw Error(sql_state::kCannotConnectNow, "the database system is starting up")
         .with_detail("The node has not caught up with a primary yet.");
@@ -154,9 +158,9 @@ void serve_client(const ServerContext& server, runtime::Socket socket) {
     serve_connection(server, connection);
   } catch (Error& error) {
     protocol::write_error(connection.get_output(), std::move(error).mark_fatal());
-    // Never waits for the client. If the connection is lost, its fatal error ends the coroutine.
-    connection.try_flush();
   }
+  // Never waits for the client. If the connection is lost, its fatal error ends the coroutine.
+  connection.end_output();
 }
 
 }  // namespace walshift::server

@@ -130,7 +130,11 @@ Configuration parse_configuration(const toml::table& table, const Path& base_dir
     for (const auto& [key, value] : get_table("settings", *settings)) {
       const std::string text = format_scalar(key, value);
       validate_setting(key, text);
-      configuration.settings.emplace(key.str(), text);
+      const Setting setting = resolve_setting(key);
+      const bool is_path =
+          !text.empty() && (setting == Setting::kSslCertFile || setting == Setting::kSslKeyFile);
+      // Symbolic links stay unresolved, because a certificate renewal can replace them.
+      configuration.settings.emplace(key.str(), is_path ? (base_directory / text).string() : text);
     }
   }
   return configuration;

@@ -26,16 +26,16 @@ constexpr int kReopenSignal = SIGUSR1;
 // cannot learn the outcome, and its clients must move on to the new primary.
 constexpr Duration kCommitResolutionTimeout = 5s;
 
-// Returns the signals that stop the server. Threads that start later inherit the mask.
+// Returns the signals that the main thread waits for. Threads that start later inherit the mask.
 sigset_t configure_process() {
-  sigset_t stop_signals;
-  sigemptyset(&stop_signals);
-  sigaddset(&stop_signals, SIGTERM);
-  sigaddset(&stop_signals, SIGINT);
-  sigaddset(&stop_signals, kReopenSignal);
-  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, kReopenSignal);
+  sigaddset(&signals, SIGHUP);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGHUP, SIG_IGN);
   umask(S_IRWXG | S_IRWXO);
 
   // The usual soft limit of 1,024 descriptors is below the number of sessions.
@@ -43,7 +43,7 @@ sigset_t configure_process() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
-  return stop_signals;
+  return signals;
 }
 
 Settings make_settings(const Configuration& configuration) {
@@ -56,7 +56,39 @@ Settings make_settings(const Configuration& configuration) {
   settings.set_default(Setting::kMaxReplicationSlots, std::to_string(slot::kMaxSlotCount));
   settings.set_default(Setting::kPort,
                        std::to_string(runtime::parse_address(configuration.listen_address).port));
+  settings.set_default(Setting::kSsl,
+                       settings.get_text(Setting::kSslCertFile).empty() ? "off" : "on");
   return settings;
+}
+
+// Returns nullptr if TLS is not configured.
+std::unique_ptr<protocol::TlsContext> make_tls_context(const Settings& settings) {
+  const std::string& certificate_path = settings.get_text(Setting::kSslCertFile);
+  const std::string& key_path = settings.get_text(Setting::kSslKeyFile);
+  if (certificate_path.empty() && key_path.empty() &&
+      settings.get_number(Setting::kRequireSsl) == 0) {
+    return nullptr;
+  }
+  if (certificate_path.empty() || key_path.empty()) {
+    throw Error(sql_state::kConfigFileError, "TLS needs both ssl_cert_file and ssl_key_file");
+  }
+  return std::make_unique<protocol::TlsContext>(certificate_path, key_path);
+}
+
+// Returns the first signal other than SIGHUP, which reloads the certificate.
+int wait_for_stop_signal(const sigset_t& signals, protocol::TlsContext* tls) {
+  int signal_number = 0;
+  while (sigwait(&signals, &signal_number) == 0 && signal_number == SIGHUP) {
+    try {
+      if (tls != nullptr) {
+        tls->load_files();
+        log_info("reloaded the TLS certificate");
+      }
+    } catch (const Error& error) {
+      log_warning("the TLS certificate was not reloaded: {}", error.what());
+    }
+  }
+  return signal_number;
 }
 
 node::NodeOptions make_node_options(const Configuration& configuration, const Settings& settings) {
@@ -92,8 +124,9 @@ void disconnect_demoted_sessions(const SessionRegistry& sessions, Term writable_
 }
 
 // Returns the signal that stopped the node.
-int serve_until_signal(const Configuration& configuration, const sigset_t& stop_signals) {
+int serve_until_signal(const Configuration& configuration, const sigset_t& signals) {
   const Settings settings = make_settings(configuration);
+  const std::unique_ptr<protocol::TlsContext> tls = make_tls_context(settings);
   SessionRegistry sessions(settings.get_number(Setting::kMaxConnections));
 
   std::unique_ptr<node::Node> node;
@@ -122,7 +155,8 @@ int serve_until_signal(const Configuration& configuration, const sigset_t& stop_
       sessions,
       settings,
       protocol::make_scram_verifier(read_secret_file(configuration.password_file),
-                                    generate_random_bytes(kSaltSize))};
+                                    generate_random_bytes(kSaltSize)),
+      tls.get()};
 
   const absl::Cleanup node_stopper = [&node] { node->stop(); };
   const ClientListener client_listener(server);
@@ -131,8 +165,7 @@ int serve_until_signal(const Configuration& configuration, const sigset_t& stop_
   log_info("node \"{}\" of cluster \"{}\" listens on {}", configuration.node_name,
            configuration.cluster_name, configuration.listen_address);
 
-  int signal_number = 0;
-  sigwait(&stop_signals, &signal_number);
+  const int signal_number = wait_for_stop_signal(signals, tls.get());
   log_info("received signal {}; shutting down", signal_number);
   return signal_number;
 }
@@ -140,8 +173,8 @@ int serve_until_signal(const Configuration& configuration, const sigset_t& stop_
 }  // namespace
 
 void run_server(const Configuration& configuration) {
-  const sigset_t stop_signals = configure_process();
-  while (serve_until_signal(configuration, stop_signals) == kReopenSignal) {
+  const sigset_t signals = configure_process();
+  while (serve_until_signal(configuration, signals) == kReopenSignal) {
     log_info("reopening the node");
   }
 }

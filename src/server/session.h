@@ -28,6 +28,7 @@ struct ServerContext {
   SessionRegistry& sessions;
   const Settings& settings;
   protocol::ScramVerifier superuser_verifier;
+  protocol::TlsContext* tls = nullptr;  // Null without a certificate.
 };
 
 // What the client asked for in its startup packet.

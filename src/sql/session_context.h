@@ -22,6 +22,9 @@ namespace walshift::sql {
 
 class Engine;
 
+// The superuser "postgres", which always exists.
+inline constexpr Oid kInitialRoleOid = 10;
+
 enum class NoticeSeverity : uint8_t { kNotice, kWarning };
 
 // The session state behind currval() and lastval().
@@ -50,7 +53,10 @@ class SessionContext {
   virtual const std::vector<std::string>& get_search_path() const = 0;
   virtual const types::FormatOptions& get_format_options() const = 0;
 
+  // The current role, whose privileges apply.
+  virtual Oid get_role_oid() const { return kInitialRoleOid; }
   virtual const std::string& get_user_name() const = 0;
+
   virtual const std::string& get_database_name() const = 0;
   virtual int32_t get_process_id() const = 0;
 

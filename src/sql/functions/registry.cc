@@ -94,6 +94,26 @@ void FunctionRegistry::add_function(Function function) {
   replace_overload(overloads, std::move(function));
 }
 
+void FunctionRegistry::add_precondition(std::string_view name,
+                                        const std::function<void(const FunctionCall&)>& check) {
+  const auto prepend_check = [&check](auto& implementation) {
+    if (implementation) {
+      implementation = [check, implementation](const FunctionCall& call) {
+        check(call);
+        return implementation(call);
+      };
+    }
+  };
+  for (Overloads* overloads : {&overloads_, &variadic_array_overloads_}) {
+    if (const auto entry = overloads->find(name); entry != overloads->end()) {
+      for (Function& function : entry->second) {
+        prepend_check(function.evaluate);
+        prepend_check(function.generate);
+      }
+    }
+  }
+}
+
 void FunctionRegistry::add_scalar(std::string name, std::vector<FunctionParameter> parameters,
                                   Oid result_type,
                                   std::function<Value(const FunctionCall&)> evaluate,

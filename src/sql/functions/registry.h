@@ -43,6 +43,10 @@ class FunctionRegistry {
                   std::function<types::Value(const FunctionCall&)> evaluate,
                   Volatility volatility = Volatility::kImmutable);
 
+  // Makes the existing overloads of the scalar or set-returning function `name` call `check` first.
+  void add_precondition(std::string_view name,
+                        const std::function<void(const FunctionCall&)>& check);
+
   // `argument_names` is empty or parallel to `argument_types`, with "" for a positional argument.
   // `has_variadic_array` means that the last argument is written as VARIADIC array. count(*) has
   // no arguments. Throws 42883 (no match) or 42725 (ambiguous).

@@ -1,0 +1,148 @@
+#include "protocol/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <filesystem>
+#include <system_error>
+
+#include "common/check.h"
+#include "common/error.h"
+
+namespace walshift::protocol {
+namespace {
+
+// Empties the thread's error queue, which the other sessions of the event loop share.
+std::string take_error_reason() {
+  const auto code = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(code)) {
+    return std::generic_category().message(ERR_GET_REASON(code));
+  }
+  const char* reason = ERR_reason_error_string(code);
+  return reason != nullptr ? reason : "unknown cause";
+}
+
+void check_file_loaded(int result, std::string_view description, const std::string& path) {
+  if (result != 1) {
+    throw Error(sql_state::kConfigFileError, "cannot load {} file \"{}\": {}", description, path,
+                take_error_reason());
+  }
+}
+
+void check_key_permissions(const std::string& path) {
+  using std::filesystem::perms;
+  std::error_code error;
+  const perms permissions = std::filesystem::status(path, error).permissions();
+  if (!error && (permissions & (perms::group_write | perms::others_all)) != perms::none) {
+    throw Error(sql_state::kConfigFileError,
+                "private key file \"{}\" must have mode 0640 or a stricter one", path);
+  }
+}
+
+void append_pending_output(SSL& ssl, std::string& ciphertext) {
+  BIO* output = SSL_get_wbio(&ssl);
+  if (size_t size = BIO_ctrl_pending(output); size != 0) {
+    const size_t offset = ciphertext.size();
+    ciphertext.resize(offset + size);
+    WALSHIFT_CHECK(BIO_read_ex(output, &ciphertext[offset], size, &size) == 1);
+  }
+}
+
+}  // namespace
+
+TlsSession::TlsSession(SSL_CTX& context) : ssl_(SSL_new(&context), SSL_free) {
+  WALSHIFT_CHECK(ssl_ != nullptr);
+  SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  SSL_set_accept_state(ssl_.get());
+}
+
+void TlsSession::add_ciphertext(std::string_view ciphertext) {
+  // OpenSSL would never consume these bytes.
+  if ((SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0) {
+    throw Error(sql_state::kProtocolViolation, "received data after TLS close_notify").mark_fatal();
+  }
+  size_t size = 0;
+  WALSHIFT_CHECK(
+      BIO_write_ex(SSL_get_rbio(ssl_.get()), ciphertext.data(), ciphertext.size(), &size) == 1);
+}
+
+bool TlsSession::is_established() const {
+  return !has_failed_ && SSL_is_init_finished(ssl_.get()) == 1;
+}
+
+bool TlsSession::check_result(int result) {
+  const int code = SSL_get_error(ssl_.get(), result);
+  if (code != SSL_ERROR_NONE && code != SSL_ERROR_WANT_READ && code != SSL_ERROR_ZERO_RETURN) {
+    has_failed_ = true;
+    throw Error(sql_state::kProtocolViolation, "TLS error: {}", take_error_reason()).mark_fatal();
+  }
+  return code == SSL_ERROR_NONE;
+}
+
+bool TlsSession::continue_handshake() {
+  ERR_clear_error();
+  return check_result(SSL_do_handshake(ssl_.get()));
+}
+
+size_t TlsSession::decrypt_input(std::span<char> plaintext) {
+  ERR_clear_error();
+  size_t size = 0;
+  return check_result(SSL_read_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size)) ? size
+                                                                                          : 0;
+}
+
+void TlsSession::encrypt_output(std::string_view plaintext, std::string& ciphertext) {
+  append_pending_output(*ssl_, ciphertext);
+  // One record at a time, because a memory BIO never shrinks.
+  while (!plaintext.empty() && is_established()) {
+    const std::string_view record = plaintext.substr(0, SSL3_RT_MAX_PLAIN_LENGTH);
+    size_t size = 0;
+    if (SSL_write_ex(ssl_.get(), record.data(), record.size(), &size) != 1) {
+      has_failed_ = true;
+      throw Error(sql_state::kProtocolViolation, "TLS error: {}", take_error_reason()).mark_fatal();
+    }
+    plaintext.remove_prefix(size);
+    append_pending_output(*ssl_, ciphertext);
+  }
+}
+
+void TlsSession::end_output() {
+  if (is_established()) {
+    SSL_shutdown(ssl_.get());
+  }
+}
+
+TlsContext::TlsContext(std::string certificate_path, std::string key_path)
+    : certificate_path_(std::move(certificate_path)), key_path_(std::move(key_path)) {
+  load_files();
+}
+
+void TlsContext::load_files() {
+  check_key_permissions(key_path_);
+  ERR_clear_error();
+  std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  SSL_CTX* context = owner.get();
+  WALSHIFT_CHECK(context != nullptr);
+  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  // As in PostgreSQL, a session is neither resumed nor renegotiated.
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 0);
+  // The default callback would prompt on the terminal for the passphrase of an encrypted key.
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });
+  check_file_loaded(SSL_CTX_use_certificate_chain_file(context, certificate_path_.c_str()),
+                    "certificate", certificate_path_);
+  check_file_loaded(SSL_CTX_use_PrivateKey_file(context, key_path_.c_str(), SSL_FILETYPE_PEM),
+                    "private key", key_path_);
+  check_file_loaded(SSL_CTX_check_private_key(context), "private key", key_path_);
+  const std::lock_guard lock(mutex_);
+  context_ = std::move(owner);
+}
+
+std::unique_ptr<TlsSession> TlsContext::create_session() const {
+  const std::lock_guard lock(mutex_);
+  return std::make_unique<TlsSession>(*context_);
+}
+
+}  // namespace walshift::protocol
