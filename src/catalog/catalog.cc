@@ -113,6 +113,9 @@ void Catalog::update_lookup_maps(Oid oid, bool is_present) {
       update_entry(relations_by_constraint_oid_, index->constraint_oid, {table, index});
     }
   }
+  for (const ForeignKey& key : table->foreign_keys) {
+    update_entry(relations_by_constraint_oid_, key.oid, {table});
+  }
   for (const CheckConstraint& check : table->checks) {
     update_entry(relations_by_constraint_oid_, check.oid, {table});
   }

@@ -23,10 +23,15 @@ auto tie_fields(T& object) {
                     object.constraint_oid);
   } else if constexpr (std::same_as<Object, CheckConstraint>) {
     return std::tie(object.oid, object.name, object.expression, object.columns);
+  } else if constexpr (std::same_as<Object, ForeignKey>) {
+    return std::tie(object.oid, object.name, object.columns, object.parent_oid,
+                    object.parent_index_oid, object.parent_columns, object.is_match_full,
+                    object.update_action, object.delete_action, object.delete_set_columns);
   } else if constexpr (std::same_as<Object, Table>) {
     return std::tie(object.oid, object.schema_oid, object.name, object.storage_id, object.columns,
                     object.primary_key, object.indexes, object.checks, object.replica_identity,
-                    object.replica_identity_index_oid, object.missing_values);
+                    object.replica_identity_index_oid, object.missing_values, object.foreign_keys,
+                    object.child_oids);
   } else if constexpr (std::same_as<Object, Sequence>) {
     return std::tie(object.oid, object.schema_oid, object.name, object.counter_id,
                     object.first_value, object.type_oid, object.start_value, object.increment,

@@ -83,10 +83,15 @@ bool Table::is_replica_identity_column(AttributeNumber number) const {
          (index != nullptr && absl::c_linear_search(index->columns, number));
 }
 
+bool Table::has_foreign_key_to(Oid parent_oid) const {
+  return std::ranges::find(foreign_keys, parent_oid, &ForeignKey::parent_oid) != foreign_keys.end();
+}
+
 bool Table::has_constraint(std::string_view constraint_name) const {
   const Index* index = find_index(constraint_name);
   return (index != nullptr && index->constraint_oid != kInvalidOid) ||
-         std::ranges::find(checks, constraint_name, &CheckConstraint::name) != checks.end();
+         std::ranges::find(checks, constraint_name, &CheckConstraint::name) != checks.end() ||
+         std::ranges::find(foreign_keys, constraint_name, &ForeignKey::name) != foreign_keys.end();
 }
 
 bool PublishedActions::add_action(std::string_view name) {

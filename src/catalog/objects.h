@@ -67,6 +67,28 @@ struct CheckConstraint {
   std::vector<AttributeNumber> columns;  // Those that `expression` references.
 };
 
+// The values of pg_constraint.confupdtype and confdeltype.
+enum class ReferentialAction : char {
+  kNoAction = 'a',
+  kRestrict = 'r',
+  kCascade = 'c',
+  kSetNull = 'n',
+  kSetDefault = 'd'
+};
+
+struct ForeignKey {
+  Oid oid = kInvalidOid;
+  std::string name;
+  std::vector<AttributeNumber> columns;
+  Oid parent_oid = kInvalidOid;
+  Oid parent_index_oid = kInvalidOid;           // Unique on `parent_columns`, in any order.
+  std::vector<AttributeNumber> parent_columns;  // Parallel to `columns`.
+  bool is_match_full = false;
+  ReferentialAction update_action = ReferentialAction::kNoAction;
+  ReferentialAction delete_action = ReferentialAction::kNoAction;
+  std::vector<AttributeNumber> delete_set_columns;  // Those that ON DELETE sets. Empty for all.
+};
+
 // The values of pg_class.relreplident.
 enum class ReplicaIdentity : char { kDefault = 'd', kNothing = 'n', kFull = 'f', kIndex = 'i' };
 
@@ -83,6 +105,10 @@ struct Table {
   Oid replica_identity_index_oid = kInvalidOid;
   // An encoded patch with the values that added columns have in rows written before them.
   std::string missing_values;
+  std::vector<ForeignKey> foreign_keys;  // In order of creation.
+  // Includes every table with a foreign key to this one. Dropping a key or its table leaves the
+  // entry, and so needs no lock on this table.
+  std::vector<Oid> child_oids;
 
   // Replaces `values` with one value per element of `columns`. Dropped columns are NULL, and the
   // values of `skipped_columns` are unspecified.
@@ -102,6 +128,7 @@ struct Table {
   // Returns the primary key, if any, followed by the secondary indexes.
   std::vector<const Index*> list_indexes() const;
 
+  bool has_foreign_key_to(Oid parent_oid) const;
   bool has_constraint(std::string_view constraint_name) const;
   bool is_replica_identity_column(AttributeNumber number) const;
 };

@@ -177,6 +177,7 @@ std::unique_ptr<Cursor> StatementPlan::modify_table(types::Row parameters,
   } else {
     writer.execute_delete(root_);
   }
+  writer.finish_statement();
   // A plain INSERT returns only its own values, so it need not wait for unconfirmed commits.
   if (returns_rows() && (insert == nullptr || insert->on_conflict || locks_rows_)) {
     session.get_transaction().wait_for_dependencies();
@@ -195,6 +196,7 @@ uint64_t StatementPlan::insert_rows(const Engine::ParameterReader& read_paramete
   while (read_parameters(execution.get_parameters())) {
     writer.execute_insert(std::get<Insert>(bound_.body), root_);
   }
+  writer.finish_statement();
   return writer.get_row_count();
 }
 

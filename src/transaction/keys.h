@@ -18,6 +18,7 @@ enum class SystemKey : char {
   kCatalogChanges = 'c',  // By commit LSN: the changes that followed kCatalogHistory.
   kCounter = 's',         // By counter id: the end of the reserved range.
   kObjectLock = 'l',      // By object id. Only in the lock table.
+  kReferenceLock = 'r',   // Followed by a unique key. Only in the lock table.
 };
 
 std::string make_system_key(SystemKey kind, uint64_t number = 0);

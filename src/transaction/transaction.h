@@ -117,8 +117,24 @@ class Transaction {
   bool read_row(const catalog::Table& table, std::string_view key, RowValues& values);
   std::unique_ptr<Scan> open_scan(const catalog::Table& table, const ScanRange& range = {});
 
-  // For DDL, under a lock that excludes writers: reads the newest rows and all own writes.
-  std::unique_ptr<Scan> open_latest_scan(const catalog::Table& table);
+  // These read the newest visible rows and all own writes, under a lock that excludes writers.
+  // `index` is unique, and `values` is a whole row without nulls in its columns.
+  std::unique_ptr<Scan> open_latest_scan(const catalog::Table& table, const ScanRange& range = {});
+  bool has_latest_key(const catalog::Table& table, const catalog::Index& index,
+                      const RowValues& values);
+
+  // Takes the reference lock of a key, which is independent of the row's lock and is held until the
+  // commit is visible: kShare to add a reference to the key, kExclusive after removing the key.
+  // Returns true if the key exists. Under REPEATABLE READ, it must also be in the snapshot, and a
+  // concurrent removal throws 40001.
+  bool lock_referenced_key(const catalog::Table& table, const catalog::Index& index,
+                           const RowValues& values, LockMode mode);
+
+  // Locks up to `max_row_count` of the newest rows in `range` for which `is_match` is true, at any
+  // isolation level. The caller's kExclusive reference lock must prevent new matches.
+  std::vector<LockedRow> lock_referencing_rows(
+      const catalog::Table& table, const ScanRange& range,
+      const std::function<bool(const RowValues&)>& is_match, size_t max_row_count);
 
   // Returns nullopt, and keeps no lock, if the row does not exist or is skipped. Needs no earlier
   // read. Under REPEATABLE READ, throws 40001 if the snapshot's version is not the newest.
@@ -257,5 +273,13 @@ class Transaction {
   std::shared_ptr<PrimaryState> primary_state_;
   std::unique_ptr<Workspace> workspace_;
 };
+
+// Returns "Key (a, b)=(1, 2)" for an error detail. `values` is a whole row.
+std::string format_key(const catalog::Table& table,
+                       const std::vector<catalog::AttributeNumber>& columns,
+                       const RowValues& values);
+
+// Throws 40001. `operation` is "update" or "delete".
+[[noreturn]] void throw_concurrent_write(std::string_view operation);
 
 }  // namespace walshift::transaction

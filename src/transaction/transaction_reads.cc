@@ -120,11 +120,12 @@ std::unique_ptr<Scan> Transaction::open_scan(const catalog::Table& table, const 
       ReadSource{database_.store_, prepare_read(), workspace_.get()}, table, range);
 }
 
-std::unique_ptr<Scan> Transaction::open_latest_scan(const catalog::Table& table) {
+std::unique_ptr<Scan> Transaction::open_latest_scan(const catalog::Table& table,
+                                                    const ScanRange& range) {
   const StatementView view{database_.get_snapshot(),
                            get_workspace().get_write_set().get_write_count()};
   return std::make_unique<MergingScan>(ReadSource{database_.store_, view, workspace_.get()}, table,
-                                       ScanRange{});
+                                       range);
 }
 
 }  // namespace walshift::transaction

@@ -9,20 +9,6 @@
 namespace walshift::transaction {
 namespace {
 
-// Returns "Key (a, b)=(1, 2)".
-std::string format_key(const catalog::Table& table, const catalog::Index& index,
-                       const RowValues& values) {
-  std::string names;
-  std::string texts;
-  for (const catalog::AttributeNumber number : index.columns) {
-    const catalog::Column& column = table.get_column(number);
-    const char* separator = names.empty() ? "" : ", ";
-    names += separator + column.name;
-    texts += separator + types::format_text(values[number - 1], column.type.oid);
-  }
-  return fmt::format("Key ({})=({})", names, texts);
-}
-
 [[noreturn]] void throw_unique_violation(const catalog::Catalog& catalog,
                                          const catalog::Table& table, const catalog::Index& index,
                                          const RowValues& values, bool is_index_build = false) {
@@ -31,16 +17,11 @@ std::string format_key(const catalog::Table& table, const catalog::Index& index,
               is_index_build ? "could not create unique index"
                              : "duplicate key value violates unique constraint",
               index.name)
-      .with_detail(format_key(table, index, values) +
+      .with_detail(format_key(table, index.columns, values) +
                    (is_index_build ? " is duplicated." : " already exists."))
       .with_field(ErrorField::kSchema, schema != nullptr ? schema->name : "")
       .with_field(ErrorField::kTable, table.name)
       .with_field(ErrorField::kConstraint, index.name);
-}
-
-[[noreturn]] void throw_concurrent_write(std::string_view operation) {
-  throw Error(sql_state::kSerializationFailure, "could not serialize access due to concurrent {}",
-              operation);
 }
 
 std::nullopt_t handle_unavailable_row(const catalog::Table& table, WaitPolicy policy) {
@@ -59,6 +40,25 @@ std::string_view encode_row(Workspace& workspace, const RowValues& values) {
 }
 
 }  // namespace
+
+std::string format_key(const catalog::Table& table,
+                       const std::vector<catalog::AttributeNumber>& columns,
+                       const RowValues& values) {
+  std::string names;
+  std::string texts;
+  for (const catalog::AttributeNumber number : columns) {
+    const catalog::Column& column = table.get_column(number);
+    const char* separator = names.empty() ? "" : ", ";
+    names += separator + column.name;
+    texts += separator + types::format_text(values[number - 1], column.type.oid);
+  }
+  return fmt::format("Key ({})=({})", names, texts);
+}
+
+void throw_concurrent_write(std::string_view operation) {
+  throw Error(sql_state::kSerializationFailure, "could not serialize access due to concurrent {}",
+              operation);
+}
 
 std::optional<Transaction::LockedKey> Transaction::try_lock_key(std::string_view key,
                                                                 bool should_wait) {

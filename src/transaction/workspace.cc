@@ -45,6 +45,11 @@ LockTable::Outcome Workspace::lock_object(uint64_t object_id, LockMode mode, boo
   return result.outcome;
 }
 
+void Workspace::lock_reference(std::string_view key, LockMode mode, TimePoint deadline) {
+  acquire_lock(make_system_key(SystemKey::kReferenceLock).append(key), mode,
+               {true, deadline, nullptr, is_waiting_});
+}
+
 void Workspace::release_locks_from(size_t lock_index) {
   while (!object_locks_.empty() && object_locks_.back().lock_index >= lock_index) {
     object_locks_.pop_back();

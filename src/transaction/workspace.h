@@ -34,6 +34,7 @@ class Workspace {
   std::optional<KeyLock> lock_key(std::string_view key, bool should_wait, TimePoint deadline);
   LockTable::Outcome lock_object(uint64_t object_id, LockMode mode, bool should_wait,
                                  TimePoint deadline);
+  void lock_reference(std::string_view key, LockMode mode, TimePoint deadline);
 
   size_t get_lock_count() const { return locks_.size(); }
   void release_locks_from(size_t lock_index);

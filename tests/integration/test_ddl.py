@@ -42,7 +42,7 @@ def test_outcomes_equal_postgres(connection, postgres, name):
 
 @pytest.mark.parametrize("statement", [
     "CREATE TEMPORARY TABLE child (a int)",
-    "CREATE TABLE child (a int REFERENCES parent)",
+    "CREATE TABLE child (a int REFERENCES parent DEFERRABLE)",
     "CREATE TABLE child (a int UNIQUE DEFERRABLE)",
     "CREATE TABLE child (a int, UNIQUE (a) INITIALLY DEFERRED)",
     "CREATE TABLE child (a int UNIQUE NULLS NOT DISTINCT)",

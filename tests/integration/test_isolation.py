@@ -129,9 +129,9 @@ class ScheduleRunner:
                 return
             assert time.monotonic() < deadline, f"sessions {running} neither end nor block"
 
-    def run_schedule(self, level, steps):
+    def run_schedule(self, level, steps, setup=SETUP, final_read=READ):
         """Returns the result of each step, and the final rows."""
-        self.monitor.execute(SETUP)
+        self.monitor.execute(setup)
         names = sorted({step[0] for step in steps})
         for name in names:
             self.sessions[name].execute(f"BEGIN ISOLATION LEVEL {level}")
@@ -145,7 +145,7 @@ class ScheduleRunner:
             history.append((step, last_futures[name]))
             self.wait_until_idle_or_blocked(last_futures)
         results = [(step, future.result(STEP_TIMEOUT_SECONDS)) for step, future in history]
-        return results, execute_step(self.monitor, READ)
+        return results, execute_step(self.monitor, final_read)
 
 
 class WalshiftRunner(ScheduleRunner):
@@ -163,10 +163,10 @@ def runners(shared_node, postgres):
         yield WalshiftRunner(shared_node, stack), PostgresRunner(postgres, stack)
 
 
-def compare_schedules(runners, level, schedules):
+def compare_schedules(runners, level, schedules, **options):
     differences = []
     for steps in schedules:
-        actual, expected = (runner.run_schedule(level, steps) for runner in runners)
+        actual, expected = (runner.run_schedule(level, steps, **options) for runner in runners)
         if actual != expected:
             differences.append(f"actual:   {actual}\nexpected: {expected}")
     if differences:
@@ -202,3 +202,42 @@ def test_deadlock_aborts_one_session(runners, level, statement):
     outcomes = [result for _, result in results]
     assert outcomes.count("40P01") == 1
     assert sorted(outcomes[-2:]) == [("COMMIT", None), ("ROLLBACK", None)]
+
+
+FOREIGN_KEY_SETUP = """
+    DROP TABLE IF EXISTS parent, child;
+    CREATE TABLE parent (id int {key}, amount int);
+    CREATE TABLE child (id int PRIMARY KEY,
+        parent_id int REFERENCES parent (id) ON DELETE {action} ON UPDATE {action});
+    INSERT INTO parent VALUES (1, 0), (2, 0);
+    INSERT INTO child VALUES (20, 2)"""
+READ_FAMILIES = "SELECT * FROM parent UNION ALL SELECT * FROM child ORDER BY 1"
+INSERT_CHILD = "INSERT INTO child VALUES (10, 1)"
+FOREIGN_KEY_PAIRS = [
+    *product([INSERT_CHILD, "UPDATE child SET parent_id = 1"],
+             ["DELETE FROM parent WHERE id = 1", "UPDATE parent SET id = 3 WHERE id = 1",
+              "UPDATE parent SET amount = 1", "INSERT INTO child VALUES (11, 1)"]),
+    *product(["DELETE FROM child", "UPDATE child SET id = 21"],
+             ["DELETE FROM parent WHERE id = 2"]),
+    ("INSERT INTO parent VALUES (3, 0)", "INSERT INTO child VALUES (30, 3)"),
+]
+
+
+@pytest.mark.parametrize("key, action", [("PRIMARY KEY", "NO ACTION"), ("UNIQUE", "CASCADE"),
+                                         ("PRIMARY KEY", "SET NULL")])
+def test_foreign_key_pairs_match_postgres(runners, level, key, action):
+    schedules = []
+    for pair in FOREIGN_KEY_PAIRS:
+        for first, second in (pair, reversed(pair)):
+            schedules += [[f"a: {first}", f"b: {second}", "a: COMMIT"],
+                          [f"a: {first}", f"b: {second}", "a: ROLLBACK"],
+                          [f"b: {READ_FAMILIES}", f"a: {first}", "a: COMMIT", f"b: {second}"]]
+    compare_schedules(runners, level, schedules, final_read=READ_FAMILIES,
+                      setup=FOREIGN_KEY_SETUP.format(key=key, action=action))
+
+
+def test_child_insert_blocks_no_sibling_and_no_parent_update(runners, level):
+    steps = [f"a: {INSERT_CHILD}", "b: UPDATE parent SET amount = 1",
+             "c: INSERT INTO child VALUES (11, 1)", "c: COMMIT", "b: COMMIT", "b: SELECT 1"]
+    compare_schedules(runners, level, [steps], final_read=READ_FAMILIES,
+                      setup=FOREIGN_KEY_SETUP.format(key="PRIMARY KEY", action="NO ACTION"))

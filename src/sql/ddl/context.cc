@@ -187,6 +187,13 @@ std::string generate_name(std::string_view table_name, std::string_view column_n
   }
 }
 
+void check_constraint_name(const catalog::Table& table, std::string_view name) {
+  if (table.has_constraint(name)) {
+    throw Error(sql_state::kDuplicateObject, "constraint \"{}\" for relation \"{}\" already exists",
+                name, table.name);
+  }
+}
+
 Error make_missing_column_error(const catalog::Table& table, std::string_view name) {
   return {sql_state::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist", name,
           table.name};

@@ -89,6 +89,9 @@ std::string generate_name(std::string_view table_name, std::string_view column_n
                           std::string_view label,
                           const std::function<bool(const std::string&)>& is_available);
 
+// Throws 42710 if `table` has a constraint named `name`.
+void check_constraint_name(const catalog::Table& table, std::string_view name);
+
 // Throws 42703 if `table` has no such column.
 const catalog::Column& require_column(const catalog::Table& table, std::string_view name);
 Error make_missing_column_error(const catalog::Table& table, std::string_view name);

@@ -1,5 +1,6 @@
 #include <absl/algorithm/container.h>
 
+#include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/statements.h"
 
 namespace walshift::sql::ddl {
@@ -36,18 +37,22 @@ void drop_sequence(const catalog::Sequence& sequence, bool is_cascade, Context& 
 
 // The caller holds the tables' locks.
 void drop_tables(const std::vector<Oid>& oids, bool is_cascade, Context& context) {
-  // The tables go first, so that their defaults do not count as dependents of the sequences.
+  const catalog::Catalog& old_catalog = context.get_catalog();
+  // The tables go first, so that their defaults and foreign keys do not count as dependents.
   for (const Oid oid : oids) {
     context.drop_object(oid);
   }
   for (const Oid oid : oids) {
+    if (const catalog::Table* table = old_catalog.find_table(oid)) {
+      drop_referencing_keys(*table, kInvalidOid, "table " + table->name, is_cascade, context);
+    }
     drop_owned_sequences(oid, 0, is_cascade, context);
     edit_publications(
         context, [&](catalog::Publication& publication) { return publication.remove_table(oid); });
   }
 }
 
-void drop_index(const catalog::Relation& relation, Context& context) {
+void drop_index(const catalog::Relation& relation, bool is_cascade, Context& context) {
   catalog::Table table = *relation.table;
   const catalog::Index& index = *relation.index;
   if (index.constraint_oid != kInvalidOid) {
@@ -59,6 +64,7 @@ void drop_index(const catalog::Relation& relation, Context& context) {
   }
   std::erase_if(table.indexes, [&](const catalog::Index& other) { return other.oid == index.oid; });
   context.put_object(std::move(table));
+  drop_referencing_keys(*relation.table, index.oid, "index " + index.name, is_cascade, context);
 }
 
 void drop_schema(const std::string& name, bool is_missing_ok, bool is_cascade, Context& context) {
@@ -123,7 +129,7 @@ std::string execute_drop(const Node& statement, Context& context) {
       }
     } else if (kind == "INDEX") {
       if (const catalog::Relation relation = open_relation(object, RelationKind::kIndex)) {
-        drop_index(relation, context);
+        drop_index(relation, is_cascade, context);
       }
     } else if (kind == "SEQUENCE") {
       if (const catalog::Relation relation = open_relation(object, RelationKind::kSequence)) {

@@ -1,5 +1,6 @@
 #include <absl/algorithm/container.h>
 
+#include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
 
@@ -26,7 +27,7 @@ void apply_table_command(const Node& command, TableEditor& editor) {
   } else if (type == "AT_AddConstraint") {
     editor.add_constraint(definition);
   } else if (type == "AT_DropConstraint") {
-    editor.drop_constraint(name, is_conditional);
+    editor.drop_constraint(name, is_conditional, has_cascade(command));
   } else if (type == "AT_ReplicaIdentity") {
     editor.set_replica_identity(definition);
   } else if (type == "AT_SetRelOptions" || type == "AT_ResetRelOptions") {
@@ -48,6 +49,35 @@ int get_command_pass(const Node& command) {
   return type == "AT_AddColumn" ? 2 : 3;
 }
 constexpr int kPassCount = 4;
+
+// Returns the named tables, followed by those that CASCADE adds.
+std::vector<Oid> lock_truncated_tables(const Node& statement, Context& context) {
+  std::vector<Oid> oids;
+  const auto add_table = [&](const catalog::Table& table) {
+    const bool is_new = !absl::c_linear_search(oids, table.oid);
+    if (is_new) {
+      oids.push_back(table.oid);
+    }
+    return is_new;
+  };
+  for (const Node& relation : statement["relations"]) {
+    add_table(context.open_table(relation, LockMode::kAccessExclusive));
+  }
+  for (size_t visited_count = 0; visited_count < oids.size();) {
+    const catalog::Table& parent = *context.get_catalog().find_table(oids[visited_count++]);
+    for (const catalog::Table* child : open_child_tables(parent, kInvalidOid, context)) {
+      if (add_table(*child) && !has_cascade(statement)) {
+        throw Error(sql_state::kFeatureNotSupported,
+                    "cannot truncate a table referenced in a foreign key constraint")
+            .with_detail(fmt::format(R"(Table "{}" references "{}".)", child->name, parent.name))
+            .with_hint(
+                fmt::format(R"(Truncate table "{}" at the same time, or use TRUNCATE ... CASCADE.)",
+                            child->name));
+      }
+    }
+  }
+  return oids;
+}
 
 }  // namespace
 
@@ -175,14 +205,11 @@ std::string execute_rename(const Node& statement, Context& context) {
 }
 
 std::string execute_truncate(const Node& statement, Context& context) {
-  transaction::Truncation truncation{
-      {}, has_cascade(statement), statement["restart_seqs"].get_boolean()};
-  for (const Node& relation : statement["relations"]) {
-    catalog::Table table = context.open_table(relation, LockMode::kAccessExclusive);
-    if (absl::c_linear_search(truncation.table_oids, table.oid)) {
-      continue;
-    }
-    truncation.table_oids.push_back(table.oid);
+  const transaction::Truncation truncation{lock_truncated_tables(statement, context),
+                                           has_cascade(statement),
+                                           statement["restart_seqs"].get_boolean()};
+  for (const Oid oid : truncation.table_oids) {
+    catalog::Table table = *context.get_catalog().find_table(oid);
     if (truncation.restarts_identity) {
       for (catalog::Sequence& sequence : open_owned_sequences(table.oid, 0, context)) {
         sequence.counter_id = context.allocate_oid();

@@ -197,6 +197,13 @@ void TableEditor::drop_column(const std::string& name, bool is_missing_ok, bool 
   const auto has_column = [&](const auto& object) {
     return absl::c_linear_search(object.columns, number);
   };
+  std::erase_if(table_.foreign_keys, has_column);
+  for (const catalog::Index* index : original_->list_indexes()) {
+    if (has_column(*index)) {
+      drop_index_dependents(index->oid, fmt::format("column {} of table {}", name, table_.name),
+                            is_cascade);
+    }
+  }
   std::erase_if(table_.checks, has_column);
   std::erase_if(table_.indexes, has_column);
   if (table_.primary_key && has_column(*table_.primary_key)) {

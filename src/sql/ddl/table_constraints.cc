@@ -25,13 +25,6 @@ std::string read_index_element(const Node& element) {
 
 }  // namespace
 
-void TableEditor::check_constraint_name(std::string_view name) const {
-  if (table_.has_constraint(name)) {
-    throw Error(sql_state::kDuplicateObject, "constraint \"{}\" for relation \"{}\" already exists",
-                name, table_.name);
-  }
-}
-
 void TableEditor::reserve_index_name(const std::string& name) {
   context_.reserve_relation_name(table_.schema_oid, name);
   // A new table is not in the catalog yet.
@@ -47,8 +40,7 @@ StandaloneExpression TableEditor::bind_check(const Node& expression) {
 
 void TableEditor::add_constraint(const Node& constraint, const std::string& column_name) {
   const std::string& type = constraint["contype"].get_string();
-  reject_fields(constraint, {{"pktable", "FOREIGN KEY"},
-                             {"deferrable", "DEFERRABLE"},
+  reject_fields(constraint, {{"deferrable", "DEFERRABLE"},
                              {"skip_validation", "NOT VALID"},
                              {"nulls_not_distinct", "NULLS NOT DISTINCT"},
                              {"including", "INCLUDE"},
@@ -58,6 +50,10 @@ void TableEditor::add_constraint(const Node& constraint, const std::string& colu
   check_storage_parameters(constraint["options"]);
   if (type == "CONSTR_CHECK") {
     add_check(constraint);
+  } else if (type == "CONSTR_FOREIGN") {
+    new_foreign_keys_.emplace_back(&constraint, column_name.empty()
+                                                    ? constraint["fk_attrs"].get_strings()
+                                                    : std::vector{column_name});
   } else if (type == "CONSTR_PRIMARY" || type == "CONSTR_UNIQUE") {
     add_key(constraint,
             column_name.empty() ? constraint["keys"].get_strings() : std::vector{column_name});
@@ -78,7 +74,7 @@ void TableEditor::add_check(const Node& constraint) {
         table_.name, check.columns.size() == 1 ? table_.get_column(check.columns[0]).name : "",
         "check", [&](const std::string& name) { return !table_.has_constraint(name); });
   }
-  check_constraint_name(check.name);
+  check_constraint_name(table_, check.name);
   table_.checks.push_back(std::move(check));
   // PostgreSQL evaluates checks in the order of their names.
   std::ranges::sort(table_.checks, {}, &catalog::CheckConstraint::name);
@@ -121,7 +117,7 @@ void TableEditor::add_key(const Node& constraint, const std::vector<std::string>
   }
   catalog::Index index =
       make_index(constraint["conname"].get_string(), column_names, is_primary ? "pkey" : "key");
-  check_constraint_name(index.name);
+  check_constraint_name(table_, index.name);
   for (const std::string& name : column_names) {
     if (absl::c_count(column_names, name) > 1) {
       throw Error(sql_state::kDuplicateColumn, "column \"{}\" appears twice in {} constraint", name,
@@ -151,13 +147,20 @@ void TableEditor::add_index(const Node& statement) {
   table_.indexes.push_back(std::move(index));
 }
 
-void TableEditor::drop_constraint(const std::string& name, bool is_missing_ok) {
+void TableEditor::drop_constraint(const std::string& name, bool is_missing_ok, bool is_cascade) {
   if (!table_.has_constraint(name)) {
     context_.throw_unless_tolerated(
         is_missing_ok,
         Error(sql_state::kUndefinedObject, "constraint \"{}\" of relation \"{}\" does not exist",
               name, table_.name));
   }
+  if (const catalog::Index* index = table_.find_index(name);
+      index != nullptr && index->constraint_oid != kInvalidOid) {
+    drop_index_dependents(index->oid, fmt::format("constraint {} on table {}", name, table_.name),
+                          is_cascade);
+  }
+  std::erase_if(table_.foreign_keys,
+                [&](const catalog::ForeignKey& key) { return key.name == name; });
   if (table_.primary_key && table_.primary_key->name == name) {
     table_.primary_key.reset();
     needs_rewrite_ = true;
@@ -176,12 +179,18 @@ void TableEditor::rename_constraint(const std::string& old_name, const std::stri
     throw Error(sql_state::kUndefinedObject, "constraint \"{}\" for table \"{}\" does not exist",
                 old_name, table_.name);
   }
+  const auto key = std::ranges::find(table_.foreign_keys, old_name, &catalog::ForeignKey::name);
+  if (key != table_.foreign_keys.end()) {
+    check_constraint_name(table_, new_name);
+    key->name = new_name;
+    return;
+  }
   const auto check = std::ranges::find(table_.checks, old_name, &catalog::CheckConstraint::name);
   if (check == table_.checks.end()) {
     rename_index(old_name, new_name);
     return;
   }
-  check_constraint_name(new_name);
+  check_constraint_name(table_, new_name);
   check->name = new_name;
   std::ranges::sort(table_.checks, {}, &catalog::CheckConstraint::name);
 }
@@ -191,7 +200,7 @@ void TableEditor::rename_index(const std::string& old_name, const std::string& n
   const auto match = std::ranges::find(table_.indexes, old_name, &catalog::Index::name);
   catalog::Index& index = match == table_.indexes.end() ? *table_.primary_key : *match;
   if (index.constraint_oid != kInvalidOid) {
-    check_constraint_name(new_name);
+    check_constraint_name(table_, new_name);
   }
   index.name = new_name;
 }

@@ -1,7 +1,9 @@
 #include "sql/ddl/table_editor.h"
 
+#include <algorithm>
 #include <deque>
 
+#include "sql/ddl/foreign_keys.h"
 #include "sql/executor/standalone_evaluator.h"
 #include "sql/parser/parser.h"
 #include "types/row_codec.h"
@@ -14,6 +16,43 @@ TableEditor::TableEditor(Context& context, catalog::Table table)
       table_(std::move(table)) {}
 
 void TableEditor::apply_edits() {
+  check_index_types();
+  store_table();
+  if (original_ != nullptr) {
+    for (const catalog::Column& column : original_->columns) {
+      const bool is_converted =
+          std::ranges::find(conversions_, column.number, &Conversion::column) != conversions_.end();
+      if (is_converted || column.type != table_.get_column(column.number).type) {
+        revalidate_foreign_keys(table_, column.number, context_);
+      }
+    }
+  }
+  for (const auto& [constraint, column_names] : new_foreign_keys_) {
+    add_foreign_key(table_.oid, *constraint, column_names, context_);
+  }
+}
+
+void TableEditor::check_index_types() const {
+  for (const catalog::Index* index : table_.list_indexes()) {
+    for (const catalog::AttributeNumber number : index->columns) {
+      if (table_.get_column(number).type.oid == types::kJson) {
+        throw Error(sql_state::kUndefinedObject,
+                    "data type json has no default operator class for access method \"btree\"");
+      }
+    }
+  }
+}
+
+void TableEditor::drop_index_dependents(Oid index_oid, std::string_view object, bool is_cascade) {
+  if (!table_.child_oids.empty()) {
+    // A dependent key can belong to this table.
+    context_.put_object(table_);
+    drop_referencing_keys(table_, index_oid, object, is_cascade, context_);
+    table_ = *context_.get_catalog().find_table(table_.oid);
+  }
+}
+
+void TableEditor::store_table() {
   if (original_ == nullptr) {
     context_.put_object(table_);
     return;

@@ -26,7 +26,7 @@ class TableEditor {
   // table_constraints.cc
   // `column_name` is set for a constraint in a column definition.
   void add_constraint(const Node& constraint, const std::string& column_name = {});
-  void drop_constraint(const std::string& name, bool is_missing_ok);
+  void drop_constraint(const std::string& name, bool is_missing_ok, bool is_cascade);
   void rename_constraint(const std::string& old_name, const std::string& new_name);
   void add_index(const Node& statement);
   void rename_index(const std::string& old_name, const std::string& new_name);
@@ -44,8 +44,9 @@ class TableEditor {
 
   catalog::Column& get_mutable_column(std::string_view name);
   void check_not_identity(const catalog::Column& column) const;
-  void check_constraint_name(std::string_view name) const;
   void reserve_index_name(const std::string& name);
+  // Drops the foreign keys that depend on an index. `object` describes what the statement drops.
+  void drop_index_dependents(Oid index_oid, std::string_view object, bool is_cascade);
   void add_check(const Node& constraint);
   void add_key(const Node& constraint, const std::vector<std::string>& column_names);
   catalog::Index make_index(const std::string& name, const std::vector<std::string>& column_names,
@@ -55,6 +56,8 @@ class TableEditor {
   StandaloneExpression bind_default(catalog::Column& column);
 
   std::function<void(const types::Row&)> make_row_validator();
+  void check_index_types() const;
+  void store_table();
   void record_missing_values();
   void rewrite_rows();
   void validate_rows();
@@ -63,6 +66,8 @@ class TableEditor {
   const catalog::Table* original_;  // Null for a new table.
   catalog::Table table_;
   std::vector<Conversion> conversions_;
+  // Constraint nodes and their columns. They are added last, since they can reference new keys.
+  std::vector<std::pair<const Node*, std::vector<std::string>>> new_foreign_keys_;
   bool needs_rewrite_ = false;
   bool needs_validation_ = false;
 };

@@ -54,8 +54,30 @@ void TableWriter::execute_update(const Update& update, const Operator& source) {
 
 void TableWriter::execute_delete(const Operator& source) {
   for (RowStream rows = source.open_stream(execution_); rows.advance();) {
-    transaction_.delete_row(table_, *execution_.get_locked_row());
-    finish_row();
+    delete_row(*execution_.get_locked_row());
+  }
+}
+
+void TableWriter::delete_row(const transaction::LockedRow& row) {
+  transaction_.delete_row(table_, row);
+  record_key_change(row.values, {});
+  finish_row();
+}
+
+void TableWriter::record_key_change(const types::Row& old_row, const types::Row& new_row) {
+  if (table_.foreign_keys.empty() && table_.child_oids.empty()) {
+    return;
+  }
+  if (std::optional<KeyChange> change = find_key_change(table_, old_row, new_row)) {
+    reservation_.add_row(change->old_row);
+    reservation_.add_row(change->new_row);
+    key_changes_.push_back(std::move(*change));
+  }
+}
+
+void TableWriter::finish_statement() {
+  if (!key_changes_.empty()) {
+    enforce_foreign_keys(target_.table, take_key_changes(), execution_.get_session());
   }
 }
 
@@ -68,6 +90,7 @@ void TableWriter::insert_row(const Insert& insert, const std::vector<Expression>
   check_constraints();
   if (!insert.on_conflict || !resolve_conflict(*insert.on_conflict)) {
     transaction_.insert_row(table_, new_values_);
+    record_key_change({}, new_values_);
     finish_row();
   }
 }
@@ -111,6 +134,7 @@ void TableWriter::update_row(const transaction::LockedRow& row,
   }
   check_constraints();
   transaction_.update_row(table_, row, new_values_);
+  record_key_change(row.values, new_values_);
   finish_row();
 }
 

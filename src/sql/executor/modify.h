@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "sql/executor/execution.h"
+#include "sql/executor/foreign_keys.h"
 
 namespace walshift::sql {
 
@@ -19,15 +20,23 @@ class TableWriter {
   void execute_update(const Update& update, const Operator& source);
   void execute_delete(const Operator& source);
 
+  void update_row(const transaction::LockedRow& row, const std::vector<Assignment>& assignments);
+  void delete_row(const transaction::LockedRow& row);
+
+  // Enforces foreign keys. Call it after the last row of the statement.
+  void finish_statement();
+  // For a referential action, which instead passes its changes on to the statement.
+  std::vector<KeyChange> take_key_changes() { return std::exchange(key_changes_, {}); }
+
   uint64_t get_row_count() const { return row_count_; }
   std::vector<types::Row> take_returned_rows() { return std::move(returned_rows_); }
 
  private:
   void insert_row(const Insert& insert, const std::vector<Expression>& expressions);
   bool resolve_conflict(const OnConflict& on_conflict);
-  void update_row(const transaction::LockedRow& row, const std::vector<Assignment>& assignments);
   void check_constraints();
   Error describe_violation(Error error) const;
+  void record_key_change(const types::Row& old_row, const types::Row& new_row);
   void finish_row();
 
   const ModifyTarget& target_;
@@ -38,6 +47,7 @@ class TableWriter {
   uint64_t row_count_ = 0;
   MemoryReservation reservation_;
   std::vector<types::Row> returned_rows_;
+  std::vector<KeyChange> key_changes_;
 };
 
 }  // namespace walshift::sql

@@ -20,9 +20,10 @@ catalog::Relation find_relation_argument(const FunctionCall& call) {
   return get_session_catalog(call.session).find_relation(get_oid_argument(call));
 }
 
-std::string format_index_columns(const catalog::Table& table, const catalog::Index& index) {
+std::string format_columns(const catalog::Table& table,
+                           const std::vector<catalog::AttributeNumber>& columns) {
   return absl::StrJoin(
-      table.get_column_names(index.columns), ", ",
+      table.get_column_names(columns), ", ",
       [](std::string* output, const std::string& name) { *output += quote_identifier(name); });
 }
 
@@ -42,6 +43,32 @@ Value get_index_definition(const FunctionCall& call) {
           : quote_identifier(table->get_column(index->columns[position - 1]).name));
 }
 
+std::string format_action(std::string_view event, catalog::ReferentialAction action) {
+  using Action = catalog::ReferentialAction;
+  static const std::map<Action, std::string_view> names = {{Action::kRestrict, "RESTRICT"},
+                                                           {Action::kCascade, "CASCADE"},
+                                                           {Action::kSetNull, "SET NULL"},
+                                                           {Action::kSetDefault, "SET DEFAULT"}};
+  return action == Action::kNoAction ? "" : fmt::format(" ON {} {}", event, names.at(action));
+}
+
+std::string format_foreign_key(const catalog::Table& table, const catalog::ForeignKey& key,
+                               SessionContext& session) {
+  const catalog::Catalog& catalog = get_session_catalog(session);
+  const catalog::Table& parent = *catalog.find_table(key.parent_oid);
+  const bool is_visible =
+      catalog.resolve_relation("", parent.name, session.get_search_path()).table == &parent;
+  return fmt::format(
+      "FOREIGN KEY ({}) REFERENCES {}({}){}{}{}{}", format_columns(table, key.columns),
+      is_visible ? quote_identifier(parent.name)
+                 : catalog.format_qualified_name(parent.schema_oid, parent.name),
+      format_columns(parent, key.parent_columns), key.is_match_full ? " MATCH FULL" : "",
+      format_action("UPDATE", key.update_action), format_action("DELETE", key.delete_action),
+      key.delete_set_columns.empty()
+          ? ""
+          : fmt::format(" ({})", format_columns(table, key.delete_set_columns)));
+}
+
 Value get_constraint_definition(const FunctionCall& call) {
   const Oid oid = get_oid_argument(call);
   const auto [table, index, sequence] =
@@ -52,7 +79,11 @@ Value get_constraint_definition(const FunctionCall& call) {
   if (index != nullptr) {
     return Value::from_text(fmt::format("{} ({})",
                                         index->is_primary_key() ? "PRIMARY KEY" : "UNIQUE",
-                                        format_index_columns(*table, *index)));
+                                        format_columns(*table, index->columns)));
+  }
+  const auto key = std::ranges::find(table->foreign_keys, oid, &catalog::ForeignKey::oid);
+  if (key != table->foreign_keys.end()) {
+    return Value::from_text(format_foreign_key(*table, *key, call.session));
   }
   const auto check = std::ranges::find(table->checks, oid, &catalog::CheckConstraint::oid);
   return Value::from_text(fmt::format("CHECK ({})", check->expression));
@@ -126,6 +157,7 @@ void add_absent_object_functions(FunctionRegistry& registry) {
                       return_null);
   registry.add_scalar("shobj_description", {kOid, kName}, kText, return_null);
   registry.add_scalar("col_description", {kOid, kInt4}, kText, return_null);
+  registry.add_scalar("pg_get_triggerdef", {kOid, kBool}, kText, return_null);
   registry.add_scalar("pg_get_statisticsobjdef_columns", {kOid}, kText, return_null);
   registry.add_scalar("pg_is_other_temp_schema", {kOid}, kBool,
                       [](const FunctionCall&) { return Value::from_bool(false); });
@@ -145,7 +177,7 @@ std::string format_index_definition(const catalog::Catalog& catalog, const catal
   return fmt::format("CREATE {}INDEX {} ON {} USING btree ({})", index.is_unique ? "UNIQUE " : "",
                      quote_identifier(index.name),
                      catalog.format_qualified_name(table.schema_oid, table.name),
-                     format_index_columns(table, index));
+                     format_columns(table, index.columns));
 }
 
 void add_catalog_functions(FunctionRegistry& registry) {

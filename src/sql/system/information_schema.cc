@@ -84,6 +84,10 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
             {{"constraint_type", index->is_primary_key() ? "PRIMARY KEY" : "UNIQUE"}});
       }
     }
+    for (const catalog::ForeignKey& key : table->foreign_keys) {
+      add_constraint_row(catalog, *table, key.name, rows);
+      rows.update_last_row({{"constraint_type", "FOREIGN KEY"}});
+    }
     for (const catalog::CheckConstraint& check : table->checks) {
       add_constraint_row(catalog, *table, check.name, rows);
     }
@@ -91,15 +95,20 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_key_column_rows(const Catalog& catalog, RowBuilder& rows) {
+  const auto add_key = [&](const catalog::Table& table, const auto& key) {
+    for (int position = 0; const std::string& name : table.get_column_names(key.columns)) {
+      add_constraint_row(catalog, table, key.name, rows);
+      rows.update_last_row({{"column_name", name}, {"ordinal_position", ++position}});
+    }
+  };
   for (const auto& [oid, table] : catalog.list_tables()) {
     for (const catalog::Index* index : table->list_indexes()) {
-      if (index->constraint_oid == kInvalidOid) {
-        continue;
+      if (index->constraint_oid != kInvalidOid) {
+        add_key(*table, *index);
       }
-      for (int position = 0; const std::string& name : table->get_column_names(index->columns)) {
-        add_constraint_row(catalog, *table, index->name, rows);
-        rows.update_last_row({{"column_name", name}, {"ordinal_position", ++position}});
-      }
+    }
+    for (const catalog::ForeignKey& key : table->foreign_keys) {
+      add_key(*table, key);
     }
   }
 }

@@ -6,6 +6,11 @@ namespace {
 
 using catalog::Catalog;
 
+// PostgreSQL implements foreign keys as triggers, and psql lists them only if a table has some.
+bool has_triggers(const catalog::Table& table) {
+  return !table.foreign_keys.empty() || !table.child_oids.empty();
+}
+
 void add_namespace_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const auto& [oid, schema] : catalog.get_schemas()) {
     rows.add_row({{"oid", oid}, {"nspname", schema->name}});
@@ -30,6 +35,7 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
                           {"relfilenode", table->storage_id},
                           {"relhasindex", !indexes.empty()},
                           {"relchecks", table->checks.size()},
+                          {"relhastriggers", has_triggers(*table)},
                           {"relreplident", table->replica_identity}});
     for (const catalog::Index* index : indexes) {
       add_class(*index, table->schema_oid, 'i', index->columns.size());
@@ -125,6 +131,15 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
         rows.update_last_row({{"conindid", index->oid}});
       }
     }
+    for (const catalog::ForeignKey& key : table->foreign_keys) {
+      add_constraint(*table, key.oid, key, 'f');
+      rows.update_last_row({{"conindid", key.parent_index_oid},
+                            {"confrelid", key.parent_oid},
+                            {"confkey", key.parent_columns},
+                            {"confupdtype", key.update_action},
+                            {"confdeltype", key.delete_action},
+                            {"confmatchtype", key.is_match_full ? 'f' : 's'}});
+    }
     for (const catalog::CheckConstraint& check : table->checks) {
       add_constraint(*table, check.oid, check, 'c');
     }
@@ -147,6 +162,7 @@ void add_table_view_rows(const Catalog& catalog, RowBuilder& rows) {
     rows.add_row({{"schemaname", catalog.find_schema(table->schema_oid)->name},
                   {"tablename", table->name},
                   {"tableowner", rows.get_session().get_user_name()},
+                  {"hastriggers", has_triggers(*table)},
                   {"hasindexes", !table->list_indexes().empty()}});
   }
 }

@@ -1,0 +1,196 @@
+#include "sql/ddl/foreign_keys.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "sql/executor/foreign_keys.h"
+#include "types/cast.h"
+
+namespace walshift::sql::ddl {
+namespace {
+
+using catalog::ForeignKey;
+using catalog::Table;
+using Columns = std::vector<catalog::AttributeNumber>;
+
+Columns resolve_columns(const Table& table, const std::vector<std::string>& names) {
+  Columns columns;
+  columns.reserve(names.size());
+  for (const std::string& name : names) {
+    columns.push_back(require_column(table, name).number);
+  }
+  return columns;
+}
+
+// Without `columns`, returns the primary key.
+const catalog::Index& resolve_parent_index(const Table& parent, const Columns& columns) {
+  if (columns.empty()) {
+    if (!parent.primary_key) {
+      throw Error(sql_state::kUndefinedObject,
+                  "there is no primary key for referenced table \"{}\"", parent.name);
+    }
+    return *parent.primary_key;
+  }
+  if (absl::c_any_of(columns, [&](auto number) { return absl::c_count(columns, number) > 1; })) {
+    throw Error(sql_state::kInvalidForeignKey,
+                "foreign key referenced-columns list must not contain duplicates");
+  }
+  for (const catalog::Index* index : parent.list_indexes()) {
+    if (index->is_unique && std::ranges::is_permutation(index->columns, columns)) {
+      return *index;
+    }
+  }
+  throw Error(sql_state::kInvalidForeignKey,
+              "there is no unique constraint matching given keys for referenced table \"{}\"",
+              parent.name);
+}
+
+// Requires types whose values can be compared and used as each other's keys without a conversion.
+void check_key_types(const ForeignKey& key, Oid child_type, Oid parent_type) {
+  const auto is_text = [](Oid oid) { return oid == types::kText || oid == types::kVarchar; };
+  if (child_type == parent_type || (is_text(child_type) && is_text(parent_type)) ||
+      (types::is_integer_type(child_type) && types::is_integer_type(parent_type))) {
+    return;
+  }
+  const std::string type_names =
+      fmt::format("{} and {}", types::format_type(child_type), types::format_type(parent_type));
+  if (types::can_cast(child_type, parent_type, types::CastContext::kImplicit)) {
+    throw_unsupported("a foreign key between the types " + type_names);
+  }
+  throw Error(sql_state::kDatatypeMismatch, "foreign key constraint \"{}\" cannot be implemented",
+              key.name)
+      .with_detail(fmt::format("Key columns are of incompatible types: {}.", type_names));
+}
+
+void validate_key(const Table& child, const ForeignKey& key, Context& context) {
+  const Table& parent = *context.get_catalog().find_table(key.parent_oid);
+  for (size_t i = 0; i < key.columns.size(); ++i) {
+    check_key_types(key, child.get_column(key.columns[i]).type.oid,
+                    parent.get_column(key.parent_columns[i]).type.oid);
+  }
+  validate_foreign_key(child, key, context.get_session());
+}
+
+// Stores `parent` even if it lists `child_oid` already: the new version makes a REPEATABLE READ
+// writer whose snapshot lacks the key fail.
+void register_child(Table parent, Oid child_oid, Context& context) {
+  std::erase_if(parent.child_oids, [&](Oid oid) {
+    return oid == child_oid || context.get_catalog().find_table(oid) == nullptr;
+  });
+  parent.child_oids.push_back(child_oid);
+  context.put_object(std::move(parent));
+}
+
+auto make_dependency_test(Oid parent_oid, Oid index_oid) {
+  return [=](const ForeignKey& key) {
+    return key.parent_oid == parent_oid &&
+           (index_oid == kInvalidOid || key.parent_index_oid == index_oid);
+  };
+}
+
+}  // namespace
+
+void add_foreign_key(Oid table_oid, const Node& constraint,
+                     const std::vector<std::string>& column_names, Context& context) {
+  const Table& parent = context.open_table(constraint["pktable"], LockMode::kShareRowExclusive);
+  Table child = *context.get_catalog().find_table(table_oid);
+  const auto read_action = [&](std::string_view field_name) {
+    return static_cast<catalog::ReferentialAction>(constraint[field_name].get_string()[0]);
+  };
+  const Columns parent_columns = resolve_columns(parent, constraint["pk_attrs"].get_strings());
+  const catalog::Index& index = resolve_parent_index(parent, parent_columns);
+  ForeignKey key{
+      .oid = context.allocate_oid(),
+      .name = constraint["conname"].get_string(),
+      .columns = resolve_columns(child, column_names),
+      .parent_oid = parent.oid,
+      .parent_index_oid = index.oid,
+      .parent_columns = parent_columns.empty() ? index.columns : parent_columns,
+      .is_match_full = constraint["fk_matchtype"].get_string() == "f",
+      .update_action = read_action("fk_upd_action"),
+      .delete_action = read_action("fk_del_action"),
+      .delete_set_columns = resolve_columns(child, constraint["fk_del_set_cols"].get_strings())};
+  if (key.columns.size() != key.parent_columns.size()) {
+    throw Error(sql_state::kInvalidForeignKey,
+                "number of referencing and referenced columns for foreign key disagree");
+  }
+  for (const catalog::AttributeNumber number : key.delete_set_columns) {
+    if (!absl::c_linear_search(key.columns, number)) {
+      throw Error(sql_state::kInvalidColumnReference,
+                  "column \"{}\" referenced in ON DELETE SET action must be part of foreign key",
+                  child.get_column(number).name);
+    }
+  }
+  if (key.name.empty()) {
+    key.name = generate_name(child.name, absl::StrJoin(column_names, "_"), "fkey",
+                             [&](const std::string& name) { return !child.has_constraint(name); });
+  }
+  check_constraint_name(child, key.name);
+  child.foreign_keys.push_back(key);
+  context.put_object(child);
+  // Looked up again, because the parent can be the child.
+  register_child(*context.get_catalog().find_table(parent.oid), table_oid, context);
+  validate_key(child, key, context);
+}
+
+void revalidate_foreign_keys(const Table& table, catalog::AttributeNumber column,
+                             Context& context) {
+  for (const ForeignKey& key : table.foreign_keys) {
+    if (absl::c_linear_search(key.columns, column)) {
+      context.lock_relation(key.parent_oid, LockMode::kShareRowExclusive);
+      validate_key(table, key, context);
+    }
+  }
+  for (const catalog::Index* index : table.list_indexes()) {
+    if (!absl::c_linear_search(index->columns, column)) {
+      continue;
+    }
+    for (const Table* child : open_child_tables(table, index->oid, context)) {
+      for (const ForeignKey& key : child->foreign_keys) {
+        if (key.parent_index_oid == index->oid) {
+          validate_key(*child, key, context);
+        }
+      }
+    }
+  }
+}
+
+std::vector<const Table*> open_child_tables(const Table& parent, Oid index_oid, Context& context) {
+  const auto find_child = [&](Oid oid) {
+    const Table* child = context.get_catalog().find_table(oid);
+    return child != nullptr &&
+                   absl::c_any_of(child->foreign_keys, make_dependency_test(parent.oid, index_oid))
+               ? child
+               : nullptr;
+  };
+  std::vector<const Table*> children;
+  for (const Oid oid : parent.child_oids) {
+    if (find_child(oid) != nullptr) {
+      context.lock_relation(oid, LockMode::kAccessExclusive);
+      if (const Table* child = find_child(oid)) {
+        children.push_back(child);
+      }
+    }
+  }
+  return children;
+}
+
+void drop_referencing_keys(const Table& parent, Oid index_oid, std::string_view object,
+                           bool is_cascade, Context& context) {
+  const auto is_dependent = make_dependency_test(parent.oid, index_oid);
+  for (const Table* old_child : open_child_tables(parent, index_oid, context)) {
+    Table child = *old_child;
+    for (const ForeignKey& key : child.foreign_keys) {
+      if (is_dependent(key)) {
+        context.require_cascade(is_cascade, object,
+                                fmt::format("constraint {} on table {}", key.name, child.name));
+      }
+    }
+    std::erase_if(child.foreign_keys, is_dependent);
+    context.put_object(std::move(child));
+  }
+}
+
+}  // namespace walshift::sql::ddl

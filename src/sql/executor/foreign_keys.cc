@@ -1,0 +1,384 @@
+#include "sql/executor/foreign_keys.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+
+#include "runtime/task.h"
+#include "sql/binder/binder.h"
+#include "sql/engine.h"
+#include "sql/executor/modify.h"
+#include "sql/executor/subquery.h"
+#include "sql/parser/parser.h"
+#include "types/compare.h"
+#include "types/identifier.h"
+
+namespace walshift::sql {
+namespace {
+
+using catalog::ForeignKey;
+using catalog::ReferentialAction;
+using catalog::Table;
+using transaction::LockMode;
+using types::Row;
+using Columns = std::vector<catalog::AttributeNumber>;
+
+// A foreign key with its two locked tables.
+struct Reference {
+  catalog::TablePtr child;
+  const ForeignKey* key;
+  catalog::TablePtr parent;
+
+  const catalog::Index& get_parent_index() const {
+    return *parent->find_index(key->parent_index_oid);
+  }
+};
+
+size_t count_nulls(const Row& row, const Columns& columns) {
+  return std::ranges::count_if(columns, [&](auto number) { return row[number - 1].is_null(); });
+}
+
+bool is_key_changed(const Row& old_row, const Row& new_row, const Columns& columns) {
+  return old_row.empty() || new_row.empty() || std::ranges::any_of(columns, [&](auto number) {
+           return old_row[number - 1] != new_row[number - 1];
+         });
+}
+
+Error describe_violation(Error error, const Reference& reference, std::string detail,
+                         SessionContext& session) {
+  const catalog::Catalog& catalog = *session.get_transaction().get_catalog();
+  return std::move(error)
+      .with_detail(std::move(detail))
+      .with_field(ErrorField::kSchema, catalog.find_schema(reference.child->schema_oid)->name)
+      .with_field(ErrorField::kTable, reference.child->name)
+      .with_field(ErrorField::kConstraint, reference.key->name);
+}
+
+Error make_child_error(const Reference& reference, const Row& row, SessionContext& session) {
+  const auto& [child, key, parent] = reference;
+  return describe_violation(
+      Error(sql_state::kForeignKeyViolation,
+            R"(insert or update on table "{}" violates foreign key constraint "{}")", child->name,
+            key->name),
+      reference,
+      count_nulls(row, key->columns) > 0
+          ? "MATCH FULL does not allow mixing of null and nonnull key values."
+          : fmt::format("{} is not present in table \"{}\".",
+                        transaction::format_key(*child, key->columns, row), parent->name),
+      session);
+}
+
+Error make_parent_error(const Reference& reference, const Row& row, SessionContext& session) {
+  const auto& [child, key, parent] = reference;
+  return describe_violation(
+      Error(sql_state::kForeignKeyViolation,
+            R"(update or delete on table "{}" violates foreign key constraint "{}" on table "{}")",
+            parent->name, key->name, child->name),
+      reference,
+      fmt::format("{} is still referenced from table \"{}\".",
+                  transaction::format_key(*parent, key->parent_columns, row), child->name),
+      session);
+}
+
+// Returns a row of `target` that has only the key. The two tables' key types share an encoding.
+Row copy_key(const Row& source, const Columns& source_columns, const Table& target,
+             const Columns& target_columns) {
+  Row row(target.columns.size());
+  for (size_t i = 0; i < source_columns.size(); ++i) {
+    row[target_columns[i] - 1] = source[source_columns[i] - 1];
+  }
+  return row;
+}
+
+// `has_parent` receives a row of the parent table, unless nulls decide the result.
+bool is_valid_child(const Reference& reference, const Row& row, const auto& has_parent) {
+  const ForeignKey& key = *reference.key;
+  if (const size_t null_count = count_nulls(row, key.columns); null_count > 0) {
+    return !key.is_match_full || null_count == key.columns.size();
+  }
+  return has_parent(copy_key(row, key.columns, *reference.parent, key.parent_columns));
+}
+
+// Uses the index with the most leading columns among `columns`, or else the whole table.
+transaction::ScanRange choose_scan_range(const Table& table, const Columns& columns,
+                                         const Row& row) {
+  transaction::ScanRange best_range;
+  for (const catalog::Index* index : table.list_indexes()) {
+    transaction::ScanRange range{index};
+    for (const catalog::AttributeNumber number : index->columns) {
+      if (std::ranges::find(columns, number) == columns.end()) {
+        break;
+      }
+      range.equal_values.push_back(row[number - 1]);
+    }
+    if (range.equal_values.size() > best_range.equal_values.size()) {
+      best_range = std::move(range);
+    }
+  }
+  return best_range;
+}
+
+// Binds the statement of a referential action, without a condition. The parameters of an UPDATE
+// are the parent's new key.
+BoundStatement bind_action(const Reference& reference, bool is_delete, SessionContext& session) {
+  const auto& [child, key, parent] = reference;
+  const catalog::Catalog& catalog = *session.get_transaction().get_catalog();
+  const ReferentialAction action = is_delete ? key->delete_action : key->update_action;
+  const std::string table_name = catalog.format_qualified_name(child->schema_oid, child->name);
+  std::string text = "DELETE FROM " + table_name;
+  std::vector<Oid> parameter_oids;
+  const bool deletes_rows = is_delete && action == ReferentialAction::kCascade;
+  catalog::check_replica_identity(
+      catalog, *child,
+      deletes_rows ? catalog::RowOperation::kDelete : catalog::RowOperation::kUpdate);
+  if (!deletes_rows) {
+    const Columns& columns =
+        is_delete && !key->delete_set_columns.empty() ? key->delete_set_columns : key->columns;
+    std::vector<std::string> assignments;
+    for (size_t i = 0; i < columns.size(); ++i) {
+      std::string value = action == ReferentialAction::kSetNull ? "NULL" : "DEFAULT";
+      if (action == ReferentialAction::kCascade) {
+        parameter_oids.push_back(parent->get_column(key->parent_columns[i]).type.oid);
+        value = fmt::format("${}", i + 1);
+      }
+      assignments.push_back(fmt::format(
+          "{} = {}", types::quote_identifier(child->get_column(columns[i]).name), value));
+    }
+    text = fmt::format("UPDATE {} SET {}", table_name, absl::StrJoin(assignments, ", "));
+  }
+  Engine& engine = session.get_engine();
+  return bind_statement(
+      *parse_sql(text).front().root,
+      {catalog, engine.get_functions(), &engine.get_virtual_tables(), session.get_search_path()},
+      parameter_oids);
+}
+
+// Writes child rows for CASCADE, SET NULL or SET DEFAULT, with the child's other constraints.
+class ActionWriter {
+ public:
+  ActionWriter(const Reference& reference, bool is_delete, SessionContext& session)
+      : statement_(bind_action(reference, is_delete, session)),
+        update_(std::get_if<Update>(&statement_.body)),
+        execution_(session, subplans_, statement_.variable_types.size(),
+                   Row(statement_.parameter_types.size())),
+        writer_(update_ != nullptr ? update_->target : std::get<Delete>(statement_.body).target,
+                execution_) {}
+
+  std::vector<KeyChange> write_rows(const std::vector<transaction::LockedRow>& rows,
+                                    const ForeignKey& key, const Row& new_parent_row) {
+    const std::span<types::Value> parameters = execution_.get_parameters();
+    for (size_t i = 0; i < parameters.size(); ++i) {
+      parameters[i] = new_parent_row[key.parent_columns[i] - 1];
+    }
+    const bool is_repeatable_read = execution_.get_transaction().get_options().isolation_level ==
+                                    transaction::IsolationLevel::kRepeatableRead;
+    for (const transaction::LockedRow& row : rows) {
+      runtime::yield_if_due();
+      if (is_repeatable_read && row.is_newer_than_snapshot) {
+        transaction::throw_concurrent_write("update");
+      }
+      if (update_ != nullptr) {
+        writer_.update_row(row, update_->assignments);
+      } else {
+        writer_.delete_row(row);
+      }
+    }
+    return writer_.take_key_changes();
+  }
+
+ private:
+  const BoundStatement statement_;
+  const Update* update_;
+  Subplans subplans_;
+  Execution execution_;
+  TableWriter writer_;
+};
+
+// Processes changes in the order of PostgreSQL's triggers: for each row the actions and then the
+// checks, and the rows that actions write after all earlier rows.
+class Enforcer {
+ public:
+  explicit Enforcer(SessionContext& session)
+      : session_(session), transaction_(session.get_transaction()) {}
+
+  void process_changes(const catalog::TablePtr& table, std::vector<KeyChange> changes) {
+    batches_.emplace_back(table, std::move(changes));
+    for (; !batches_.empty(); batches_.pop_front()) {
+      process_batch(batches_.front().first, batches_.front().second);
+    }
+  }
+
+ private:
+  void process_batch(const catalog::TablePtr& table, const std::vector<KeyChange>& changes) {
+    std::optional<std::vector<Reference>> incoming_references;
+    for (const KeyChange& change : changes) {
+      runtime::yield_if_due();
+      const auto& [old_row, new_row] = change;
+      if (!old_row.empty()) {
+        if (!incoming_references) {
+          incoming_references = open_incoming_references(table);
+        }
+        for (const Reference& reference : *incoming_references) {
+          const Columns& columns = reference.key->parent_columns;
+          if (count_nulls(old_row, columns) == 0 && is_key_changed(old_row, new_row, columns)) {
+            run_action(reference, change);
+          }
+        }
+      }
+      for (const ForeignKey& key : table->foreign_keys) {
+        if (!new_row.empty() && is_key_changed(old_row, new_row, key.columns)) {
+          check_child({table, &key, open_table(key.parent_oid)}, new_row);
+        }
+      }
+    }
+  }
+
+  catalog::TablePtr open_table(Oid oid) {
+    transaction_.lock_table(oid, LockMode::kRowShare);
+    return transaction_.get_catalog()->share_table(oid);
+  }
+
+  std::vector<Reference> open_incoming_references(const catalog::TablePtr& parent) {
+    std::vector<Reference> references;
+    for (const Oid oid : parent->child_oids) {
+      const Table* unlocked_child = transaction_.get_catalog()->find_table(oid);
+      if (unlocked_child == nullptr || !unlocked_child->has_foreign_key_to(parent->oid)) {
+        continue;
+      }
+      if (const catalog::TablePtr child = open_table(oid)) {
+        for (const ForeignKey& key : child->foreign_keys) {
+          if (key.parent_oid == parent->oid) {
+            references.push_back({child, &key, parent});
+          }
+        }
+      }
+    }
+    std::ranges::sort(references, {},
+                      [](const Reference& reference) { return reference.key->oid; });
+    return references;
+  }
+
+  bool lock_parent_key(const Reference& reference, const Row& row, LockMode mode) {
+    return transaction_.lock_referenced_key(*reference.parent, reference.get_parent_index(), row,
+                                            mode);
+  }
+
+  // Locks the child rows whose foreign key is not distinct from that of `child_row`.
+  std::vector<transaction::LockedRow> lock_children(const Reference& reference,
+                                                    const Row& child_row, size_t max_row_count) {
+    const Table& child = *reference.child;
+    const Columns& columns = reference.key->columns;
+    const auto is_match = [&](const Row& row) {
+      return std::ranges::all_of(columns, [&](auto number) {
+        const types::Value& left = row[number - 1];
+        const types::Value& right = child_row[number - 1];
+        return left.is_null() || right.is_null()
+                   ? left.is_null() == right.is_null()
+                   : types::compare_values(left, right, child.get_column(number).type.oid) == 0;
+      });
+    };
+    return transaction_.lock_referencing_rows(child, choose_scan_range(child, columns, child_row),
+                                              is_match, max_row_count);
+  }
+
+  void check_child(const Reference& reference, const Row& row) {
+    const auto has_parent = [&](const Row& parent_row) {
+      return lock_parent_key(reference, parent_row, LockMode::kShare);
+    };
+    // An action can have updated or deleted the row since it was written.
+    if (!is_valid_child(reference, row, has_parent) &&
+        (writers_.empty() || !lock_children(reference, row, 1).empty())) {
+      throw make_child_error(reference, row, session_);
+    }
+  }
+
+  void run_action(const Reference& reference, const KeyChange& change) {
+    const ForeignKey& key = *reference.key;
+    const bool is_delete = change.new_row.empty();
+    const ReferentialAction action = is_delete ? key.delete_action : key.update_action;
+    const bool is_key_reused = lock_parent_key(reference, change.old_row, LockMode::kExclusive);
+    const Row child_row =
+        copy_key(change.old_row, key.parent_columns, *reference.child, key.columns);
+    if (action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict) {
+      ActionWriter& writer =
+          writers_.try_emplace({key.oid, is_delete}, reference, is_delete, session_).first->second;
+      std::vector<KeyChange> changes =
+          writer.write_rows(lock_children(reference, child_row, SIZE_MAX), key, change.new_row);
+      if (!changes.empty()) {
+        batches_.emplace_back(reference.child, std::move(changes));
+      }
+      // Only a default can equal the removed key.
+      if (action != ReferentialAction::kSetDefault) {
+        return;
+      }
+    }
+    if ((action == ReferentialAction::kRestrict || !is_key_reused) &&
+        !lock_children(reference, child_row, 1).empty()) {
+      throw make_parent_error(reference, change.old_row, session_);
+    }
+  }
+
+  SessionContext& session_;
+  transaction::Transaction& transaction_;
+  std::deque<std::pair<catalog::TablePtr, std::vector<KeyChange>>> batches_;
+  std::map<std::pair<Oid, bool>, ActionWriter> writers_;  // By foreign key and is_delete.
+};
+
+}  // namespace
+
+std::optional<KeyChange> find_key_change(const Table& table, const Row& old_row,
+                                         const Row& new_row) {
+  std::optional<KeyChange> change;
+  const auto add_key = [&](const Columns& columns) {
+    if (!is_key_changed(old_row, new_row, columns)) {
+      return;
+    }
+    if (!change) {
+      change = KeyChange{Row(old_row.size()), Row(new_row.size())};
+    }
+    for (const catalog::AttributeNumber number : columns) {
+      if (!old_row.empty()) {
+        change->old_row[number - 1] = old_row[number - 1];
+      }
+      if (!new_row.empty()) {
+        change->new_row[number - 1] = new_row[number - 1];
+      }
+    }
+  };
+  for (const ForeignKey& key : table.foreign_keys) {
+    add_key(key.columns);
+  }
+  if (!old_row.empty() && !table.child_oids.empty()) {
+    for (const catalog::Index* index : table.list_indexes()) {
+      if (index->is_unique) {
+        add_key(index->columns);
+      }
+    }
+  }
+  return change;
+}
+
+void enforce_foreign_keys(const catalog::TablePtr& table, std::vector<KeyChange> changes,
+                          SessionContext& session) {
+  Enforcer(session).process_changes(table, std::move(changes));
+}
+
+void validate_foreign_key(const Table& child, const ForeignKey& key, SessionContext& session) {
+  transaction::Transaction& transaction = session.get_transaction();
+  const catalog::Catalog& catalog = *transaction.get_catalog();
+  const Reference reference{catalog.share_table(child.oid), &key,
+                            catalog.share_table(key.parent_oid)};
+  const auto has_parent = [&](const Row& parent_row) {
+    return transaction.has_latest_key(*reference.parent, reference.get_parent_index(), parent_row);
+  };
+  const auto scan = transaction.open_latest_scan(child);
+  for (transaction::TableRow row; scan->read_row(row);) {
+    if (!is_valid_child(reference, row.values, has_parent)) {
+      throw make_child_error(reference, row.values, session);
+    }
+  }
+}
+
+}  // namespace walshift::sql

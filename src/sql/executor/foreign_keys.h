@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "sql/session_context.h"
+
+// Enforces foreign keys. The referencing table is the child, and the referenced one the parent.
+namespace walshift::sql {
+
+// A written row, with nulls outside its changed keys. `old_row` is empty for an insert, and
+// `new_row` for a delete.
+struct KeyChange {
+  types::Row old_row;
+  types::Row new_row;
+};
+
+// Returns nullopt if the write changes no foreign key and no key that one could reference.
+std::optional<KeyChange> find_key_change(const catalog::Table& table, const types::Row& old_row,
+                                         const types::Row& new_row);
+
+// Runs the checks and referential actions for the `changes` of one statement. Throws 23503.
+void enforce_foreign_keys(const catalog::TablePtr& table, std::vector<KeyChange> changes,
+                          SessionContext& session);
+
+// Checks every row of `child`. The caller's locks exclude writers of both tables. Throws 23503.
+void validate_foreign_key(const catalog::Table& child, const catalog::ForeignKey& key,
+                          SessionContext& session);
+
+}  // namespace walshift::sql

@@ -1,0 +1,67 @@
+"""Foreign keys under load and in COPY. sql_cases/ and test_isolation.py have the rest."""
+
+import contextlib
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from psycopg import errors
+
+SETUP = """
+    DROP TABLE IF EXISTS parent, child;
+    CREATE TABLE parent (id int PRIMARY KEY, amount int);
+    CREATE TABLE child (id serial PRIMARY KEY,
+        parent_id int REFERENCES parent ON DELETE {action} ON UPDATE {action});
+    CREATE INDEX ON child (parent_id)"""
+
+WRITES = [
+    "INSERT INTO parent VALUES ({0}, 0) ON CONFLICT (id) DO UPDATE SET amount = parent.amount + 1",
+    "INSERT INTO child (parent_id) VALUES ({0})",
+    "DELETE FROM parent WHERE id = {0}",
+    "DELETE FROM child WHERE parent_id = {0}",
+    "UPDATE parent SET id = {1} WHERE id = {0}",
+    "UPDATE child SET id = DEFAULT WHERE id = (SELECT min(id) FROM child WHERE parent_id = {0})",
+]
+READ_ORPHANS = "SELECT * FROM child WHERE parent_id NOT IN (SELECT id FROM parent)"
+
+
+@pytest.mark.parametrize("action", ["NO ACTION", "CASCADE"])
+def test_concurrent_writes_leave_no_orphan(shared_node, action):
+    def run_writer(seed):
+        generator = random.Random(seed)
+        level = ["read committed", "repeatable read"][seed % 2]
+        with shared_node.connect() as session:
+            session.execute(f"SET default_transaction_isolation = '{level}'")
+            for _ in range(400):
+                with contextlib.suppress(errors.ForeignKeyViolation, errors.UniqueViolation,
+                                         errors.SerializationFailure, errors.DeadlockDetected):
+                    session.execute(generator.choice(WRITES).format(*generator.sample(range(4), 2)))
+                assert session.execute(READ_ORPHANS).fetchall() == []
+
+    with shared_node.connect() as connection, ThreadPoolExecutor(6) as pool:
+        connection.execute(SETUP.format(action=action))
+        list(pool.map(run_writer, range(6)))
+
+
+def test_copy_checks_keys_after_the_last_row(connection):
+    def copy_rows(data):
+        with connection.cursor().copy("COPY tree FROM STDIN") as copy:
+            copy.write(data)
+
+    connection.execute("CREATE TABLE tree (id int PRIMARY KEY, parent_id int REFERENCES tree)")
+    copy_rows("1\t2\n2\t\\N\n")
+    with pytest.raises(errors.ForeignKeyViolation) as failure:
+        copy_rows("3\t1\n4\t5\n")
+    diagnostic = failure.value.diag
+    assert diagnostic.constraint_name == "tree_parent_id_fkey"
+    assert diagnostic.message_detail == 'Key (parent_id)=(5) is not present in table "tree".'
+    assert connection.execute("SELECT count(*) FROM tree").fetchone() == (2,)
+
+
+def test_cascade_has_no_depth_limit(connection):
+    connection.execute("""
+        CREATE TABLE chain (id int PRIMARY KEY, previous int REFERENCES chain ON DELETE CASCADE);
+        CREATE INDEX ON chain (previous);
+        INSERT INTO chain SELECT n, nullif(n - 1, 0) FROM generate_series(1, 20000) n""")
+    connection.execute("DELETE FROM chain WHERE id = 2")
+    assert connection.execute("SELECT id FROM chain").fetchall() == [(1,)]
