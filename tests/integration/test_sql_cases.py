@@ -48,8 +48,22 @@ def test_statements_match_postgresql(connection, postgres, path):
     assert not differences, "\n".join(differences)
 
 
-def test_substring_pattern_is_not_read_as_a_position(connection):
-    assert read_outcome(connection, b"SELECT substring('abc' FROM '2')") == {"sql_state": b"0A000"}
+def test_call_whose_result_could_differ_from_postgresql_is_refused(connection):
+    for expression in [
+        "substring('abc' FROM '2' FOR '1')", r"'a' ~ '\ma'", r"'aa' ~ '(a)\1'", r"'a' ~ '\x061'",
+        "'a' ~ '(?m)a'", "'a' ~ '(?=a)'", "regexp_replace('ab', 'a.*?', '')",
+        "regexp_match('abc', '(a|ab)(c|bc)')", "regexp_like('a', 'a', 'n')",
+        "to_char(now(), 'DDth')", "to_char(now(), 'TZ')", "to_char(1, 'RN')",
+        "to_date('2024/01/02', 'YYYY-MM-DD')", "exp(1000.0)", "2.0 ^ 1000", "ln('NaN'::numeric)",
+        "exp(-1e-8)", "to_char(0, 'FM9,.9')",
+    ]:
+        outcome = read_outcome(connection, f"SELECT {expression}".encode())
+        assert outcome == {"sql_state": b"0A000"}, expression
+
+
+def test_integer_power_has_the_scale_of_postgresql_18(connection):
+    rows = read_outcome(connection, b"SELECT 10.0 ^ 3, 2.0 ^ -24, 1.05 ^ 360")["rows"]
+    assert rows == [[b"1000.0000000000000", b"0.00000005960464477539063", b"42476396.408680020"]]
 
 
 @pytest.mark.parametrize("adapter", [Json, Jsonb])

@@ -1,8 +1,11 @@
+#include <cmath>
+
 #include "sql/functions/builtins.h"
 #include "types/cast.h"
 #include "types/compare.h"
 #include "types/interval.h"
 #include "types/numeric.h"
+#include "types/numeric_math.h"
 
 namespace walshift::sql {
 namespace {
@@ -58,6 +61,83 @@ class SumAccumulator : public Accumulator {
   int64_t row_count_ = 0;
   __int128 integer_sum_ = 0;
   Value sum_;  // Stays NULL for integer input.
+};
+
+struct VarianceOptions {
+  bool is_sample;
+  bool is_standard_deviation;
+};
+
+class NumericVarianceAccumulator : public Accumulator {
+ public:
+  explicit NumericVarianceAccumulator(VarianceOptions options) : options_(options) {}
+
+  void add_row(const FunctionCall& call) override {
+    const Value value =
+        cast_value(call[0], call.argument_types[0].oid, kNumeric, CastContext::kImplicit);
+    ++row_count_;
+    sum_ = add_numerics(sum_, value);
+    sum_of_squares_ = add_numerics(sum_of_squares_, multiply_numerics(value, value));
+  }
+
+  Value get_result() const override {
+    const int64_t degrees_of_freedom = row_count_ - (options_.is_sample ? 1 : 0);
+    if (degrees_of_freedom <= 0) {
+      return {};
+    }
+    Value numerator =
+        subtract_numerics(multiply_numerics(make_numeric(row_count_), sum_of_squares_),
+                          multiply_numerics(sum_, sum_));
+    if (get_numeric_sign(numerator) <= 0) {
+      return is_finite_numeric(numerator) ? make_numeric(0) : numerator;
+    }
+    const Value variance =
+        divide_numerics(numerator, make_numeric(__int128{row_count_} * degrees_of_freedom));
+    const auto scale = static_cast<int>(split_numeric(variance).fraction_digits.size());
+    return options_.is_standard_deviation ? compute_numeric_square_root(variance, scale) : variance;
+  }
+
+ private:
+  VarianceOptions options_;
+  int64_t row_count_ = 0;
+  Value sum_ = make_numeric(0);
+  Value sum_of_squares_ = make_numeric(0);
+};
+
+// Uses the Youngs-Cramer algorithm, so that its rounding errors equal PostgreSQL's.
+class FloatVarianceAccumulator : public Accumulator {
+ public:
+  explicit FloatVarianceAccumulator(VarianceOptions options) : options_(options) {}
+
+  void add_row(const FunctionCall& call) override {
+    const double value = call[0].get_float();
+    const double previous_count = row_count_++;
+    sum_ = add_values(sum_, call[0], kFloat8);
+    if (!std::isfinite(value)) {
+      squared_deviations_ = NAN;
+    } else if (previous_count > 0) {
+      const double deviation = value * row_count_ - sum_.get_float();
+      squared_deviations_ += deviation * deviation / (row_count_ * previous_count);
+    }
+    if (std::isinf(squared_deviations_)) {
+      throw Error(sql_state::kNumericValueOutOfRange, "value out of range: overflow");
+    }
+  }
+
+  Value get_result() const override {
+    const double degrees_of_freedom = row_count_ - (options_.is_sample ? 1 : 0);
+    if (degrees_of_freedom <= 0) {
+      return {};
+    }
+    const double variance = squared_deviations_ / degrees_of_freedom;
+    return Value::from_float(options_.is_standard_deviation ? std::sqrt(variance) : variance);
+  }
+
+ private:
+  VarianceOptions options_;
+  double row_count_ = 0;
+  Value sum_ = Value::from_float(0);
+  double squared_deviations_ = 0;
 };
 
 // Keeps the greatest value if `direction` is 1, and the least if it is -1.
@@ -151,6 +231,17 @@ void add_aggregate_functions(FunctionRegistry& registry) {
   add_aggregate<StringAccumulator, false>(registry, "string_agg", {kText, kText}, kText);
   add_aggregate<StringAccumulator, false>(registry, "string_agg", {kBytea, kBytea}, kBytea);
   add_aggregate<ArrayAccumulator, false>(registry, "array_agg", {kAnyElement}, kAnyArray);
+  constexpr std::pair<const char*, VarianceOptions> kVarianceFunctions[] = {
+      {"variance", {true, false}}, {"var_samp", {true, false}},   {"var_pop", {false, false}},
+      {"stddev", {true, true}},    {"stddev_samp", {true, true}}, {"stddev_pop", {false, true}}};
+  for (const auto& [name, options] : kVarianceFunctions) {
+    for (const Oid type : {kInt2, kInt4, kInt8, kNumeric}) {
+      add_aggregate<NumericVarianceAccumulator>(registry, name, {type}, kNumeric, options);
+    }
+    for (const Oid type : {kFloat4, kFloat8}) {
+      add_aggregate<FloatVarianceAccumulator>(registry, name, {type}, kFloat8, options);
+    }
+  }
 }
 
 }  // namespace walshift::sql

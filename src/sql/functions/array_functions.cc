@@ -84,6 +84,24 @@ Value find_element_position(const FunctionCall& call) {
   return {};
 }
 
+// Replaces the elements that equal call[1] with call[2], or removes them if there is no call[2].
+Value replace_elements(const FunctionCall& call) {
+  if (call[0].is_null()) {
+    return {};
+  }
+  check_comparable_type(call.argument_types[0].oid);
+  std::vector<Value> elements;
+  for (const Value& element : call[0].get_array().elements) {
+    if (compare_values(element, call[1], call.argument_types[1].oid) != 0) {
+      elements.push_back(element);
+    } else if (call.arguments.size() == 3) {
+      elements.push_back(call[2]);
+    }
+  }
+  const int32_t lower_bound = elements.empty() ? 1 : call[0].get_array().lower_bound;
+  return Value::from_array(std::move(elements), lower_bound);
+}
+
 Value join_elements(const FunctionCall& call) {
   if (call[0].is_null() || call[1].is_null()) {
     return {};
@@ -192,6 +210,10 @@ void add_array_functions(FunctionRegistry& registry) {
   add_concatenation("array_prepend", kAnyCompatible, kAnyCompatibleArray);
   add_non_strict("array_position", {kAnyCompatibleArray, kAnyCompatible}, kInt4,
                  find_element_position);
+  add_non_strict("array_remove", {kAnyCompatibleArray, kAnyCompatible}, kAnyCompatibleArray,
+                 replace_elements);
+  add_non_strict("array_replace", {kAnyCompatibleArray, kAnyCompatible, kAnyCompatible},
+                 kAnyCompatibleArray, replace_elements);
   const FunctionParameter null_string(kText, "", Value());
   add_non_strict("array_to_string", {kAnyArray, kText, null_string}, kText, join_elements,
                  Volatility::kStable);

@@ -11,10 +11,6 @@ namespace {
 
 using namespace types;
 
-TimeZone get_zone(const FunctionCall& call, Oid type) {
-  return type == kTimestamptz ? call.session.get_format_options().time_zone : TimeZone();
-}
-
 [[noreturn]] void throw_infinite_argument() {
   throw_unsupported("this operation on an infinite date or timestamp");
 }
@@ -136,10 +132,6 @@ TimeUnit get_unit(std::string_view name, Oid type) {
   return *unit;
 }
 
-absl::CivilDay get_week_start(absl::CivilDay day) {
-  return absl::PrevWeekday(day + 1, absl::Weekday::monday);
-}
-
 int64_t extract_calendar_field(absl::CivilDay day, TimeUnit unit) {
   switch (unit) {
     case TimeUnit::kDay:
@@ -218,6 +210,9 @@ Value extract_field(const FunctionCall& call) {
     const int64_t iso_weekday = day - get_week_start(day) + 1;
     return make_numeric(name == "dow" ? iso_weekday % 7 : iso_weekday);
   }
+  if (name == "isoyear") {
+    return make_numeric(extract_calendar_field(get_week_start(day) + 3, TimeUnit::kYear));
+  }
   if (name == "doy") {
     return make_numeric(absl::GetYearDay(day));
   }
@@ -230,13 +225,22 @@ Value extract_float_field(const FunctionCall& call) {
   return cast_value(extract_field(call), kNumeric, kFloat8, CastContext::kImplicit);
 }
 
+TimeZone resolve_zone(std::string_view name) {
+  const auto zone = TimeZone::find_by_abbreviation_or_name(name);
+  if (!zone) {
+    throw Error(sql_state::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
+  }
+  return *zone;
+}
+
 Value truncate_timestamp(const FunctionCall& call) {
   const TimeUnit unit = get_unit(convert_to_lower(call[0].get_text()), call.result_type.oid);
   const int64_t time = call[1].get_integer();
   if (!is_finite_timestamp(time)) {
     return call[1];
   }
-  const TimeZone zone = get_zone(call, call.result_type.oid);
+  const TimeZone zone = call.arguments.size() == 3 ? resolve_zone(call[2].get_text())
+                                                   : get_zone(call, call.result_type.oid);
   const int64_t local_time = zone.convert_to_local(time);
   const Interval length = get_unit_length(unit);
   if (unit < TimeUnit::kDay) {
@@ -252,18 +256,14 @@ Value truncate_timestamp(const FunctionCall& call) {
 }
 
 Value convert_time_zone(const FunctionCall& call) {
-  const auto zone = TimeZone::find_by_abbreviation_or_name(call[0].get_text());
-  if (!zone) {
-    throw Error(sql_state::kInvalidParameterValue, "time zone \"{}\" not recognized",
-                call[0].get_text());
-  }
+  const TimeZone zone = resolve_zone(call[0].get_text());
   const int64_t time = call[1].get_integer();
   if (!is_finite_timestamp(time)) {
     return call[1];
   }
   return Value::from_integer(call.result_type.oid == kTimestamptz
-                                 ? zone->convert_to_utc(time)
-                                 : check_timestamp_range(zone->convert_to_local(time)));
+                                 ? zone.convert_to_utc(time)
+                                 : check_timestamp_range(zone.convert_to_local(time)));
 }
 
 Value convert_unix_time(const FunctionCall& call) {
@@ -287,7 +287,69 @@ Value get_statement_time(const FunctionCall& call) {
 
 Value get_clock_time(const FunctionCall&) { return Value::from_integer(get_wall_time()); }
 
+// Subtracts two local times field by field. A borrowed month has the length of the earlier one's.
+Interval subtract_calendar_fields(int64_t end, int64_t start) {
+  const absl::CivilDay start_day = get_civil_day(start);
+  const absl::CivilMonth start_month(start_day);
+  int64_t months = absl::CivilMonth(get_civil_day(end)) - start_month;
+  int64_t days = get_civil_day(end).day() - start_day.day();
+  int64_t microseconds = get_time_of_day(end) - get_time_of_day(start);
+  if (microseconds < 0) {
+    microseconds += kMicrosecondsPerDay;
+    --days;
+  }
+  if (days < 0) {
+    days += absl::CivilDay(start_month + 1) - absl::CivilDay(start_month);
+    --months;
+  }
+  return make_interval(months, days, microseconds);
+}
+
+// With one argument, the age is measured at the start of the current date.
+Value compute_age(const FunctionCall& call) {
+  const TimeZone zone = get_zone(call, call.argument_types[0].oid);
+  const int64_t start = get_finite_timestamp(call.arguments.back());
+  int64_t end = get_finite_timestamp(call[0]);
+  if (call.arguments.size() == 1) {
+    const int64_t now =
+        get_zone(call, kTimestamptz).convert_to_local(call.session.get_transaction_start_time());
+    end = zone.convert_to_utc(now - get_time_of_day(now));
+  }
+  const Interval age = subtract_calendar_fields(zone.convert_to_local(std::max(start, end)),
+                                                zone.convert_to_local(std::min(start, end)));
+  return (end < start ? negate_interval(age) : age).to_value();
+}
+
+Value compute_bin_start(const FunctionCall& call) {
+  const Interval stride = Interval::from_value(call[0]);
+  if (stride.months != 0) {
+    throw_unsupported("date_bin with a stride of months or years");
+  }
+  const __int128 length = stride.get_total_microseconds();
+  if (length <= 0) {
+    throw Error(sql_state::kDatetimeFieldOverflow, "stride must be greater than zero");
+  }
+  const __int128 time = get_finite_timestamp(call[1]);
+  const __int128 remainder = (time - get_finite_timestamp(call[2])) % length;
+  return Value::from_integer(check_timestamp_range(time - (remainder + length) % length));
+}
+
+template <size_t kDateIndex>
+Value combine_date_and_time(const FunctionCall& call) {
+  const int64_t midnight = convert_date_to_timestamp(call[kDateIndex].get_integer());
+  return Value::from_integer(add_interval_to_timestamp(
+      midnight, {.microseconds = call[1 - kDateIndex].get_integer()}, TimeZone()));
+}
+
 }  // namespace
+
+TimeZone get_zone(const FunctionCall& call, Oid type) {
+  return type == kTimestamptz ? call.session.get_format_options().time_zone : TimeZone();
+}
+
+absl::CivilDay get_week_start(absl::CivilDay day) {
+  return absl::PrevWeekday(day + 1, absl::Weekday::monday);
+}
 
 void add_datetime_functions(FunctionRegistry& registry) {
   add_arithmetic_operators(registry);
@@ -309,12 +371,18 @@ void add_datetime_functions(FunctionRegistry& registry) {
                         get_volatility(type));
   }
   for (const Oid type : {kTimestamp, kTimestamptz}) {
+    registry.add_scalar("age", {type, type}, kInterval, compute_age, get_volatility(type));
+    registry.add_scalar("age", {type}, kInterval, compute_age, Volatility::kStable);
+    registry.add_scalar("date_bin", {kInterval, type, type}, type, compute_bin_start);
     registry.add_scalar("date_trunc", {kText, type}, type, truncate_timestamp,
                         get_volatility(type));
   }
   registry.add_scalar("timezone", {kText, kTimestamp}, kTimestamptz, convert_time_zone);
   registry.add_scalar("timezone", {kText, kTimestamptz}, kTimestamp, convert_time_zone);
   registry.add_scalar("to_timestamp", {kFloat8}, kTimestamptz, convert_unix_time);
+  registry.add_scalar("date_trunc", {kText, kTimestamptz, kText}, kTimestamptz, truncate_timestamp);
+  registry.add_scalar("+", {kDate, kTime}, kTimestamp, combine_date_and_time<0>);
+  registry.add_scalar("+", {kTime, kDate}, kTimestamp, combine_date_and_time<1>);
 }
 
 }  // namespace walshift::sql

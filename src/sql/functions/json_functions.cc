@@ -190,11 +190,15 @@ std::string_view require_container(const Value& value) {
 Value delete_member(const FunctionCall& call) {
   const JsonKind kind = get_json_kind(call[0].get_text());
   Members members;
-  if (call.argument_types[1].oid == kText) {
+  if (const Oid key_type = call.argument_types[1].oid; key_type != kInt4) {
     members = list_json_members(require_container(call[0]));
-    std::erase_if(members, [&](const JsonMember& member) {
-      return matches_key(member, kind, call[1].get_text());
-    });
+    for (const Value& key :
+         key_type == kText ? call.arguments.subspan(1) : call[1].get_array().elements) {
+      runtime::yield_if_due();
+      std::erase_if(members, [&](const JsonMember& member) {
+        return !key.is_null() && matches_key(member, kind, key.get_text());
+      });
+    }
   } else {
     members = require_members(call[0], JsonKind::kArray);
     const int64_t index =
@@ -206,8 +210,10 @@ Value delete_member(const FunctionCall& call) {
   return Value::from_text(format_json_container(kind, members));
 }
 
-std::string set_path(std::string_view json, std::span<const Value> path,
-                     std::string_view replacement, bool creates_member) {
+enum class PathOperation { kReplace, kReplaceOrCreate, kDelete };
+
+std::string modify_path(std::string_view json, std::span<const Value> path,
+                        std::string_view replacement, PathOperation operation) {
   if (path[0].is_null()) {
     throw Error(sql_state::kNullValueNotAllowed, "path element is null");
   }
@@ -223,16 +229,64 @@ std::string set_path(std::string_view json, std::span<const Value> path,
                 path[0].get_text());
   }
   std::string child;
-  if (is_valid_index(index, members)) {
+  if (is_valid_index(index, members) && path.size() == 1 && operation == PathOperation::kDelete) {
+    members.erase(members.begin() + *index);
+  } else if (is_valid_index(index, members)) {
     child = path.size() == 1
                 ? replacement
-                : set_path(members[*index].json, path.subspan(1), replacement, creates_member);
+                : modify_path(members[*index].json, path.subspan(1), replacement, operation);
     members[*index].json = child;
-  } else if (path.size() == 1 && creates_member) {
+  } else if (path.size() == 1 && operation == PathOperation::kReplaceOrCreate) {
     members.insert(index < 0 ? members.begin() : members.end(),
                    {std::string(path[0].get_text()), replacement});
   }
   return format_json_container(kind, members);
+}
+
+Value apply_path_operation(const FunctionCall& call, PathOperation operation) {
+  const std::string_view json = require_container(call[0]);
+  const Row& path = call[1].get_array().elements;
+  const std::string_view replacement =
+      operation == PathOperation::kDelete ? "" : call[2].get_text();
+  return path.empty() ? call[0]
+                      : parse_text(modify_path(json, path, replacement, operation), kJsonb);
+}
+
+std::string strip_null_members(std::string_view json) {
+  if (!is_json_container(json)) {
+    return std::string(json);
+  }
+  const JsonKind kind = get_json_kind(json);
+  Members members = list_json_members(json);
+  std::erase_if(members, [&](const JsonMember& member) {
+    return kind == JsonKind::kObject && get_json_kind(member.json) == JsonKind::kNull;
+  });
+  std::list<std::string> children;
+  for (JsonMember& member : members) {
+    member.json = children.emplace_back(strip_null_members(member.json));
+  }
+  return format_json_container(kind, members);
+}
+
+// `line_start` is a newline and the indentation of `json`.
+void append_indented_json(std::string& output, std::string_view json,
+                          const std::string& line_start) {
+  if (!is_json_container(json)) {
+    output += json;
+    return;
+  }
+  output += json.front();
+  const std::string member_line_start = line_start + "    ";
+  std::string_view separator;
+  for (const JsonMember& member : list_json_members(json)) {
+    check_value_size(output.append(std::exchange(separator, ",")).append(member_line_start).size());
+    if (get_json_kind(json) == JsonKind::kObject) {
+      append_json_string(output, member.key);
+      output += ": ";
+    }
+    append_indented_json(output, member.json, member_line_start);
+  }
+  output.append(line_start) += json.back();
 }
 
 void add_accessors(FunctionRegistry& registry, Oid type) {
@@ -286,18 +340,26 @@ void add_json_functions(FunctionRegistry& registry) {
   }
   registry.add_scalar("||", {kJsonb, kJsonb}, kJsonb, concatenate_values);
   registry.add_scalar("-", {kJsonb, kText}, kJsonb, delete_member);
+  registry.add_scalar("-", {kJsonb, kTextArray}, kJsonb, delete_member);
   registry.add_scalar("-", {kJsonb, kInt4}, kJsonb, delete_member);
   registry.add_scalar(
       "jsonb_set",
       {kJsonb, kTextArray, kJsonb, {kBool, "create_if_missing", Value::from_bool(true)}}, kJsonb,
       [](const FunctionCall& call) {
-        const std::string_view json = require_container(call[0]);
-        const Row& path = call[1].get_array().elements;
-        return path.empty()
-                   ? call[0]
-                   : parse_text(set_path(json, path, call[2].get_text(), call[3].get_bool()),
-                                kJsonb);
+        return apply_path_operation(
+            call, call[3].get_bool() ? PathOperation::kReplaceOrCreate : PathOperation::kReplace);
       });
+  registry.add_scalar("#-", {kJsonb, kTextArray}, kJsonb, [](const FunctionCall& call) {
+    return apply_path_operation(call, PathOperation::kDelete);
+  });
+  registry.add_scalar("jsonb_strip_nulls", {kJsonb}, kJsonb, [](const FunctionCall& call) {
+    return Value::from_text(strip_null_members(call[0].get_text()));
+  });
+  registry.add_scalar("jsonb_pretty", {kJsonb}, kText, [](const FunctionCall& call) {
+    std::string text;
+    append_indented_json(text, call[0].get_text(), "\n");
+    return Value::from_text(text);
+  });
 }
 
 }  // namespace walshift::sql

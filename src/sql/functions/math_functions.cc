@@ -6,6 +6,7 @@
 #include "types/cast.h"
 #include "types/interval.h"
 #include "types/numeric.h"
+#include "types/numeric_math.h"
 
 namespace walshift::sql {
 namespace {
@@ -142,20 +143,6 @@ Value compute_logarithm(const FunctionCall& call) {
   return Value::from_float(kLogarithm(call[0].get_float()));
 }
 
-// PostgreSQL also computes these functions in numeric. Without an overload that refuses that, a
-// numeric argument would be cast to float8 and silently lose precision.
-void add_float_only_function(FunctionRegistry& registry, const char* name, size_t parameter_count,
-                             Value (*implementation)(const FunctionCall&)) {
-  registry.add_scalar(name, std::vector<FunctionParameter>(parameter_count, kFloat8), kFloat8,
-                      implementation);
-  registry.add_scalar(name, std::vector<FunctionParameter>(parameter_count, kNumeric), kNumeric,
-                      [name](const FunctionCall&) -> Value {
-                        throw Error(sql_state::kFeatureNotSupported,
-                                    "{} with a numeric argument is not supported", name)
-                            .with_hint("Cast the argument to double precision.");
-                      });
-}
-
 Value generate_random_float(const FunctionCall&) {
   thread_local std::mt19937_64 generator(std::random_device{}());
   return Value::from_float(std::uniform_real_distribution<double>()(generator));
@@ -186,13 +173,32 @@ void add_float_functions(FunctionRegistry& registry) {
   registry.add_scalar("pi", {}, kFloat8,
                       [](const FunctionCall&) { return Value::from_float(std::numbers::pi); });
   registry.add_scalar("random", {}, kFloat8, generate_random_float, Volatility::kVolatile);
+}
+
+void add_power_functions(FunctionRegistry& registry) {
   for (const char* name : {"^", "pow", "power"}) {
-    add_float_only_function(registry, name, 2, compute_power);
+    registry.add_scalar(name, {kFloat8, kFloat8}, kFloat8, compute_power);
+    registry.add_scalar(name, {kNumeric, kNumeric}, kNumeric, [](const FunctionCall& call) {
+      return compute_numeric_power(call[0], call[1]);
+    });
   }
-  add_float_only_function(registry, "sqrt", 1, compute_square_root);
-  add_float_only_function(registry, "exp", 1, compute_exponential);
-  add_float_only_function(registry, "ln", 1, compute_logarithm<std::log>);
-  add_float_only_function(registry, "log", 1, compute_logarithm<std::log10>);
+  const auto add_overloads = [&](const char* name, Value (*compute_float)(const FunctionCall&),
+                                 Value (*compute_numeric)(const Value&)) {
+    registry.add_scalar(name, {kFloat8}, kFloat8, compute_float);
+    registry.add_scalar(name, {kNumeric}, kNumeric,
+                        [=](const FunctionCall& call) { return compute_numeric(call[0]); });
+  };
+  add_overloads("sqrt", compute_square_root, compute_numeric_square_root);
+  add_overloads("exp", compute_exponential, compute_numeric_exponential);
+  add_overloads("ln", compute_logarithm<std::log>, compute_numeric_natural_logarithm);
+  for (const char* name : {"log", "log10"}) {
+    add_overloads(name, compute_logarithm<std::log10>, [](const Value& value) {
+      return compute_numeric_logarithm(make_numeric(10), value);
+    });
+  }
+  registry.add_scalar("log", {kNumeric, kNumeric}, kNumeric, [](const FunctionCall& call) {
+    return compute_numeric_logarithm(call[0], call[1]);
+  });
 }
 
 void add_numeric_functions(FunctionRegistry& registry) {
@@ -275,6 +281,7 @@ void add_math_functions(FunctionRegistry& registry) {
   add_integer_functions(registry);
   add_float_functions(registry);
   add_numeric_functions(registry);
+  add_power_functions(registry);
   add_lsn_functions(registry);
   add_rounding_function(registry, "round", std::rint, Rounding::kHalfAwayFromZero);
   add_rounding_function(registry, "trunc", std::trunc, Rounding::kTowardZero);

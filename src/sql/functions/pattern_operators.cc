@@ -1,8 +1,7 @@
-#include <re2/re2.h>
-
 #include "common/error.h"
 #include "runtime/task.h"
 #include "sql/functions/builtins.h"
+#include "sql/functions/regular_expression.h"
 #include "types/text.h"
 
 namespace walshift::sql {
@@ -64,35 +63,8 @@ Value convert_like_escape(const FunctionCall& call) {
   return Value::from_text(result);
 }
 
-std::unique_ptr<RE2> compile_regular_expression(std::string_view pattern, bool ignores_case) {
-  // RE2 reads these two as word boundaries, and PostgreSQL as a backspace and a backslash.
-  for (Scanner scanner(pattern); !scanner.is_at_end(); scanner.read_character()) {
-    if (scanner.consume('\\') && absl::ascii_tolower(scanner.peek_character()) == 'b') {
-      throw_unsupported("\\b or \\B in a regular expression");
-    }
-  }
-  RE2::Options options(RE2::Quiet);
-  options.set_dot_nl(true);
-  options.set_case_sensitive(!ignores_case);
-  auto expression = std::make_unique<RE2>(std::string(pattern), options);
-  if (!expression->ok()) {
-    throw Error(sql_state::kInvalidRegularExpression, "invalid regular expression: {}",
-                expression->error());
-  }
-  return expression;
-}
-
 bool match_regular_expression(std::string_view text, std::string_view pattern, bool ignores_case) {
-  constexpr size_t kMaxCachedExpressions = 32;
-  thread_local std::map<std::pair<std::string, bool>, std::unique_ptr<RE2>> cache;
-  if (cache.size() > kMaxCachedExpressions) {
-    cache.clear();
-  }
-  std::unique_ptr<RE2>& expression = cache[{std::string(pattern), ignores_case}];
-  if (!expression) {
-    expression = compile_regular_expression(pattern, ignores_case);
-  }
-  return RE2::PartialMatch({text.data(), text.size()}, *expression);
+  return RegularExpression::compile_pattern(pattern, ignores_case).has_match(text);
 }
 
 // Adds `symbol` with its negated (!) and case-insensitive (*) forms.
@@ -118,12 +90,6 @@ void add_pattern_operators(FunctionRegistry& registry) {
   add_match_operators(registry, "~~", match_like_pattern);
   add_match_operators(registry, "~", match_regular_expression);
   registry.add_scalar("like_escape", {kText, kText}, kText, convert_like_escape);
-  // Without these overloads, the pattern in substring(a FROM '2') would be read as a position.
-  for (const size_t parameter_count : {2, 3}) {
-    registry.add_scalar(
-        "substring", std::vector<FunctionParameter>(parameter_count, {kText}), kText,
-        [](const FunctionCall&) -> Value { throw_unsupported("substring with a pattern"); });
-  }
 }
 
 }  // namespace walshift::sql

@@ -74,11 +74,15 @@ FunctionRegistry::FunctionRegistry() {
   add_array_functions(*this);
   add_bytea_functions(*this);
   add_comparison_operators(*this);
+  add_datetime_constructors(*this);
+  add_datetime_formatting(*this);
   add_datetime_functions(*this);
   add_json_constructors(*this);
   add_json_functions(*this);
   add_math_functions(*this);
+  add_number_formatting(*this);
   add_pattern_operators(*this);
+  add_regexp_functions(*this);
   add_sequence_functions(*this);
   add_series_functions(*this);
   add_string_functions(*this);

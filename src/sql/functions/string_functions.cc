@@ -1,6 +1,11 @@
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/locale/utf.hpp>
+
 #include "sql/functions/builtins.h"
 #include "sql/session_context.h"
 #include "types/cast.h"
+#include "types/datetime.h"
 #include "types/identifier.h"
 #include "types/text.h"
 
@@ -38,6 +43,29 @@ Value join_arguments(const FunctionCall& call, size_t first_index, std::string_v
   return Value::from_text(text);
 }
 
+std::string apply_format_specifier(const FunctionCall& call, size_t index, char specifier) {
+  if (specifier == '*') {
+    throw_unsupported("a width argument (*) in format()");
+  }
+  if (specifier != 's' && specifier != 'I' && specifier != 'L') {
+    throw Error(sql_state::kInvalidParameterValue, "format() type specifier must be s, I or L");
+  }
+  if (index == 0 || index >= call.arguments.size()) {
+    throw Error(sql_state::kInvalidParameterValue, "format() has no argument {}", index);
+  }
+  if (!call[index].is_null()) {
+    const std::string argument = format_argument(call, index);
+    return specifier == 's'   ? argument
+           : specifier == 'I' ? quote_identifier(argument)
+                              : quote_literal(argument);
+  }
+  if (specifier == 'I') {
+    throw Error(sql_state::kNullValueNotAllowed,
+                "null values cannot be formatted as an SQL identifier");
+  }
+  return specifier == 'L' ? "NULL" : "";
+}
+
 Value apply_format(const FunctionCall& call) {
   if (call[0].is_null()) {
     return {};
@@ -49,27 +77,18 @@ Value apply_format(const FunctionCall& call) {
       text += scanner.read_character();
       continue;
     }
-    const char specifier = scanner.read_character();
-    if (absl::ascii_isdigit(specifier) || specifier == '-' || specifier == '*') {
-      throw_unsupported("a position or width in format()");
+    ++index;
+    Scanner lookahead = scanner;
+    if (const auto position = lookahead.read_digits(); lookahead.consume('$')) {
+      index = parse_digits(position);
+      scanner = lookahead;
     }
-    if (specifier != 's' && specifier != 'I' && specifier != 'L') {
-      throw Error(sql_state::kInvalidParameterValue, "format() type specifier must be s, I or L");
-    }
-    if (++index == call.arguments.size()) {
-      throw Error(sql_state::kInvalidParameterValue, "too few arguments for format()");
-    }
-    if (!call[index].is_null()) {
-      const std::string argument = format_argument(call, index);
-      text += specifier == 's'   ? argument
-              : specifier == 'I' ? quote_identifier(argument)
-                                 : quote_literal(argument);
-    } else if (specifier == 'I') {
-      throw Error(sql_state::kNullValueNotAllowed,
-                  "null values cannot be formatted as an SQL identifier");
-    } else if (specifier == 'L') {
-      text += "NULL";
-    }
+    const bool is_left_aligned = !scanner.read_while([](char flag) { return flag == '-'; }).empty();
+    const size_t width = check_integer_range(parse_digits(scanner.read_digits()), kInt4);
+    std::string field = apply_format_specifier(call, index, scanner.read_character());
+    check_value_size(text.size() + width);
+    text += field.insert(is_left_aligned ? field.size() : 0,
+                         width - std::min(width, count_characters(field)), ' ');
   }
   return Value::from_text(text);
 }
@@ -183,6 +202,81 @@ Value pad_text(const FunctionCall& call) {
   return Value::from_text(text);
 }
 
+// Removes the first character from `text` and returns it.
+std::string_view take_character(std::string_view& text) {
+  const std::string_view character = get_character_prefix(text, 1);
+  text.remove_prefix(character.size());
+  return character;
+}
+
+Value translate_characters(const FunctionCall& call) {
+  absl::flat_hash_map<std::string_view, std::string_view> replacements;
+  for (std::string_view sources = call[1].get_text(), targets = call[2].get_text();
+       !sources.empty();) {
+    replacements.try_emplace(take_character(sources), take_character(targets));
+  }
+  std::string result;
+  for (std::string_view text = call[0].get_text(); !text.empty();) {
+    const std::string_view character = take_character(text);
+    const auto entry = replacements.find(character);
+    check_value_size(result.append(entry == replacements.end() ? character : entry->second).size());
+  }
+  return Value::from_text(result);
+}
+
+std::string reverse_characters(std::string_view text) {
+  std::string result(text);
+  while (!text.empty()) {
+    const std::string_view character = take_character(text);
+    character.copy(&result[text.size()], character.size());
+  }
+  return result;
+}
+
+std::string capitalize_words(std::string_view text) {
+  std::string result;
+  for (const char byte : text) {
+    const bool is_in_word = !result.empty() && absl::ascii_isalnum(result.back());
+    result += is_in_word ? absl::ascii_tolower(byte) : absl::ascii_toupper(byte);
+  }
+  return result;
+}
+
+Value encode_code_point(const FunctionCall& call) {
+  const int64_t code_point = call[0].get_integer();
+  if (code_point <= 0 || !boost::locale::utf::is_valid_codepoint(code_point)) {
+    throw Error(
+        code_point < 0 ? sql_state::kInvalidParameterValue : sql_state::kProgramLimitExceeded,
+        "invalid character number: {}", code_point);
+  }
+  std::string text;
+  boost::locale::utf::utf_traits<char>::encode(code_point, std::back_inserter(text));
+  return Value::from_text(text);
+}
+
+Value decode_code_point(const FunctionCall& call) {
+  const std::string_view text = call[0].get_text();
+  auto position = text.begin();
+  return Value::from_integer(
+      text.empty() ? 0 : boost::locale::utf::utf_traits<char>::decode_valid(position));
+}
+
+Value overlay_text(const FunctionCall& call) {
+  const std::string_view text = call[0].get_text();
+  const int64_t start = call[2].get_integer() - 1;
+  if (start < 0) {
+    throw Error(sql_state::kSubstringError, "overlay position must be greater than zero");
+  }
+  const int64_t length = call.arguments.size() == 4
+                             ? call[3].get_integer()
+                             : static_cast<int64_t>(count_characters(call[1].get_text()));
+  const size_t suffix_offset =
+      get_character_prefix(text, std::max<int64_t>(start + length, 0)).size();
+  return Value::from_text(std::string(get_character_prefix(text, start))
+                              .append(call[1].get_text())
+                              .append(text.substr(suffix_offset)));
+}
+
 void add_concatenation_functions(FunctionRegistry& registry) {
   for (const Oid type : {kText, kBytea}) {
     registry.add_scalar("||", {type, type}, type, [](const FunctionCall& call) {
@@ -251,6 +345,11 @@ void add_string_functions(FunctionRegistry& registry) {
   registry.add_scalar("strpos", {kText, kText}, kInt4, find_position);
   registry.add_scalar("replace", {kText, kText, kText}, kText, replace_substrings);
   registry.add_scalar("split_part", {kText, kText, kInt4}, kText, extract_part);
+  registry.add_scalar("translate", {kText, kText, kText}, kText, translate_characters);
+  registry.add_scalar("overlay", {kText, kText, kInt4}, kText, overlay_text);
+  registry.add_scalar("overlay", {kText, kText, kInt4, kInt4}, kText, overlay_text);
+  registry.add_scalar("chr", {kInt4}, kText, encode_code_point);
+  registry.add_scalar("ascii", {kText}, kInt4, decode_code_point);
   registry.add_scalar("repeat", {kText, kInt4}, kText, [](const FunctionCall& call) {
     return Value::from_text(repeat_text(call[0].get_text(), call[1].get_integer()));
   });
@@ -268,6 +367,8 @@ void add_string_functions(FunctionRegistry& registry) {
                  [](std::string_view text) { return absl::AsciiStrToUpper(std::string(text)); });
   add_conversion("quote_ident", quote_identifier);
   add_conversion("quote_literal", quote_literal);
+  add_conversion("reverse", reverse_characters);
+  add_conversion("initcap", capitalize_words);
 }
 
 }  // namespace walshift::sql

@@ -70,3 +70,5 @@ SELECT greatest(j, j) FROM documents
 SELECT ARRAY[j] = ARRAY[j] FROM documents
 SELECT ARRAY[j] @> ARRAY[j] FROM documents
 SELECT array_position(ARRAY[j], j) FROM documents
+SELECT b, jsonb_strip_nulls(b), jsonb_pretty(b) FROM unnest(ARRAY['null', '"a"', '[]', '{"a": [null, {"b": null}, [], 1], "c": null, "d\n": {"e": 1}}']::jsonb[]) b
+SELECT b, b - ARRAY['a', NULL, '0'], b #- '{0}', b #- '{0,-1}', b #- '{}', b #- '{9,1}' FROM unnest(ARRAY['[]', '["a", 0, "0"]', '[[1, 2]]', '{"a": 1, "0": [1, 2], "c": 3}']::jsonb[]) b

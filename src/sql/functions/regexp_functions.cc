@@ -1,0 +1,175 @@
+#include "common/error.h"
+#include "runtime/task.h"
+#include "sql/functions/builtins.h"
+#include "sql/functions/regular_expression.h"
+#include "types/text.h"
+
+// Functions whose first two arguments are a text and a regular expression.
+namespace walshift::sql {
+namespace {
+
+using namespace types;
+using Match = std::vector<std::string_view>;
+
+RegularExpression compile_argument(const FunctionCall& call, std::string_view flags,
+                                   bool allows_global = false) {
+  bool ignores_case = false;
+  for (const char flag : flags) {
+    if (flag == 'i' || flag == 'c') {
+      ignores_case = flag == 'i';
+    } else if (std::string_view("bemnpqstwx").find(flag) != std::string_view::npos) {
+      throw_unsupported(fmt::format("regular expression option \"{}\"", flag));
+    } else if (flag != 'g' || !allows_global) {
+      throw Error(sql_state::kInvalidParameterValue,
+                  "invalid regular expression options for this function: \"{}\"", flags);
+    }
+  }
+  return RegularExpression::compile_pattern(call[1].get_text(), ignores_case);
+}
+
+bool has_global_flag(const Value& flags) { return std::ranges::count(flags.get_text(), 'g') > 0; }
+
+void visit_matches(const RegularExpression& expression, std::string_view text, bool is_global,
+                   bool needs_groups, const std::function<void(const Match&)>& visit) {
+  for (size_t offset = 0; offset <= text.size();) {
+    runtime::yield_if_due();
+    const Match match = expression.find_match(text, offset, needs_groups);
+    if (match.empty()) {
+      return;
+    }
+    visit(match);
+    if (!is_global) {
+      return;
+    }
+    offset = match[0].end() - text.begin();
+    if (match[0].empty()) {
+      offset += std::max<size_t>(get_character_prefix(text.substr(offset), 1).size(), 1);
+    }
+  }
+}
+
+// Returns the groups of `match`, or the whole match if the pattern has none.
+Value make_group_array(const Match& match) {
+  Row groups;
+  std::transform(match.begin() + (match.size() > 1 ? 1 : 0), match.end(),
+                 std::back_inserter(groups), Value::from_text);
+  return Value::from_array(std::move(groups));
+}
+
+RowGenerator generate_matches(const FunctionCall& call) {
+  std::vector<Row> rows;
+  visit_matches(compile_argument(call, call[2].get_text(), true), call[0].get_text(),
+                has_global_flag(call[2]), true, [&](const Match& match) {
+                  check_value_size(rows.size() * (sizeof(Row) + match.size() * sizeof(Value)));
+                  rows.push_back({make_group_array(match)});
+                });
+  return make_row_generator(std::move(rows));
+}
+
+bool is_group_number(char character) { return character >= '1' && character <= '9'; }
+
+bool has_group_reference(std::string_view replacement) {
+  for (Scanner scanner(replacement); !scanner.is_at_end(); scanner.read_character()) {
+    if (scanner.consume('\\') && is_group_number(scanner.peek_character())) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void append_replacement(std::string& output, std::string_view replacement, const Match& match) {
+  for (Scanner scanner(replacement); !scanner.is_at_end(); check_value_size(output.size())) {
+    if (!scanner.consume('\\')) {
+      output += scanner.read_character();
+    } else if (scanner.consume('&')) {
+      output += match[0];
+    } else if (is_group_number(scanner.peek_character())) {
+      const size_t index = scanner.read_character() - '0';
+      output += index < match.size() ? match[index] : "";
+    } else {
+      scanner.consume('\\');
+      output += '\\';
+    }
+  }
+}
+
+Value replace_matches(const FunctionCall& call) {
+  const std::string_view text = call[0].get_text();
+  std::string output;
+  auto position = text.begin();
+  visit_matches(compile_argument(call, call[3].get_text(), true), text, has_global_flag(call[3]),
+                has_group_reference(call[2].get_text()), [&](const Match& match) {
+                  output.append(std::exchange(position, match[0].end()), match[0].begin());
+                  append_replacement(output, call[2].get_text(), match);
+                });
+  return Value::from_text(output.append(position, text.end()));
+}
+
+Row split_at_matches(const FunctionCall& call) {
+  const std::string_view text = call[0].get_text();
+  Row parts;
+  auto position = text.begin();
+  visit_matches(
+      compile_argument(call, call[2].get_text()), text, true, false, [&](const Match& match) {
+        // An empty match does not split at either end of `text` or directly after another match.
+        if (match[0].begin() < text.end() && match[0].end() > position) {
+          check_value_size(parts.size() * sizeof(Value));
+          parts.push_back(
+              Value::from_text({std::exchange(position, match[0].end()), match[0].begin()}));
+        }
+      });
+  parts.push_back(Value::from_text({position, text.end()}));
+  return parts;
+}
+
+RowGenerator generate_parts(const FunctionCall& call) {
+  std::vector<Row> rows;
+  for (const Value& part : split_at_matches(call)) {
+    rows.push_back({part});
+  }
+  return make_row_generator(std::move(rows));
+}
+
+}  // namespace
+
+void add_regexp_functions(FunctionRegistry& registry) {
+  const FunctionParameter flags(kText, "flags", Value::from_text(""));
+  registry.add_scalar("regexp_replace", {kText, kText, kText, flags}, kText, replace_matches);
+  registry.add_scalar("regexp_like", {kText, kText, flags}, kBool, [](const FunctionCall& call) {
+    return Value::from_bool(
+        compile_argument(call, call[2].get_text()).has_match(call[0].get_text()));
+  });
+  registry.add_scalar("regexp_count", {kText, kText}, kInt4, [](const FunctionCall& call) {
+    int64_t match_count = 0;
+    visit_matches(compile_argument(call, ""), call[0].get_text(), true, false,
+                  [&](const Match&) { ++match_count; });
+    return Value::from_integer(match_count);
+  });
+  registry.add_scalar(
+      "regexp_match", {kText, kText, flags}, kTextArray, [](const FunctionCall& call) {
+        const Match match =
+            compile_argument(call, call[2].get_text()).find_match(call[0].get_text(), 0, true);
+        return match.empty() ? Value() : make_group_array(match);
+      });
+  registry.add_scalar("substring", {kText, kText}, kText, [](const FunctionCall& call) {
+    const Match match = compile_argument(call, "").find_match(call[0].get_text(), 0, true);
+    return match.empty() ? Value() : Value::from_text(match[match.size() > 1 ? 1 : 0]);
+  });
+  // Without this overload, the pattern and escape character would be read as positions.
+  registry.add_scalar("substring", {kText, kText, kText}, kText, [](const FunctionCall&) -> Value {
+    throw_unsupported("substring with a SIMILAR pattern");
+  });
+  registry.add_scalar(
+      "regexp_split_to_array", {kText, kText, flags}, kTextArray,
+      [](const FunctionCall& call) { return Value::from_array(split_at_matches(call)); });
+  registry.add_function({.name = "regexp_split_to_table",
+                         .parameters = {kText, kText, flags},
+                         .result_type = kText,
+                         .generate = generate_parts});
+  registry.add_function({.name = "regexp_matches",
+                         .parameters = {kText, kText, flags},
+                         .result_type = kTextArray,
+                         .generate = generate_matches});
+}
+
+}  // namespace walshift::sql
