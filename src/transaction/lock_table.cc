@@ -91,18 +91,27 @@ struct LockEntry {
     end_wait(*request.owner);
   }
 
-  // Grants each request that conflicts with no holder and no earlier waiter.
+  void add_waiter(LockRequest& request, bool is_first) {
+    waiting_mask = (waiting.empty() ? 0 : waiting_mask) | get_mode_bit(request);
+    waiting.insert(is_first ? waiting.begin() : waiting.end(), &request);
+  }
+
+  // Grants each request that conflicts with no holder and no earlier waiter. It stops when all
+  // remaining modes are blocked, because nearly every session can be waiting for one row.
   void grant_waiters(WakeupList& wakeups) {
-    unsigned waiting_mask = 0;
-    std::erase_if(waiting, [&](LockRequest* request) {
-      if ((waiting_mask & get_conflict_mask(*request)) != 0 || is_blocked_by_holder(*request)) {
-        waiting_mask |= get_mode_bit(*request);
-        return false;
+    unsigned blocked_mask = 0;
+    for (auto next = waiting.begin();
+         next != waiting.end() && (waiting_mask & ~blocked_mask) != 0;) {
+      LockRequest& request = **next;
+      if ((blocked_mask & get_mode_bit(request)) != 0 || is_blocked_by_holder(request)) {
+        blocked_mask |= get_conflict_mask(request);
+        ++next;
+      } else {
+        next = waiting.erase(next);
+        wakeups.add_task(std::exchange(*request.owner, {}).waiting_task);
+        add_holder(request);
       }
-      wakeups.add_task(end_wait(*request->owner));
-      add_holder(*request);
-      return true;
-    });
+    }
   }
 
   PendingVersion copy_pending_version(std::string* buffer) const {
@@ -122,6 +131,7 @@ struct LockEntry {
   std::array<uint32_t, kModeCount> granted_counts{};
   absl::InlinedVector<LockRequest*, 2> granted;
   std::vector<LockRequest*> waiting;
+  unsigned waiting_mask = 0;  // A superset of the modes in `waiting`.
   PendingVersion pending_version;
   const LockRequest* pending_writer = nullptr;
 };
@@ -218,7 +228,7 @@ LockTable::AcquireResult LockTable::acquire_lock(std::string_view key, LockReque
   if (options.is_waiting != nullptr) {
     options.is_waiting->store(true, std::memory_order_relaxed);
   }
-  entry.waiting.insert(is_upgrade ? entry.waiting.begin() : entry.waiting.end(), &request);
+  entry.add_waiter(request, is_upgrade);
   guard.unlock();
   try {
     wait_for_grant(request, options.deadline);
