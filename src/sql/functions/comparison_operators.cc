@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "sql/functions/builtins.h"
 #include "types/compare.h"
 
@@ -53,6 +55,17 @@ void add_comparison_operators(FunctionRegistry& registry) {
   add_comparison<std::less_equal<>>(registry, "<=");
   add_comparison<std::greater<>>(registry, ">");
   add_comparison<std::greater_equal<>>(registry, ">=");
+  for (const bool counts_nulls : {false, true}) {
+    registry.add_function({.name = counts_nulls ? "num_nulls" : "num_nonnulls",
+                           .parameters = {kAny},
+                           .result_type = kInt4,
+                           .is_strict = false,
+                           .is_variadic = true,
+                           .evaluate = [=](const FunctionCall& call) {
+                             return Value::from_integer(
+                                 std::ranges::count(call.arguments, counts_nulls, &Value::is_null));
+                           }});
+  }
 }
 
 }  // namespace walshift::sql

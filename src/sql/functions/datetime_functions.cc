@@ -213,6 +213,9 @@ Value extract_field(const FunctionCall& call) {
   if (name == "isoyear") {
     return make_numeric(extract_calendar_field(get_week_start(day) + 3, TimeUnit::kYear));
   }
+  if (type == kTimestamptz && name == "timezone") {
+    return make_numeric((local_time - time) / kMicrosecondsPerSecond);
+  }
   if (name == "doy") {
     return make_numeric(absl::GetYearDay(day));
   }
@@ -341,6 +344,58 @@ Value combine_date_and_time(const FunctionCall& call) {
       midnight, {.microseconds = call[1 - kDateIndex].get_integer()}, TimeZone()));
 }
 
+Value justify_hours(const FunctionCall& call) {
+  const Interval interval = Interval::from_value(call[0]);
+  const __int128 total = __int128{interval.days} * kMicrosecondsPerDay + interval.microseconds;
+  return make_interval(interval.months, static_cast<int64_t>(total / kMicrosecondsPerDay),
+                       total % kMicrosecondsPerDay)
+      .to_value();
+}
+
+Value justify_days(const FunctionCall& call) {
+  const Interval interval = Interval::from_value(call[0]);
+  const int64_t days = interval.months * kDaysPerMonth + interval.days;
+  return make_interval(days / kDaysPerMonth, days % kDaysPerMonth, interval.microseconds)
+      .to_value();
+}
+
+Value justify_interval(const FunctionCall& call) {
+  const __int128 total = Interval::from_value(call[0]).get_total_microseconds();
+  const auto days = static_cast<int64_t>(total / kMicrosecondsPerDay);
+  return make_interval(days / kDaysPerMonth, days % kDaysPerMonth, total % kMicrosecondsPerDay)
+      .to_value();
+}
+
+// Returns the start and end of a period. If only one bound is NULL, that is the end.
+std::pair<Value, Value> sort_bounds(const Value& first, const Value& second) {
+  const bool is_reversed =
+      first.is_null() || (!second.is_null() && first.get_integer() > second.get_integer());
+  return is_reversed ? std::pair(second, first) : std::pair(first, second);
+}
+
+Value test_overlap(const FunctionCall& call) {
+  const auto [left_start, left_end] = sort_bounds(call[0], call[1]);
+  const auto [right_start, right_end] = sort_bounds(call[2], call[3]);
+  if (left_start.is_null() || right_start.is_null()) {
+    return {};
+  }
+  if (left_start == right_start) {
+    return left_end.is_null() || right_end.is_null() ? Value() : Value::from_bool(true);
+  }
+  const Value& end = left_start.get_integer() < right_start.get_integer() ? left_end : right_end;
+  const int64_t later_start = std::max(left_start.get_integer(), right_start.get_integer());
+  if (!end.is_null() && later_start < end.get_integer()) {
+    return Value::from_bool(true);
+  }
+  return left_end.is_null() || right_end.is_null() ? Value() : Value::from_bool(false);
+}
+
+Value test_finiteness(const FunctionCall& call) {
+  const int64_t value = call[0].get_integer();
+  return Value::from_bool(call.argument_types[0].oid == kDate ? is_finite_date(value)
+                                                              : is_finite_timestamp(value));
+}
+
 }  // namespace
 
 TimeZone get_zone(const FunctionCall& call, Oid type) {
@@ -383,6 +438,19 @@ void add_datetime_functions(FunctionRegistry& registry) {
   registry.add_scalar("date_trunc", {kText, kTimestamptz, kText}, kTimestamptz, truncate_timestamp);
   registry.add_scalar("+", {kDate, kTime}, kTimestamp, combine_date_and_time<0>);
   registry.add_scalar("+", {kTime, kDate}, kTimestamp, combine_date_and_time<1>);
+  registry.add_scalar("justify_hours", {kInterval}, kInterval, justify_hours);
+  registry.add_scalar("justify_days", {kInterval}, kInterval, justify_days);
+  registry.add_scalar("justify_interval", {kInterval}, kInterval, justify_interval);
+  for (const Oid type : {kDate, kTimestamp, kTimestamptz}) {
+    registry.add_scalar("isfinite", {type}, kBool, test_finiteness);
+  }
+  for (const Oid type : {kTime, kTimestamp, kTimestamptz}) {
+    registry.add_function({.name = "overlaps",
+                           .parameters = {type, type, type, type},
+                           .result_type = kBool,
+                           .is_strict = false,
+                           .evaluate = test_overlap});
+  }
 }
 
 }  // namespace walshift::sql

@@ -210,7 +210,7 @@ Value delete_member(const FunctionCall& call) {
   return Value::from_text(format_json_container(kind, members));
 }
 
-enum class PathOperation { kReplace, kReplaceOrCreate, kDelete };
+enum class PathOperation { kReplace, kReplaceOrCreate, kInsertBefore, kInsertAfter, kDelete };
 
 std::string modify_path(std::string_view json, std::span<const Value> path,
                         std::string_view replacement, PathOperation operation) {
@@ -228,15 +228,24 @@ std::string modify_path(std::string_view json, std::span<const Value> path,
     throw Error(sql_state::kInvalidTextRepresentation, "path element is not an integer: \"{}\"",
                 path[0].get_text());
   }
+  const bool is_insertion =
+      operation == PathOperation::kInsertBefore || operation == PathOperation::kInsertAfter;
   std::string child;
   if (is_valid_index(index, members) && path.size() == 1 && operation == PathOperation::kDelete) {
     members.erase(members.begin() + *index);
+  } else if (is_valid_index(index, members) && path.size() == 1 && is_insertion) {
+    if (kind == JsonKind::kObject) {
+      throw Error(sql_state::kInvalidParameterValue, "cannot replace existing key \"{}\"",
+                  path[0].get_text());
+    }
+    members.insert(members.begin() + *index + (operation == PathOperation::kInsertAfter ? 1 : 0),
+                   {"", replacement});
   } else if (is_valid_index(index, members)) {
     child = path.size() == 1
                 ? replacement
                 : modify_path(members[*index].json, path.subspan(1), replacement, operation);
     members[*index].json = child;
-  } else if (path.size() == 1 && operation == PathOperation::kReplaceOrCreate) {
+  } else if (path.size() == 1 && (is_insertion || operation == PathOperation::kReplaceOrCreate)) {
     members.insert(index < 0 ? members.begin() : members.end(),
                    {std::string(path[0].get_text()), replacement});
   }
@@ -320,6 +329,19 @@ void add_accessors(FunctionRegistry& registry, Oid type) {
   });
 }
 
+void add_key_tests(FunctionRegistry& registry, const char* one_key_name, const char* any_key_name,
+                   const char* all_keys_name) {
+  registry.add_scalar(one_key_name, {kJsonb, kText}, kBool, [](const FunctionCall& call) {
+    return test_keys(call[0], call.arguments.subspan(1), true);
+  });
+  for (const bool requires_all : {false, true}) {
+    registry.add_scalar(requires_all ? all_keys_name : any_key_name, {kJsonb, kTextArray}, kBool,
+                        [=](const FunctionCall& call) {
+                          return test_keys(call[0], call[1].get_array().elements, requires_all);
+                        });
+  }
+}
+
 }  // namespace
 
 void add_json_functions(FunctionRegistry& registry) {
@@ -329,15 +351,9 @@ void add_json_functions(FunctionRegistry& registry) {
                       [](const FunctionCall& call) { return test_containment(call[0], call[1]); });
   registry.add_scalar("<@", {kJsonb, kJsonb}, kBool,
                       [](const FunctionCall& call) { return test_containment(call[1], call[0]); });
-  registry.add_scalar("?", {kJsonb, kText}, kBool, [](const FunctionCall& call) {
-    return test_keys(call[0], call.arguments.subspan(1), true);
-  });
-  for (const bool requires_all : {false, true}) {
-    registry.add_scalar(requires_all ? "?&" : "?|", {kJsonb, kTextArray}, kBool,
-                        [=](const FunctionCall& call) {
-                          return test_keys(call[0], call[1].get_array().elements, requires_all);
-                        });
-  }
+  add_key_tests(registry, "?", "?|", "?&");
+  // JDBC applications call these, because ? is their parameter placeholder.
+  add_key_tests(registry, "jsonb_exists", "jsonb_exists_any", "jsonb_exists_all");
   registry.add_scalar("||", {kJsonb, kJsonb}, kJsonb, concatenate_values);
   registry.add_scalar("-", {kJsonb, kText}, kJsonb, delete_member);
   registry.add_scalar("-", {kJsonb, kTextArray}, kJsonb, delete_member);
@@ -360,6 +376,13 @@ void add_json_functions(FunctionRegistry& registry) {
     append_indented_json(text, call[0].get_text(), "\n");
     return Value::from_text(text);
   });
+  registry.add_scalar(
+      "jsonb_insert",
+      {kJsonb, kTextArray, kJsonb, {kBool, "insert_after", Value::from_bool(false)}}, kJsonb,
+      [](const FunctionCall& call) {
+        return apply_path_operation(
+            call, call[3].get_bool() ? PathOperation::kInsertAfter : PathOperation::kInsertBefore);
+      });
 }
 
 }  // namespace walshift::sql

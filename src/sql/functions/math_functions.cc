@@ -201,15 +201,40 @@ void add_power_functions(FunctionRegistry& registry) {
   });
 }
 
+Value compute_integer_quotient(const Value& dividend, const Value& divisor) {
+  const bool are_finite = is_finite_numeric(dividend) && is_finite_numeric(divisor);
+  // Without the remainder the division is exact, so it cannot round up to the next integer.
+  const Value multiple =
+      are_finite ? subtract_numerics(dividend, compute_numeric_remainder(dividend, divisor))
+                 : dividend;
+  return round_numeric(divide_numerics(multiple, divisor), 0);
+}
+
+Value trim_scale(const FunctionCall& call) {
+  const size_t scale = split_numeric(call[0]).fraction_digits.find_last_not_of('0') + 1;
+  return round_numeric(call[0], static_cast<int64_t>(scale));
+}
+
 void add_numeric_functions(FunctionRegistry& registry) {
   const std::pair<const char*, Value (*)(const Value&, const Value&)> operations[] = {
-      {"+", add_numerics},    {"-", subtract_numerics},         {"*", multiply_numerics},
-      {"/", divide_numerics}, {"%", compute_numeric_remainder}, {"mod", compute_numeric_remainder}};
+      {"+", add_numerics},
+      {"-", subtract_numerics},
+      {"*", multiply_numerics},
+      {"/", divide_numerics},
+      {"%", compute_numeric_remainder},
+      {"mod", compute_numeric_remainder},
+      {"div", compute_integer_quotient}};
   for (const auto& [name, operation] : operations) {
     registry.add_scalar(
         name, {kNumeric, kNumeric}, kNumeric,
         [operation](const FunctionCall& call) { return operation(call[0], call[1]); });
   }
+  registry.add_scalar("trim_scale", {kNumeric}, kNumeric, trim_scale);
+  registry.add_scalar("scale", {kNumeric}, kInt4, [](const FunctionCall& call) {
+    return is_finite_numeric(call[0])
+               ? Value::from_integer(std::ssize(split_numeric(call[0]).fraction_digits))
+               : Value();
+  });
   registry.add_scalar("+", {kNumeric}, kNumeric, return_argument);
   registry.add_scalar("-", {kNumeric}, kNumeric,
                       [](const FunctionCall& call) { return negate_numeric(call[0]); });

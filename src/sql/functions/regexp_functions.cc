@@ -155,6 +155,10 @@ void add_regexp_functions(FunctionRegistry& registry) {
     const Match match = compile_argument(call, "").find_match(call[0].get_text(), 0, true);
     return match.empty() ? Value() : Value::from_text(match[match.size() > 1 ? 1 : 0]);
   });
+  registry.add_scalar("regexp_substr", {kText, kText}, kText, [](const FunctionCall& call) {
+    const Match match = compile_argument(call, "").find_match(call[0].get_text(), 0, false);
+    return match.empty() ? Value() : Value::from_text(match[0]);
+  });
   // Without this overload, the pattern and escape character would be read as positions.
   registry.add_scalar("substring", {kText, kText, kText}, kText, [](const FunctionCall&) -> Value {
     throw_unsupported("substring with a SIMILAR pattern");

@@ -350,6 +350,12 @@ void add_string_functions(FunctionRegistry& registry) {
   registry.add_scalar("overlay", {kText, kText, kInt4, kInt4}, kText, overlay_text);
   registry.add_scalar("chr", {kInt4}, kText, encode_code_point);
   registry.add_scalar("ascii", {kText}, kInt4, decode_code_point);
+  for (const Oid type : {kInt4, kInt8}) {
+    registry.add_scalar("to_hex", {type}, kText, [type](const FunctionCall& call) {
+      const uint64_t mask = type == kInt4 ? UINT32_MAX : UINT64_MAX;
+      return Value::from_text(fmt::format("{:x}", call[0].get_integer() & mask));
+    });
+  }
   registry.add_scalar("repeat", {kText, kInt4}, kText, [](const FunctionCall& call) {
     return Value::from_text(repeat_text(call[0].get_text(), call[1].get_integer()));
   });

@@ -19,3 +19,4 @@ SELECT make_date(0, 1, 1)
 SELECT make_time(24, 0, 1)
 SELECT make_timestamp(300000, 1, 1, 0, 0, 0)
 SELECT date_bin('0', now(), now())
+SELECT t, extract(timezone FROM t) FROM times

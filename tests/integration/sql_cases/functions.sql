@@ -27,3 +27,8 @@ SELECT format('%2$s %1$s %s|%5s|%1$-5I|%3$6L|%1$1s%%', 'éa', 2, NULL)
 SELECT format('%0$s', 1)
 SELECT format('%2$s', 1)
 SELECT array_remove(ARRAY[1, 2, NULL, 2], 2), array_remove(ARRAY['a', NULL], NULL), array_remove('[0:1]={1,2}'::int[], 1), array_remove('[0:0]={1}'::int[], 1) = '{}', array_remove(NULL::int[], 1), array_replace(ARRAY[1, NULL], NULL, 2.5)
+SELECT n, d, div(n, d), scale(n), trim_scale(n) FROM unnest('{0.00,100,-9.500,2.99999999999999999999,NaN,Infinity}'::numeric[]) n, unnest('{3,-0.7,Infinity}'::numeric[]) d
+SELECT div(1, 0)
+SELECT num_nulls(1, NULL, 'a'), num_nonnulls(1, NULL, 'a'), num_nulls(VARIADIC ARRAY[1, NULL]), to_hex(255), to_hex(-1), to_hex(-1::int8), regexp_substr('abc', '(b|bc)'), regexp_substr('a', 'b')
+SELECT i, justify_hours(i), justify_days(i), justify_interval(i) FROM (SELECT make_interval(months => m, days => d, hours => h) AS i FROM generate_series(-1, 1) m, unnest(ARRAY[-65, -30, -1, 0, 1, 35]) d, unnest(ARRAY[-800, -24, -1, 0, 1, 30]) h) s
+WITH v (t) AS (VALUES (date '2024-01-01'), ('2024-01-02'), ('2024-01-03'), ('infinity'), (NULL)) SELECT *, (a.t, b.t) OVERLAPS (c.t, d.t), isfinite(a.t), isfinite(a.t::timestamp) FROM v a, v b, v c, v d

@@ -72,3 +72,6 @@ SELECT ARRAY[j] @> ARRAY[j] FROM documents
 SELECT array_position(ARRAY[j], j) FROM documents
 SELECT b, jsonb_strip_nulls(b), jsonb_pretty(b) FROM unnest(ARRAY['null', '"a"', '[]', '{"a": [null, {"b": null}, [], 1], "c": null, "d\n": {"e": 1}}']::jsonb[]) b
 SELECT b, b - ARRAY['a', NULL, '0'], b #- '{0}', b #- '{0,-1}', b #- '{}', b #- '{9,1}' FROM unnest(ARRAY['[]', '["a", 0, "0"]', '[[1, 2]]', '{"a": 1, "0": [1, 2], "c": 3}']::jsonb[]) b
+SELECT b, p, jsonb_insert(b, p::text[], '7'), jsonb_insert(b, p::text[], '7', true) FROM unnest(ARRAY['[]', '[[1, 2], 3]', '{"a": 1}']::jsonb[]) b, unnest(ARRAY['{0}', '{-1}', '{9}', '{-9}', '{0,1}', '{}']) p
+SELECT jsonb_insert('{"a": 1}', '{a}', '2')
+SELECT id, jsonb_exists(b, 'a'), jsonb_exists_any(b, '{a,c}'), jsonb_exists_all(b, '{a,c}') FROM documents
