@@ -283,6 +283,23 @@ Expression bind_subscript(Expression array, const Node& indices, Scope& scope) {
       std::move(array), bind_index(indices["lidx"], INT32_MIN), std::move(upper));
 }
 
+// A subscript is a path step: it selects a key of an object or an index of an array.
+Expression bind_jsonb_subscript(Expression document, const Node& indices, Scope& scope) {
+  if (indices["is_slice"].get_boolean()) {
+    throw Error(sql_state::kDatatypeMismatch, "jsonb subscript does not support slices");
+  }
+  Expression step = bind_typed_expression(indices["uidx"], scope);
+  if (!types::is_string_type(step.type.oid) &&
+      !types::can_cast(step.type.oid, types::kInt4, types::CastContext::kImplicit)) {
+    throw Error(sql_state::kDatatypeMismatch, "subscript type {} is not supported",
+                format_type(step.type));
+  }
+  coerce_expression(step, types::kText, scope, types::CastContext::kExplicit);
+  const ResolvedFunction resolved = scope.state.environment.functions.resolve_function(
+      "jsonb_extract_path", std::array{document.type, step.type});
+  return make_call(resolved, make_list(std::move(document), std::move(step)), scope);
+}
+
 // Leaves a final `.*` to bind_columns.
 Expression bind_indirection(const Node& node, Scope& scope) {
   Expression result = bind_expression(node["arg"], scope);
@@ -291,6 +308,10 @@ Expression bind_indirection(const Node& node, Scope& scope) {
     if (step.has_type("A_Indices")) {
       if (follows_subscript) {
         throw_unsupported("a multidimensional array subscript");
+      }
+      if (result.type.oid == types::kJsonb) {
+        result = bind_jsonb_subscript(std::move(result), step, scope);
+        continue;
       }
       result = bind_subscript(std::move(result), step, scope);
     } else if (step.has_type("String")) {

@@ -75,3 +75,7 @@ SELECT b, b - ARRAY['a', NULL, '0'], b #- '{0}', b #- '{0,-1}', b #- '{}', b #- 
 SELECT b, p, jsonb_insert(b, p::text[], '7'), jsonb_insert(b, p::text[], '7', true) FROM unnest(ARRAY['[]', '[[1, 2], 3]', '{"a": 1}']::jsonb[]) b, unnest(ARRAY['{0}', '{-1}', '{9}', '{-9}', '{0,1}', '{}']) p
 SELECT jsonb_insert('{"a": 1}', '{a}', '2')
 SELECT id, jsonb_exists(b, 'a'), jsonb_exists_any(b, '{a,c}'), jsonb_exists_all(b, '{a,c}') FROM documents
+SELECT id, b['a'], b[0], b[-1], b['1'], b['a']['b'][1], b[NULL], (ARRAY[b])[1] FROM documents
+SELECT b[$1] FROM documents
+SELECT b[1:2] FROM documents
+SELECT b[1::int8] FROM documents
