@@ -1,32 +1,17 @@
 #include "protocol/scram.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <openssl/evp.h>
-#include <openssl/sha.h>
 
 #include <algorithm>
 #include <functional>
 
-#include "common/check.h"
 #include "common/crypto.h"
 #include "common/error.h"
 
 namespace walshift::protocol {
 namespace {
 
-constexpr size_t kKeySize = SHA256_DIGEST_LENGTH;
 constexpr size_t kNonceSize = 18;
-
-const unsigned char* get_unsigned_data(std::string_view bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes.data());
-}
-
-std::string compute_sha256(std::string_view bytes) {
-  std::string digest(kKeySize, '\0');
-  SHA256(get_unsigned_data(bytes), bytes.size(), reinterpret_cast<unsigned char*>(digest.data()));
-  return digest;
-}
 
 [[noreturn]] void throw_malformed(std::string_view cause) {
   throw Error(sql_state::kProtocolViolation, "malformed SCRAM message: {}", cause);
@@ -44,23 +29,6 @@ std::string consume_attribute(std::string_view& message, char name) {
 }
 
 }  // namespace
-
-ScramVerifier make_scram_verifier(std::string_view password, std::string salt,
-                                  int iteration_count) {
-  if (!std::ranges::all_of(password, absl::ascii_isprint)) {
-    throw Error(sql_state::kInvalidParameterValue,
-                "password must consist of printable ASCII characters");
-  }
-  std::string salted_password(kKeySize, '\0');
-  WALSHIFT_CHECK(PKCS5_PBKDF2_HMAC(password.data(), static_cast<int>(password.size()),
-                                   get_unsigned_data(salt), static_cast<int>(salt.size()),
-                                   iteration_count, EVP_sha256(), kKeySize,
-                                   reinterpret_cast<unsigned char*>(salted_password.data())) == 1);
-  return {.salt = std::move(salt),
-          .iteration_count = iteration_count,
-          .stored_key = compute_sha256(compute_hmac_sha256(salted_password, "Client Key")),
-          .server_key = compute_hmac_sha256(salted_password, "Server Key")};
-}
 
 std::string ScramExchange::answer_first_message(std::string_view message) {
   // "y" means that the client supports channel binding and that the server did not offer it.
@@ -84,7 +52,7 @@ std::optional<std::string> ScramExchange::answer_final_message(std::string_view 
   std::string proof;
   if (proof_offset == std::string_view::npos ||
       !absl::Base64Unescape(std::string(message.substr(proof_offset + 3)), &proof) ||
-      proof.size() != kKeySize) {
+      proof.size() != kScramKeySize) {
     throw_malformed("missing or invalid proof");
   }
   transcript_ += message.substr(0, proof_offset);
@@ -97,7 +65,7 @@ std::optional<std::string> ScramExchange::answer_final_message(std::string_view 
 
   std::string client_key = compute_hmac_sha256(verifier_.stored_key, transcript_);
   std::ranges::transform(client_key, proof, client_key.begin(), std::bit_xor<char>());
-  if (!are_secrets_equal(compute_sha256(client_key), verifier_.stored_key)) {
+  if (!verifier_.matches_client_key(client_key)) {
     return std::nullopt;
   }
   return "v=" + absl::Base64Escape(compute_hmac_sha256(verifier_.server_key, transcript_));

@@ -4,21 +4,12 @@
 #include <string>
 #include <string_view>
 
+#include "common/scram_verifier.h"
+
 // The server's side of SCRAM-SHA-256 (RFC 5802, RFC 7677), without channel binding.
 namespace walshift::protocol {
 
 inline constexpr std::string_view kScramMechanism = "SCRAM-SHA-256";
-
-struct ScramVerifier {
-  std::string salt;
-  int iteration_count = 0;
-  std::string stored_key;
-  std::string server_key;
-};
-
-// Throws 22023 unless `password` is printable ASCII, which SASLprep leaves unchanged.
-ScramVerifier make_scram_verifier(std::string_view password, std::string salt,
-                                  int iteration_count = 4096);
 
 // One authentication attempt. A malformed message throws 08P01. `verifier` must outlive it.
 class ScramExchange {

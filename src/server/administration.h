@@ -13,4 +13,7 @@ void register_administration_functions(sql::FunctionRegistry& functions);
 // Adds pg_settings, pg_stat_activity and pg_stat_replication.
 void register_statistics_views(sql::VirtualTableRegistry& tables);
 
+// Adds the privilege checks to the functions that need them. Call it after all are registered.
+void restrict_privileged_functions(sql::FunctionRegistry& functions);
+
 }  // namespace walshift::server

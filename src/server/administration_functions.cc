@@ -5,7 +5,9 @@
 #include "node/node.h"
 #include "server/administration.h"
 #include "server/session.h"
+#include "sql/access/privileges.h"
 #include "sql/functions/registry.h"
+#include "transaction/transaction.h"
 
 namespace walshift::server {
 namespace {
@@ -118,8 +120,17 @@ Value promote_node(const FunctionCall& call, BackgroundPromotion& background_pro
 template <void (*kSendSignal)(const SessionStatus&)>
 Value signal_session(const FunctionCall& call) {
   const auto process_id = static_cast<int32_t>(call[0].get_integer());
+  const catalog::Catalog& catalog = *call.session.get_transaction().get_catalog();
+  const sql::Authorizer authorizer(call.session);
+  const auto send_signal = [&](const SessionStatus& status) {
+    if (!authorizer.has_privileges_of(status.user_oid) ||
+        sql::Authorizer(catalog, status.user_oid).is_superuser()) {
+      authorizer.check_superuser(fmt::format("signal a session of role \"{}\"", status.user_name));
+    }
+    kSendSignal(status);
+  };
   const bool exists =
-      get_session(call.session).get_server().sessions.visit_session(process_id, kSendSignal);
+      get_session(call.session).get_server().sessions.visit_session(process_id, send_signal);
   if (!exists) {
     call.session.send_notice(
         sql::NoticeSeverity::kWarning,
@@ -177,6 +188,12 @@ void register_administration_functions(sql::FunctionRegistry& functions) {
                        signal_session<cancel_statement>, kVolatile);
   functions.add_scalar("pg_terminate_backend", {{types::kInt4, "pid"}}, types::kBool,
                        signal_session<terminate_session>, kVolatile);
+  functions.add_scalar(
+      "session_user", {}, types::kName,
+      [](const FunctionCall& call) {
+        return Value::from_text(get_session(call.session).get_status().user_name);
+      },
+      sql::Volatility::kStable);
   functions.add_scalar("pg_reload_conf", {}, types::kBool, reload_configuration, kVolatile);
   functions.add_scalar("pg_export_snapshot", {}, types::kText, export_snapshot, kVolatile);
   // Connection pools call this to reset a session. No function takes an advisory lock.

@@ -10,11 +10,12 @@
 #include "protocol/handshake.h"
 #include "server/query_processor.h"
 #include "server/session.h"
+#include "sql/access/privileges.h"
+#include "sql/system/system_catalog.h"
 
 namespace walshift::server {
 namespace {
 
-constexpr std::string_view kSuperuserName = "postgres";
 constexpr std::string_view kDatabaseName = "postgres";
 
 // Splits at white space. A backslash makes the next character literal.
@@ -101,20 +102,54 @@ SessionOptions parse_session_options(const protocol::StartupRequest& request,
   return options;
 }
 
-void authenticate_user(const ServerContext& server, protocol::Connection& connection,
-                       const protocol::StartupRequest& request, TimePoint deadline) {
+std::optional<ScramVerifier> find_verifier(const ServerContext& server, const catalog::Role* role) {
+  if (role == nullptr) {
+    return std::nullopt;
+  }
+  return role->oid == sql::kInitialRoleOid ? server.superuser_verifier
+                                           : parse_scram_verifier(role->password_verifier);
+}
+
+// A salt that is stable for each name hides whether the user exists.
+ScramVerifier make_mock_verifier(std::string_view user_name) {
+  static const std::string key = generate_random_bytes(kScramKeySize);
+  return {compute_hmac_sha256(key, user_name).substr(0, kScramSaltSize), kScramIterationCount,
+          generate_random_bytes(kScramKeySize), generate_random_bytes(kScramKeySize)};
+}
+
+// Returns the user's OID.
+Oid authenticate_user(const ServerContext& server, protocol::Connection& connection,
+                      const protocol::StartupRequest& request, TimePoint deadline) {
   const auto user = request.parameters.find("user");
   if (user == request.parameters.end()) {
     throw Error(sql_state::kInvalidAuthorizationSpecification,
                 "no user name specified in startup packet");
   }
-  if (!authenticate_client(connection, server.superuser_verifier, user->second == kSuperuserName,
-                           deadline)) {
+  const catalog::CatalogPtr catalog = server.node.get_database().get_catalog();
+  const catalog::Role* role = sql::find_role(*catalog, user->second);
+  const std::optional<ScramVerifier> verifier = find_verifier(server, role);
+  if (!authenticate_client(connection, verifier ? *verifier : make_mock_verifier(user->second),
+                           verifier.has_value(), deadline) ||
+      role == nullptr) {
     Error error(sql_state::kInvalidPassword, "password authentication failed for user \"{}\"",
                 user->second);
     log_warning("{}: {}", format_address(connection.get_socket().get_peer_address()), error.what());
     throw error;
   }
+  return role->oid;
+}
+
+void authorize_connection(const catalog::Catalog& catalog, const SessionOptions& options) {
+  const catalog::Role* role = sql::find_role(catalog, options.user_oid);
+  if (role == nullptr || !role->can_login) {
+    throw Error(sql_state::kInvalidAuthorizationSpecification,
+                "role \"{}\" is not permitted to log in", options.user_name);
+  }
+  const sql::Authorizer authorizer(catalog, role->oid);
+  if (options.is_replication) {
+    authorizer.check_replication("start WAL sender");
+  }
+  authorizer.check_privilege(sql::kDatabaseOid, sql::privilege::kConnect);
 }
 
 void serve_connection(const ServerContext& server, protocol::Connection& connection) {
@@ -139,8 +174,11 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
     throw Error(sql_state::kCannotConnectNow, "the database system is starting up")
         .with_detail("The node has not caught up with a primary yet.");
   }
-  authenticate_user(server, connection, request, deadline);
-  Session session(server, connection, parse_session_options(request, server.settings));
+  const Oid user_oid = authenticate_user(server, connection, request, deadline);
+  SessionOptions options = parse_session_options(request, server.settings);
+  options.user_oid = user_oid;
+  authorize_connection(*server.node.get_database().get_catalog(), options);
+  Session session(server, connection, std::move(options));
   {
     protocol::MessageWriter writer(connection.get_output(), protocol::BackendType::kBackendKeyData);
     writer.write_big_endian(session.get_process_id());

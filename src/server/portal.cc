@@ -22,6 +22,16 @@ PreparedStatement::PreparedStatement(Session& session, sql::Statement statement,
   }
 }
 
+std::string_view PreparedStatement::get_public_text() const {
+  if (!is_empty() && statement_.root->has_type("CreateRoleStmt")) {
+    return "CREATE ROLE <redacted>";
+  }
+  if (!is_empty() && statement_.root->has_type("AlterRoleStmt")) {
+    return "ALTER ROLE <redacted>";
+  }
+  return statement_.text;
+}
+
 const std::vector<types::Type>& PreparedStatement::get_parameter_types() const {
   return plan_ ? plan_->get_parameter_types() : utility_parameter_types_;
 }
@@ -133,13 +143,13 @@ std::optional<std::string> Portal::execute(Session& session, uint64_t max_row_co
   if (is_resumed && statement_->find_result_columns() == nullptr) {
     throw Error(sql_state::kObjectNotInPrerequisiteState, "portal has already run to completion");
   }
-  session.publish_query(statement_->get_text());
+  session.publish_query(statement_->get_public_text());
   start(session);
   return send_rows(session, max_row_count, is_resumed);
 }
 
 std::string Portal::execute_with_description(Session& session) {
-  session.publish_query(statement_->get_text());
+  session.publish_query(statement_->get_public_text());
   start(session);
   if (statement_->find_result_columns() != nullptr) {
     write_description(session.get_connection().get_output());

@@ -34,7 +34,8 @@ class PreparedStatement {
   bool is_select() const {
     return plan_ && plan_->returns_rows() && statement_.root->has_type("SelectStmt");
   }
-  const std::string& get_text() const { return statement_.text; }
+  // Returns the text for pg_stat_activity, which omits anything that can be a password.
+  std::string_view get_public_text() const;
   const std::vector<types::Type>& get_parameter_types() const;
 
   // Returns nullptr if the statement returns no rows.

@@ -19,7 +19,6 @@
 namespace walshift::server {
 namespace {
 
-constexpr size_t kSaltSize = 16;
 constexpr int kReopenSignal = SIGUSR1;
 
 // How long a commit may wait for its outcome after the node has stepped down. A partitioned node
@@ -148,15 +147,15 @@ int serve_until_signal(const Configuration& configuration, const sigset_t& signa
   register_administration_functions(engine.get_functions());
   register_statistics_views(engine.get_virtual_tables());
   register_logical_replication(engine);
-  const ServerContext server{
-      configuration,
-      *node,
-      engine,
-      sessions,
-      settings,
-      protocol::make_scram_verifier(read_secret_file(configuration.password_file),
-                                    generate_random_bytes(kSaltSize)),
-      tls.get()};
+  restrict_privileged_functions(engine.get_functions());
+  const ServerContext server{configuration,
+                             *node,
+                             engine,
+                             sessions,
+                             settings,
+                             make_scram_verifier(read_secret_file(configuration.password_file),
+                                                 generate_random_bytes(kScramSaltSize)),
+                             tls.get()};
 
   const absl::Cleanup node_stopper = [&node] { node->stop(); };
   const ClientListener client_listener(server);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/node.h"
+#include "sql/access/privileges.h"
 #include "types/text.h"
 
 namespace walshift::server {
@@ -11,12 +12,16 @@ Session::Session(const ServerContext& server, protocol::Connection& connection,
                  SessionOptions options)
     : server_(server), connection_(connection), settings_(std::move(options.settings)) {
   status_.task = runtime::Task::get_current().shared_from_this();
+  status_.user_oid = options.user_oid;
   status_.user_name = std::move(options.user_name);
   status_.database_name = std::move(options.database_name);
   status_.client_address = connection.get_socket().get_peer_address();
   status_.start_time = get_wall_time();
   status_.is_replication = options.is_replication;
   format_options_.object_names = &object_names_;
+  settings_.set_default(Setting::kSessionAuthorization, status_.user_name);
+  settings_.set_default_value(Setting::kRole, resolve_role(*get_node().get_database().get_catalog(),
+                                                           settings_.get_text(Setting::kRole)));
   refresh_primary_term();
   apply_settings();
   server_.sessions.add_session(status_);
@@ -26,6 +31,31 @@ Session::~Session() {
   transaction_block_.rollback();
   get_node().get_slot_service().end_session(status_.process_id);
   server_.sessions.remove_session(status_);
+}
+
+SettingValue Session::resolve_role(const catalog::Catalog& catalog, const std::string& name) const {
+  if (name == "none") {
+    return {name};
+  }
+  const catalog::Role* role = sql::find_role(catalog, name);
+  if (role == nullptr) {
+    throw Error(sql_state::kInvalidParameterValue, "role \"{}\" does not exist", name);
+  }
+  if (!sql::Authorizer(catalog, status_.user_oid).can_set_role(role->oid)) {
+    throw Error(sql_state::kInsufficientPrivilege, "permission denied to set role \"{}\"", name);
+  }
+  return {name, role->oid};
+}
+
+bool Session::is_superuser() const {
+  return role_oid_ == sql::kInitialRoleOid ||
+         sql::Authorizer(*get_node().get_database().get_catalog(), role_oid_).is_superuser();
+}
+
+bool Session::can_read_setting(Setting setting) const {
+  return (setting != Setting::kDataDirectory && setting != Setting::kSslCertFile &&
+          setting != Setting::kSslKeyFile) ||
+         is_superuser();
 }
 
 void Session::refresh_primary_term() {
@@ -98,6 +128,8 @@ SettingValue Session::get_setting_value(Setting setting) const {
       return parse_setting_value(setting, get_node().get_effective_wal_level());
     case Setting::kInHotStandby:
       return parse_setting_value(setting, status_.primary_term == 0 ? "on" : "off");
+    case Setting::kIsSuperuser:
+      return parse_setting_value(setting, is_superuser() ? "on" : "off");
     case Setting::kTransactionIsolation:
       return parse_setting_value(setting, transaction_block_.get_isolation_level());
     case Setting::kTransactionReadOnly:
@@ -112,6 +144,9 @@ std::optional<std::string> Session::find_setting(std::string_view name) const {
     return settings_.get_text(*setting);
   }
   const std::optional<Setting> setting = server::find_setting(name);
+  if (setting && !can_read_setting(*setting)) {
+    throw Error(sql_state::kInsufficientPrivilege, "permission denied to examine \"{}\"", name);
+  }
   return setting ? std::optional(get_setting_value(*setting).text) : std::nullopt;
 }
 
@@ -136,6 +171,9 @@ void Session::assign_setting(std::string_view name, std::optional<std::string_vi
                 get_definition(setting).name);
   }
   SettingValue value = text ? parse_setting_value(setting, *text) : settings_.get_default(setting);
+  if (setting == Setting::kRole && text) {
+    value = resolve_role(*get_transaction().get_catalog(), value.text);
+  }
   if (setting == Setting::kTransactionIsolation) {
     transaction_block_.set_isolation_level(value.text);
   } else if (setting == Setting::kTransactionReadOnly) {
@@ -151,8 +189,11 @@ void Session::apply_settings() {
     return;
   }
   applied_settings_version_ = settings_.get_version();
+  const SettingValue& role = settings_.get_value(Setting::kRole);
+  role_oid_ = role.number != 0 ? static_cast<Oid>(role.number) : status_.user_oid;
+  role_name_ = role.number != 0 ? role.text : status_.user_name;
   search_path_ = parse_search_path(settings_.get_text(Setting::kSearchPath));
-  std::ranges::replace(search_path_, "$user", status_.user_name);
+  std::ranges::replace(search_path_, "$user", role_name_);
   format_options_.time_zone =
       types::TimeZone::parse_setting(settings_.get_text(Setting::kTimeZone)).value();
   format_options_.extra_float_digits =

@@ -27,7 +27,7 @@ struct ServerContext {
   sql::Engine& engine;
   SessionRegistry& sessions;
   const Settings& settings;
-  protocol::ScramVerifier superuser_verifier;
+  ScramVerifier superuser_verifier;
   protocol::TlsContext* tls = nullptr;  // Null without a certificate.
 };
 
@@ -37,6 +37,7 @@ struct SessionOptions {
   std::string database_name;
   bool is_replication = false;
   Settings settings;
+  Oid user_oid = kInvalidOid;
 };
 
 // The state of one authenticated connection. Only its own task uses it.
@@ -69,6 +70,12 @@ class Session final : public sql::SessionContext {
   // Shows `text` in pg_stat_activity.
   void publish_query(std::string_view text);
 
+  // Whether the current role is a superuser in the newest catalog. Needs no transaction.
+  bool is_superuser() const;
+
+  // Only a superuser may read the paths of the node's files.
+  bool can_read_setting(Setting setting) const;
+
   // Returns the value that SHOW prints.
   SettingValue get_setting_value(Setting setting) const;
 
@@ -94,7 +101,8 @@ class Session final : public sql::SessionContext {
   void set_setting(std::string_view name, std::string_view value, bool is_local) override;
   const std::vector<std::string>& get_search_path() const override { return search_path_; }
   const types::FormatOptions& get_format_options() const override { return format_options_; }
-  const std::string& get_user_name() const override { return status_.user_name; }
+  Oid get_role_oid() const override { return role_oid_; }
+  const std::string& get_user_name() const override { return role_name_; }
   const std::string& get_database_name() const override { return status_.database_name; }
   int32_t get_process_id() const override { return status_.process_id; }
   WallTime get_transaction_start_time() const override { return status_.transaction_start_time; }
@@ -102,6 +110,8 @@ class Session final : public sql::SessionContext {
   void send_notice(sql::NoticeSeverity severity, const Error& notice) override;
 
  private:
+  // Returns the value of the setting "role" for `name`. Its number is the OID, or 0 for "none".
+  SettingValue resolve_role(const catalog::Catalog& catalog, const std::string& name) const;
   void refresh_primary_term();
   void report_changed_settings();
 
@@ -112,6 +122,8 @@ class Session final : public sql::SessionContext {
 
   Settings settings_;
   uint64_t applied_settings_version_ = 0;
+  Oid role_oid_ = kInvalidOid;
+  std::string role_name_;
   std::vector<std::string> search_path_;
   sql::CatalogNameResolver object_names_{*this};
   types::FormatOptions format_options_;

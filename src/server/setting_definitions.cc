@@ -48,13 +48,6 @@ std::string normalize_date_style(std::string_view text) {
   return "ISO, MDY";
 }
 
-std::string normalize_role(std::string_view text) {
-  if (text != "none" && text != "postgres") {
-    throw_unsupported(fmt::format("changing to role \"{}\"", text));
-  }
-  return std::string(text);
-}
-
 std::string normalize_search_path(std::string_view text) {
   types::check_utf8(text);
   parse_search_path(text);
@@ -107,7 +100,7 @@ constexpr SettingDefinition kDefinitions[] = {
      "Memory for the row store's cache and write buffers.", "MB", 16 * kMebibyte, kMaxSize},
     {"port", kInternal, kInteger, "0", "TCP port for clients."},
     {"require_ssl", kServer, kBoolean, "off", "Refuses clients that do not use TLS."},
-    {"role", kUser, kString, "none", "Current role.", "", 0, 0, normalize_role},
+    {"role", kUser, kString, "none", "Current role."},
     {"search_path", kUser, kString, "\"$user\", public", "Schemas for unqualified names.", "", 0, 0,
      normalize_search_path},
     {"session_authorization", kInternal, kString, "postgres", "User of the session."},
@@ -141,6 +134,8 @@ constexpr SettingDefinition kDefinitions[] = {
     {"jit", kUser, kBoolean, "off", "No effect: plans are never compiled."},
     {"max_identifier_length", kInternal, kInteger, "63", "Maximum bytes of an identifier."},
     {"max_index_keys", kInternal, kInteger, "32", "Maximum columns of an index."},
+    {"password_encryption", kUser, kEnum, "scram-sha-256", "Algorithm for stored passwords.",
+     "scram-sha-256|md5"},
     {"row_security", kUser, kBoolean, "on", "No effect: tables have no policies."},
     {"server_encoding", kInternal, kString, "UTF8", "Encoding of the database."},
     {"server_version", kInternal, kString, "18.0", "Compatible PostgreSQL version."},

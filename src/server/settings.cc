@@ -26,7 +26,11 @@ const SettingValue& Settings::get_default(Setting setting) const {
 }
 
 void Settings::set_default(Setting setting, std::string_view text) {
-  defaults_[static_cast<size_t>(setting)] = parse_setting_value(setting, text);
+  set_default_value(setting, parse_setting_value(setting, text));
+}
+
+void Settings::set_default_value(Setting setting, SettingValue value) {
+  defaults_[static_cast<size_t>(setting)] = std::move(value);
   ++version_;
 }
 

@@ -33,6 +33,7 @@ class Settings {
   // The default is the value that RESET restores.
   const SettingValue& get_default(Setting setting) const;
   void set_default(Setting setting, std::string_view text);
+  void set_default_value(Setting setting, SettingValue value);
 
   void set_value(Setting setting, SettingValue value, bool is_local);
 

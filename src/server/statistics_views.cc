@@ -1,6 +1,7 @@
 #include "node/node.h"
 #include "server/administration.h"
 #include "server/session.h"
+#include "sql/access/privileges.h"
 
 namespace walshift::server {
 namespace {
@@ -21,7 +22,10 @@ sql::VirtualRows read_settings(sql::SessionContext& context) {
   Session& session = get_session(context);
   sql::VirtualRows rows;
   for (const SettingDefinition& definition : get_setting_definitions()) {
-    const auto setting = static_cast<Setting>(rows.size());
+    const auto setting = resolve_setting(definition.name);
+    if (!session.can_read_setting(setting)) {
+      continue;
+    }
     const auto make_value = [setting](const SettingValue& value) {
       return Value::from_text(format_in_base_unit(setting, value));
     };
@@ -42,6 +46,7 @@ sql::VirtualRows read_activity(sql::SessionContext& context) {
   constexpr std::string_view kStateNames[] = {"idle", "active", "idle in transaction",
                                               "idle in transaction (aborted)"};
   sql::VirtualRows rows;
+  const sql::Authorizer authorizer(context);
   get_session(context).get_server().sessions.visit_sessions([&](const SessionStatus& status) {
     const std::lock_guard lock(status.mutex);
     const bool is_waiting = status.is_waiting_for_lock;
@@ -54,7 +59,9 @@ sql::VirtualRows read_activity(sql::SessionContext& context) {
          make_time_or_null(status.statement_start_time),
          make_text_or_null(is_waiting ? "Lock" : ""), make_text_or_null(is_waiting ? "object" : ""),
          Value::from_text(kStateNames[static_cast<size_t>(status.state.load())]),
-         Value::from_text(status.query),
+         Value::from_text(authorizer.has_privileges_of(status.user_oid)
+                              ? status.query
+                              : "<insufficient privilege>"),
          Value::from_text(status.is_replication ? "walsender" : "client backend")});
   });
   return rows;

@@ -81,6 +81,7 @@ StatementPlan::StatementPlan(Statement statement, std::span<const Oid> parameter
   subplans_ = planner.plan_subplans();
   variable_count_ = planner.get_variable_count();
 
+  required_privileges_ = list_required_privileges(bound_, planner.get_usage());
   const auto& row_locked_tables = planner.get_usage().row_locked_tables;
   locks_rows_ = !row_locked_tables.empty();
   absl::flat_hash_set<Oid> seen_tables;
@@ -154,10 +155,25 @@ void StatementPlan::lock_tables(transaction::Transaction& transaction) const {
   }
 }
 
+void StatementPlan::check_privileges(SessionContext& session) const {
+  if (session.get_role_oid() == kInitialRoleOid) {
+    return;
+  }
+  const Authorizer authorizer(session);
+  for (const RequiredPrivilege& required : required_privileges_) {
+    authorizer.check_relation_access(required.table_oid, required.privilege);
+  }
+}
+
 std::unique_ptr<Cursor> StatementPlan::open_cursor(const PlanPtr& self, types::Row parameters,
                                                    SessionContext& session) const {
+  check_privileges(session);
   if (target_ != nullptr) {
-    return modify_table(std::move(parameters), session);
+    try {
+      return modify_table(std::move(parameters), session);
+    } catch (const Error& error) {
+      throw redact_row_values(error, target_->table->oid, session);
+    }
   }
   return std::make_unique<QueryCursor>(
       QueryCursor::Source{self, root_, subplans_, variable_count_, outputs_, locks_rows_,
@@ -190,6 +206,7 @@ std::unique_ptr<Cursor> StatementPlan::modify_table(types::Row parameters,
 
 uint64_t StatementPlan::insert_rows(const Engine::ParameterReader& read_parameters,
                                     SessionContext& session) const {
+  check_privileges(session);
   Execution execution(session, subplans_, variable_count_,
                       types::Row(bound_.parameter_types.size()));
   TableWriter writer(*target_, execution);

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "sql/access/statement_privileges.h"
 #include "sql/binder/binder.h"
 #include "sql/engine.h"
 #include "sql/executor/subquery.h"
@@ -46,7 +47,8 @@ class StatementPlan final : public Plan {
   // Can change the transaction's catalog, so check is_current afterward.
   void lock_tables(transaction::Transaction& transaction) const;
 
-  // These require a current plan whose tables are locked. `self` owns this plan.
+  // These require a current plan whose tables are locked. `self` owns this plan. They throw 42501
+  // if the session's role lacks a privilege.
   std::unique_ptr<Cursor> open_cursor(const PlanPtr& self, types::Row parameters,
                                       SessionContext& session) const;
   uint64_t insert_rows(const Engine::ParameterReader& read_parameters,
@@ -62,6 +64,7 @@ class StatementPlan final : public Plan {
   void plan_body(const Insert& insert, Planner& planner);
   template <typename UpdateOrDelete>
   void plan_body(const UpdateOrDelete& body, Planner& planner);
+  void check_privileges(SessionContext& session) const;
   void check_replica_identity(const catalog::Catalog& catalog) const;
   std::unique_ptr<Cursor> modify_table(types::Row parameters, SessionContext& session) const;
 
@@ -79,6 +82,7 @@ class StatementPlan final : public Plan {
   size_t variable_count_ = 0;
   bool locks_rows_ = false;  // The statement has a locking clause.
   std::vector<TableLock> table_locks_;
+  std::vector<RequiredPrivilege> required_privileges_;
   std::vector<ResultColumn> result_columns_;
 };
 

@@ -72,7 +72,7 @@ def test_invalid_message_ends_only_its_session(shared_node, connection, message)
     "COPY (SELECT 1) TO 'output.csv'",
     "SET standard_conforming_strings = off",
     "SET DateStyle = German",
-    "SET ROLE other",
+    "CREATE ROLE other CREATEDB",
     "LISTEN a",
 ])
 def test_unsupported_statement_is_refused(connection, statement):

@@ -5,6 +5,7 @@
 #include "server/logical/slot_creation.h"
 #include "server/logical/wal_sender.h"
 #include "server/session.h"
+#include "sql/access/privileges.h"
 #include "transaction/database.h"
 #include "types/type.h"
 
@@ -118,6 +119,9 @@ std::string_view dispatch_command(Session& session, const ReplicationCommand& co
 void execute_replication_command(Session& session, std::string_view text) {
   const ReplicationCommand command = parse_replication_command(text);
   session.get_transaction_block().check_not_failed();
+  // The role can have lost the attribute since it connected.
+  sql::Authorizer(*session.get_node().get_database().get_catalog(), session.get_status().user_oid)
+      .check_replication("execute replication commands");
   protocol::write_command_complete(session.get_connection().get_output(),
                                    dispatch_command(session, command));
 }

@@ -50,7 +50,12 @@ std::string format_constant(const sql::Node& constant) {
 }
 
 void reset_all_settings(Session& session) {
-  session.get_settings().set_overrides({});
+  // As in PostgreSQL, RESET ALL keeps the role.
+  Settings::Overrides overrides = session.get_settings().get_overrides();
+  for (auto* values : {&overrides.session_values, &overrides.local_values}) {
+    std::erase_if(*values, [](const auto& entry) { return entry.first != Setting::kRole; });
+  }
+  session.get_settings().set_overrides(std::move(overrides));
   session.apply_settings();
 }
 
@@ -99,6 +104,9 @@ CursorPtr execute_show(Session& session, const NodePtr& statement) {
     rows.push_back({get_value(name)});
   } else {
     for (const SettingDefinition& definition : get_setting_definitions()) {
+      if (!session.can_read_setting(resolve_setting(definition.name))) {
+        continue;
+      }
       rows.push_back({Value::from_text(definition.name), get_value(definition.name),
                       Value::from_text(definition.description)});
     }

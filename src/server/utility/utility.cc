@@ -9,6 +9,9 @@ namespace walshift::server {
 namespace {
 
 CursorPtr execute_checkpoint(Session& session, const NodePtr& /*statement*/) {
+  if (!session.is_superuser()) {
+    throw Error(sql_state::kInsufficientPrivilege, "must be superuser to do CHECKPOINT");
+  }
   session.get_node().checkpoint();
   return make_result("CHECKPOINT");
 }
@@ -24,6 +27,7 @@ CursorPtr execute_discard(Session& session, const NodePtr& statement) {
     session.get_statements().close_all_portals();
     session.get_statements().remove_all_statements();
     reset_all_settings(session);
+    session.assign_setting("role", std::nullopt, /*is_local=*/false);
   }
   if (command == "DISCARD ALL" || command == "DISCARD SEQUENCES") {
     session.get_sequence_values() = {};

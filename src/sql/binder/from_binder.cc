@@ -111,9 +111,7 @@ std::optional<FromItem> find_catalog_relation(ScopeRelation& relation, Scope& sc
       relation.not_null_column_index = index;
     }
   }
-  if (std::ranges::count(scope.state.tables, item.table) == 0) {
-    scope.state.tables.push_back(item.table);
-  }
+  scope.state.tables.push_back(item.table);
   return item;
 }
 

@@ -278,7 +278,7 @@ std::vector<Oid> infer_arbiter_indexes(const Node& inference, const Table& table
 }
 
 OnConflict bind_on_conflict(const Node& node, const Table& table, Scope& scope) {
-  OnConflict result{infer_arbiter_indexes(node["infer"], table)};
+  OnConflict result{infer_arbiter_indexes(node["infer"], table), static_cast<bool>(node["infer"])};
   // The predicate only admits partial indexes; a complete index satisfies any predicate.
   bind_clause(node["infer"]["whereClause"],
               {.name = "index predicates", .allows_subqueries = false}, scope);

@@ -184,6 +184,7 @@ struct ModifyTarget {
 struct OnConflict {
   // The unique indexes whose conflicts are handled: all of them if no target is given.
   std::vector<uint32_t> arbiter_index_oids;
+  bool has_target = false;
   VariableRange excluded_row;           // Receives the proposed row; old_row the existing one.
   std::vector<Assignment> assignments;  // Empty for DO NOTHING.
   std::optional<Expression> where;

@@ -1,6 +1,7 @@
 #include "sql/ddl/context.h"
 
 #include "common/checksum.h"
+#include "sql/ddl/access_statements.h"
 #include "sql/engine.h"
 #include "types/identifier.h"
 #include "types/text.h"
@@ -37,7 +38,14 @@ BindEnvironment Context::make_bind_environment() {
 }
 
 void Context::apply_change(const catalog::Change& change) {
+  const auto is_secured_object = [&] {
+    return !describe_object(*get_transaction().get_catalog(), change.oid).kind.empty();
+  };
+  const bool has_existed = is_secured_object();
   get_transaction().change_catalog({&change, 1});
+  if (!has_existed && is_secured_object()) {
+    assign_owner(change.oid, session_.get_role_oid(), *this);
+  }
 }
 
 void Context::throw_unless_tolerated(bool is_tolerated, const Error& error) {
@@ -75,7 +83,7 @@ void Context::lock_relation(Oid oid, LockMode mode, transaction::WaitPolicy poli
 }
 
 catalog::Relation Context::open_relation(const QualifiedName& name, RelationKind kind,
-                                         LockMode mode, bool is_missing_ok,
+                                         LockMode mode, bool is_missing_ok, Privileges privileges,
                                          transaction::WaitPolicy policy) {
   check_database_name(name);
   // The name can refer to another relation after the wait for the lock.
@@ -90,6 +98,7 @@ catalog::Relation Context::open_relation(const QualifiedName& name, RelationKind
                   kind == RelationKind::kIndex ? "an" : "a", kKindNames[static_cast<int>(kind)]);
     }
     const Oid oid = relation.table != nullptr ? relation.table->oid : relation.sequence->oid;
+    get_authorizer().check_relation_access(oid, privileges);
     if (oid == locked_oid) {
       return relation;
     }
@@ -108,8 +117,11 @@ catalog::Relation Context::open_relation(const QualifiedName& name, RelationKind
   return {};
 }
 
-const catalog::Table& Context::open_table(const Node& range_variable, LockMode mode) {
-  return *open_relation(read_range_variable(range_variable), RelationKind::kTable, mode).table;
+const catalog::Table& Context::open_table(const Node& range_variable, LockMode mode,
+                                          Privileges privileges) {
+  return *open_relation(read_range_variable(range_variable), RelationKind::kTable, mode, false,
+                        privileges)
+              .table;
 }
 
 const catalog::Schema& Context::open_schema(std::string_view name) {
@@ -136,6 +148,7 @@ Oid Context::open_creation_schema(const QualifiedName& name) {
     throw Error(sql_state::kInsufficientPrivilege, "permission denied to create \"{}.{}\"",
                 schema.name, name.name);
   }
+  get_authorizer().check_privilege(schema.oid, privilege::kCreate);
   return schema.oid;
 }
 
@@ -143,11 +156,20 @@ void Context::lock_name(Oid schema_oid, std::string_view name, LockMode mode) {
   get_transaction().lock_object(compute_checksum(name, schema_oid) | kNameLockFlag, mode);
 }
 
+const catalog::Role& Context::lock_role(Oid oid) {
+  get_transaction().lock_object(oid, LockMode::kAccessShare);
+  if (const catalog::Role* role = find_role(get_catalog(), oid)) {
+    return *role;
+  }
+  throw Error(sql_state::kUndefinedObject, "role {} was concurrently dropped", oid);
+}
+
 void Context::lock_publications() {
   get_transaction().lock_object(kPublicationsLockId, LockMode::kAccessExclusive);
 }
 
 bool Context::reserve_relation_name(Oid schema_oid, std::string_view name, bool is_duplicate_ok) {
+  get_authorizer().check_privilege(schema_oid, privilege::kCreate);
   lock_name(schema_oid, name, LockMode::kAccessExclusive);
   if (!get_catalog().find_relation(schema_oid, name)) {
     return true;
@@ -159,6 +181,7 @@ bool Context::reserve_relation_name(Oid schema_oid, std::string_view name, bool 
 
 std::string Context::generate_relation_name(const catalog::Table& table,
                                             std::string_view column_names, std::string_view label) {
+  get_authorizer().check_privilege(table.schema_oid, privilege::kCreate);
   return generate_name(table.name, column_names, label, [&](const std::string& name) {
     lock_name(table.schema_oid, name, LockMode::kAccessExclusive);
     return name != table.name && table.find_index(name) == nullptr && !table.has_constraint(name) &&

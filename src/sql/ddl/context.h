@@ -4,6 +4,7 @@
 #include <string>
 
 #include "catalog/catalog.h"
+#include "sql/access/privileges.h"
 #include "sql/binder/binder.h"
 #include "sql/ddl/syntax.h"
 #include "sql/session_context.h"
@@ -28,9 +29,11 @@ class Context {
   SessionContext& get_session() const { return session_; }
   transaction::Transaction& get_transaction() const { return session_.get_transaction(); }
   const catalog::Catalog& get_catalog();
+  Authorizer get_authorizer() { return {get_catalog(), session_.get_role_oid()}; }
   BindEnvironment make_bind_environment();
   Oid allocate_oid() { return get_transaction().allocate_oid(); }
 
+  // The session's role owns a new schema, relation or publication.
   template <typename Object>
   void put_object(Object object) {
     apply_change(catalog::make_put_change(std::move(object)));
@@ -49,11 +52,14 @@ class Context {
                      transaction::WaitPolicy policy = transaction::WaitPolicy::kWait);
 
   // Locks the relation (for an index, its table) and returns its current definition. The result is
-  // empty only if `is_missing_ok`.
+  // empty only if `is_missing_ok`. Throws 42501 before it locks unless the role has one of
+  // `privileges`.
   catalog::Relation open_relation(const QualifiedName& name, RelationKind kind, LockMode mode,
                                   bool is_missing_ok = false,
+                                  Privileges privileges = privilege::kOwnership,
                                   transaction::WaitPolicy policy = transaction::WaitPolicy::kWait);
-  const catalog::Table& open_table(const Node& range_variable, LockMode mode);
+  const catalog::Table& open_table(const Node& range_variable, LockMode mode,
+                                   Privileges privileges = privilege::kOwnership);
 
   // Locks the schema against DROP. An empty `name` selects the first schema of the search path.
   const catalog::Schema& open_schema(std::string_view name);
@@ -63,6 +69,9 @@ class Context {
 
   // Locks `name` in a schema, or with kInvalidOid, the name of a schema.
   void lock_name(Oid schema_oid, std::string_view name, LockMode mode);
+
+  // Locks the role against DROP. Throws 42704 if it no longer exists.
+  const catalog::Role& lock_role(Oid oid);
 
   // One lock serializes all changes to publications.
   void lock_publications();

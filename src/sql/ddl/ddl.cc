@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "sql/ddl/access_statements.h"
 #include "sql/ddl/statements.h"
+#include "sql/system/system_catalog.h"
 
 namespace walshift::sql {
 namespace {
@@ -11,9 +13,14 @@ using ddl::Context;
 using transaction::LockMode;
 
 std::string execute_create_schema(const Node& statement, Context& context) {
-  ddl::reject_fields(statement, {{"authrole", "CREATE SCHEMA AUTHORIZATION"},
-                                 {"schemaElts", "CREATE SCHEMA with schema elements"}});
-  const std::string& name = statement["schemaname"].get_string();
+  ddl::reject_fields(statement, {{"schemaElts", "CREATE SCHEMA with schema elements"}});
+  const catalog::Role& owner = statement["authrole"]
+                                   ? ddl::open_role(statement["authrole"], context)
+                                   : context.lock_role(context.get_session().get_role_oid());
+  context.get_authorizer().check_privilege(kDatabaseOid, privilege::kCreate);
+  ddl::check_new_owner(owner, context);
+  const std::string& name =
+      statement["schemaname"] ? statement["schemaname"].get_string() : owner.name;
   if (name.starts_with("pg_")) {
     throw Error(sql_state::kReservedName, "unacceptable schema name \"{}\"", name)
         .with_detail("The prefix \"pg_\" is reserved for system schemas.");
@@ -23,7 +30,9 @@ std::string execute_create_schema(const Node& statement, Context& context) {
     context.lock_name(kInvalidOid, name, LockMode::kAccessExclusive);
   }
   if (context.get_catalog().find_schema(name) == nullptr) {
-    context.put_object(catalog::Schema{context.allocate_oid(), name});
+    const Oid oid = context.allocate_oid();
+    context.put_object(catalog::Schema{oid, name});
+    ddl::assign_owner(oid, owner.oid, context);
   } else {
     context.throw_unless_tolerated(
         statement["if_not_exists"].get_boolean(),
@@ -34,9 +43,14 @@ std::string execute_create_schema(const Node& statement, Context& context) {
 
 std::string execute_lock_table(const Node& statement, Context& context) {
   using transaction::WaitPolicy;
+  const auto mode = static_cast<LockMode>(statement["mode"].get_integer());
+  const Privileges privileges =
+      privilege::kUpdate | privilege::kDelete | privilege::kTruncate |
+      (mode <= LockMode::kRowExclusive ? privilege::kInsert : privilege::kNone) |
+      (mode == LockMode::kAccessShare ? privilege::kSelect : privilege::kNone);
   for (const Node& relation : statement["relations"]) {
-    context.open_relation(ddl::read_range_variable(relation), ddl::RelationKind::kTable,
-                          static_cast<LockMode>(statement["mode"].get_integer()), false,
+    context.open_relation(ddl::read_range_variable(relation), ddl::RelationKind::kTable, mode,
+                          false, privileges,
                           statement["nowait"] ? WaitPolicy::kError : WaitPolicy::kWait);
   }
   return "LOCK TABLE";
@@ -45,7 +59,8 @@ std::string execute_lock_table(const Node& statement, Context& context) {
 // Only resolves the names: compaction reclaims space, and the planner uses no statistics.
 std::string execute_vacuum(const Node& statement, Context& context) {
   for (const Node& relation : statement["rels"]) {
-    const catalog::Table& table = context.open_table(relation["relation"], LockMode::kAccessShare);
+    const catalog::Table& table =
+        context.open_table(relation["relation"], LockMode::kAccessShare, privilege::kNone);
     for (const Node& column : relation["va_cols"]) {
       ddl::require_column(table, column.get_string());
     }
@@ -60,14 +75,20 @@ struct Handler {
 };
 
 constexpr Handler kHandlers[] = {
+    {"AlterOwnerStmt", ddl::execute_alter_owner, "ALTER ... OWNER TO"},
     {"AlterPublicationStmt", ddl::execute_alter_publication, "ALTER PUBLICATION"},
+    {"AlterRoleStmt", ddl::execute_alter_role, "ALTER ROLE"},
     {"AlterSeqStmt", ddl::execute_alter_sequence, "ALTER SEQUENCE"},
     {"AlterTableStmt", ddl::execute_alter_table, "ALTER TABLE"},
     {"CreatePublicationStmt", ddl::execute_create_publication, "CREATE PUBLICATION"},
+    {"CreateRoleStmt", ddl::execute_create_role, "CREATE ROLE"},
     {"CreateSchemaStmt", execute_create_schema, "CREATE SCHEMA"},
     {"CreateSeqStmt", ddl::execute_create_sequence, "CREATE SEQUENCE"},
     {"CreateStmt", ddl::execute_create_table, "CREATE TABLE"},
+    {"DropRoleStmt", ddl::execute_drop_role, "DROP ROLE"},
     {"DropStmt", ddl::execute_drop, "DROP"},
+    {"GrantRoleStmt", ddl::execute_grant_role, "GRANT or REVOKE"},
+    {"GrantStmt", ddl::execute_grant, "GRANT or REVOKE"},
     {"IndexStmt", ddl::execute_create_index, "CREATE INDEX"},
     {"LockStmt", execute_lock_table},
     {"RenameStmt", ddl::execute_rename, "ALTER ... RENAME"},

@@ -68,8 +68,16 @@ void drop_index(const catalog::Relation& relation, bool is_cascade, Context& con
 }
 
 void drop_schema(const std::string& name, bool is_missing_ok, bool is_cascade, Context& context) {
+  const auto find_owned_schema = [&] {
+    const catalog::Schema* schema = context.get_catalog().find_schema(name);
+    if (schema != nullptr) {
+      context.get_authorizer().check_privilege(schema->oid, privilege::kOwnership);
+    }
+    return schema;
+  };
+  find_owned_schema();  // Another role must not get the lock.
   context.lock_name(kInvalidOid, name, LockMode::kAccessExclusive);
-  const catalog::Schema* schema = context.get_catalog().find_schema(name);
+  const catalog::Schema* schema = find_owned_schema();
   if (schema == nullptr) {
     context.throw_unless_tolerated(
         is_missing_ok, Error(sql_state::kInvalidSchemaName, "schema \"{}\" does not exist", name));

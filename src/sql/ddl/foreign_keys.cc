@@ -94,7 +94,8 @@ auto make_dependency_test(Oid parent_oid, Oid index_oid) {
 
 void add_foreign_key(Oid table_oid, const Node& constraint,
                      const std::vector<std::string>& column_names, Context& context) {
-  const Table& parent = context.open_table(constraint["pktable"], LockMode::kShareRowExclusive);
+  const Table& parent = context.open_table(constraint["pktable"], LockMode::kShareRowExclusive,
+                                           privilege::kReferences);
   Table child = *context.get_catalog().find_table(table_oid);
   const auto read_action = [&](std::string_view field_name) {
     return static_cast<catalog::ReferentialAction>(constraint[field_name].get_string()[0]);

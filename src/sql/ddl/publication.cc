@@ -5,6 +5,7 @@
 #include "sql/ddl/statements.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/functions/function.h"
+#include "sql/system/system_catalog.h"
 #include "types/cast.h"
 #include "types/identifier.h"
 
@@ -158,18 +159,6 @@ void remove_members(Publication& publication, const Publication& members,
   }
 }
 
-// Returns nullptr only if `is_missing_ok`.
-const Publication* open_publication(std::string_view name, Context& context,
-                                    bool is_missing_ok = false) {
-  context.lock_publications();
-  const Publication* publication = context.get_catalog().find_publication(name);
-  if (publication == nullptr) {
-    context.throw_unless_tolerated(is_missing_ok, Error(sql_state::kUndefinedObject,
-                                                        "publication \"{}\" does not exist", name));
-  }
-  return publication;
-}
-
 void reserve_publication_name(std::string_view name, Context& context) {
   context.lock_publications();
   if (context.get_catalog().find_publication(name) != nullptr) {
@@ -179,13 +168,33 @@ void reserve_publication_name(std::string_view name, Context& context) {
 
 }  // namespace
 
+const Publication* open_publication(std::string_view name, Context& context, bool is_missing_ok) {
+  context.lock_publications();
+  const Publication* publication = context.get_catalog().find_publication(name);
+  if (publication == nullptr) {
+    context.throw_unless_tolerated(is_missing_ok, Error(sql_state::kUndefinedObject,
+                                                        "publication \"{}\" does not exist", name));
+  } else {
+    context.get_authorizer().check_privilege(publication->oid, privilege::kOwnership);
+  }
+  return publication;
+}
+
+void check_publication_scope(const Publication& publication, const Authorizer& authorizer) {
+  if (publication.has_all_tables || !publication.schema_oids.empty()) {
+    authorizer.check_superuser("publish all tables of the database or of a schema");
+  }
+}
+
 std::string execute_create_publication(const Node& statement, Context& context) {
+  context.get_authorizer().check_privilege(kDatabaseOid, privilege::kCreate);
   const Publication members = read_members(statement["pubobjects"], context);
   Publication publication{context.allocate_oid(), statement["pubname"].get_string(),
                           statement["for_all_tables"].get_boolean()};
   reserve_publication_name(publication.name, context);
   apply_options(publication, statement["options"]);
   add_members(publication, members, context.get_catalog());
+  check_publication_scope(publication, context.get_authorizer());
   context.put_object(std::move(publication));
   return "CREATE PUBLICATION";
 }
@@ -203,6 +212,7 @@ std::string execute_alter_publication(const Node& statement, Context& context) {
   } else if (action == "AP_DropObjects") {
     remove_members(publication, members, context.get_catalog());
   } else {
+    check_publication_scope(members, context.get_authorizer());
     if (action == "AP_SetObjects") {
       publication.tables.clear();
       publication.schema_oids.clear();

@@ -1,5 +1,6 @@
 #include <absl/strings/str_replace.h>
 
+#include "sql/ddl/access_statements.h"
 #include "sql/ddl/statements.h"
 #include "types/format.h"
 #include "types/identifier.h"
@@ -46,6 +47,13 @@ void set_owner(catalog::Sequence& sequence, std::vector<std::string> names, Cont
       *context
            .open_relation(make_qualified_name(names), RelationKind::kTable, LockMode::kAccessShare)
            .table;
+  const catalog::Catalog& catalog = context.get_catalog();
+  const bool is_new = catalog.find_sequence(sequence.oid) == nullptr;
+  if (get_owner_oid(catalog, table.oid) !=
+      (is_new ? context.get_session().get_role_oid() : get_owner_oid(catalog, sequence.oid))) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "sequence must have same owner as table it is linked to");
+  }
   if (table.schema_oid != sequence.schema_oid) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "sequence must be in same schema as table it is linked to");
@@ -128,8 +136,9 @@ void collect_sequence_calls(const Node& node, Context& context,
   const Node& constant = argument.has_type("TypeCast") ? argument["arg"] : argument;
   if (constant["sval"]) {
     const auto names = types::split_identifiers(constant["sval"]["sval"].get_string());
-    const catalog::Relation relation = context.open_relation(
-        make_qualified_name(names), RelationKind::kSequence, LockMode::kAccessShare);
+    const catalog::Relation relation =
+        context.open_relation(make_qualified_name(names), RelationKind::kSequence,
+                              LockMode::kAccessShare, false, privilege::kNone);
     replacements[format_expression(node)] =
         format_sequence_reference(*relation.sequence, context.get_catalog());
   }
@@ -159,6 +168,9 @@ std::string create_column_sequence(const catalog::Table& table, const catalog::C
                              .owner_column = column.number};
   apply_options(sequence, read_options(options), true, context);
   store_sequence(sequence, context);
+  if (context.get_catalog().find_table(table.oid) != nullptr) {
+    assign_owner(sequence.oid, get_owner_oid(context.get_catalog(), table.oid), context);
+  }
   return format_sequence_reference(sequence, context.get_catalog());
 }
 

@@ -43,4 +43,11 @@ void drop_publication(std::string_view name, bool is_missing_ok, Context& contex
 // Calls `edit` on a copy of each publication, possibly twice, and stores it if `edit` returns true.
 void edit_publications(Context& context, const std::function<bool(catalog::Publication&)>& edit);
 
+// Locks a publication that the session's role must own. Returns nullptr only if `is_missing_ok`.
+const catalog::Publication* open_publication(std::string_view name, Context& context,
+                                             bool is_missing_ok = false);
+
+// Throws 42501 if `publication` includes tables that it does not name, except for a superuser.
+void check_publication_scope(const catalog::Publication& publication, const Authorizer& authorizer);
+
 }  // namespace walshift::sql::ddl

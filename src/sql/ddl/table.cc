@@ -1,5 +1,6 @@
 #include <absl/algorithm/container.h>
 
+#include "sql/ddl/access_statements.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
@@ -61,7 +62,7 @@ std::vector<Oid> lock_truncated_tables(const Node& statement, Context& context) 
     return is_new;
   };
   for (const Node& relation : statement["relations"]) {
-    add_table(context.open_table(relation, LockMode::kAccessExclusive));
+    add_table(context.open_table(relation, LockMode::kAccessExclusive, privilege::kTruncate));
   }
   for (size_t visited_count = 0; visited_count < oids.size();) {
     const catalog::Table& parent = *context.get_catalog().find_table(oids[visited_count++]);
@@ -128,6 +129,10 @@ std::string execute_create_table(const Node& statement, Context& context) {
 }
 
 std::string execute_alter_table(const Node& statement, Context& context) {
+  if (const Node& commands = statement["cmds"];
+      commands.size() == 1 && commands.at(0)["subtype"].get_string() == "AT_ChangeOwner") {
+    return execute_alter_relation_owner(statement, context);
+  }
   if (const std::string& type = statement["objtype"].get_string(); type != "OBJECT_TABLE") {
     throw_unsupported("this form of ALTER " + describe_enumerator(type));
   }
@@ -210,8 +215,10 @@ std::string execute_truncate(const Node& statement, Context& context) {
                                            statement["restart_seqs"].get_boolean()};
   for (const Oid oid : truncation.table_oids) {
     catalog::Table table = *context.get_catalog().find_table(oid);
+    context.get_authorizer().check_privilege(oid, privilege::kTruncate);  // For CASCADE.
     if (truncation.restarts_identity) {
       for (catalog::Sequence& sequence : open_owned_sequences(table.oid, 0, context)) {
+        context.get_authorizer().check_privilege(sequence.oid, privilege::kOwnership);
         sequence.counter_id = context.allocate_oid();
         sequence.first_value = sequence.start_value;
         context.put_object(std::move(sequence));

@@ -82,11 +82,9 @@ void add_system_functions(FunctionRegistry& registry) {
     registry.add_scalar(name, std::move(parameters), result_type, evaluate, Volatility::kStable);
   };
   add_stable("version", {}, kText, [](const FunctionCall&) { return Value::from_text(kVersion); });
-  for (const char* name : {"current_user", "session_user"}) {
-    add_stable(name, {}, kName, [](const FunctionCall& call) {
-      return Value::from_text(call.session.get_user_name());
-    });
-  }
+  add_stable("current_user", {}, kName, [](const FunctionCall& call) {
+    return Value::from_text(call.session.get_user_name());
+  });
   add_stable("current_database", {}, kName, [](const FunctionCall& call) {
     return Value::from_text(call.session.get_database_name());
   });

@@ -136,12 +136,6 @@ Value find_object_by_name(const FunctionCall& call) {
   }
 }
 
-Value get_role_name(const FunctionCall& call) {
-  const Oid oid = get_oid_argument(call);
-  return Value::from_text(oid == kSuperuserOid ? call.session.get_user_name()
-                                               : fmt::format("unknown (OID={})", oid));
-}
-
 RowGenerator expand_array(const FunctionCall& call) {
   std::vector<Row> rows;
   for (const Value& element : call[0].get_array().elements) {
@@ -194,7 +188,6 @@ void add_catalog_functions(FunctionRegistry& registry) {
   add_stable("pg_get_constraintdef", {kOid, is_pretty}, kText, get_constraint_definition);
   add_stable("pg_get_replica_identity_index", {kRegclass}, kRegclass, get_replica_identity_index);
   add_stable("pg_get_serial_sequence", {kText, kText}, kText, get_serial_sequence);
-  add_stable("pg_get_userbyid", {kOid}, kName, get_role_name);
   add_stable("pg_table_is_visible", {kOid}, kBool, is_table_visible);
   add_stable("to_regclass", {kText}, kRegclass, find_object_by_name);
   add_stable("to_regtype", {kText}, kRegtype, find_object_by_name);
@@ -207,10 +200,6 @@ void add_catalog_functions(FunctionRegistry& registry) {
   });
   add_stable("pg_encoding_to_char", {kInt4}, kName, [](const FunctionCall& call) {
     return Value::from_text(call[0].get_integer() == kUtf8EncodingId ? "UTF8" : "");
-  });
-  // The only role is a superuser, which is a member of every role.
-  add_stable("pg_has_role", {kName, kOid, kText}, kBool, [](const FunctionCall& call) {
-    return Value::from_bool(call[0].get_text() == call.session.get_user_name());
   });
   registry.add_function({.name = "_pg_expandarray",
                          .parameters = {kAnyArray},

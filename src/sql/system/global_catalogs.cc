@@ -37,12 +37,10 @@ void add_collation_rows(const Catalog&, RowBuilder& rows) {
   rows.add_row({{"oid", kDefaultCollationOid}, {"collname", "default"}});
 }
 
-void add_database_rows(const Catalog&, RowBuilder& rows) {
-  rows.add_row({{"oid", kDatabaseOid}, {"datname", rows.get_session().get_database_name()}});
-}
-
-void add_role_rows(const Catalog&, RowBuilder& rows) {
-  rows.add_row({{"oid", kSuperuserOid}, {"rolname", rows.get_session().get_user_name()}});
+void add_database_rows(const Catalog& catalog, RowBuilder& rows) {
+  rows.add_row({{"oid", kDatabaseOid},
+                {"datname", rows.get_session().get_database_name()},
+                {"datacl", make_grant_list(catalog, kDatabaseOid)}});
 }
 
 }  // namespace
@@ -77,13 +75,6 @@ void add_global_catalogs(VirtualTableRegistry& registry) {
            "datistemplate:bool=f datallowconn:bool=t datconnlimit:int4=-1 datcollate:text=C "
            "datctype:text=C datlocale:text daticulocale:text daticurules:text datacl:_text",
            add_database_rows},
-          {"pg_roles", kInvalidOid,
-           "rolname:name rolsuper:bool=t rolinherit:bool=t rolcreaterole:bool=t rolcreatedb:bool=t "
-           "rolcanlogin:bool=t rolreplication:bool=t rolconnlimit:int4=-1 "
-           "rolpassword:text=******** rolvaliduntil:timestamptz rolbypassrls:bool=t "
-           "rolconfig:_text oid:oid",
-           add_role_rows},
-          {"pg_auth_members", 1261, "oid:oid roleid:oid member:oid grantor:oid admin_option:bool"},
           {"pg_description", 2609, "objoid:oid classoid:oid objsubid:int4 description:text"},
           {"pg_enum", 3501, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"},
           {"pg_extension", 3079,

@@ -24,7 +24,7 @@ void add_schema_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const auto& [oid, schema] : catalog.get_schemas()) {
     rows.add_row({{"catalog_name", rows.get_session().get_database_name()},
                   {"schema_name", schema->name},
-                  {"schema_owner", rows.get_session().get_user_name()}});
+                  {"schema_owner", get_owner_name(catalog, schema->oid)}});
   }
 }
 

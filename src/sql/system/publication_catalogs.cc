@@ -43,6 +43,7 @@ void add_publication_rows(const Catalog& catalog, RowBuilder& rows) {
     const catalog::PublishedActions& actions = publication->actions;
     rows.add_row({{"oid", oid},
                   {"pubname", publication->name},
+                  {"pubowner", get_owner_oid(catalog, oid)},
                   {"puballtables", publication->has_all_tables},
                   {"pubinsert", actions.has_insert},
                   {"pubupdate", actions.has_update},

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "catalog/catalog.h"
+#include "sql/access/privileges.h"
 #include "sql/session_context.h"
 #include "sql/system/system_catalog.h"
 #include "sql/virtual_table.h"
@@ -84,11 +85,15 @@ const catalog::Catalog& get_session_catalog(SessionContext& session);
 void add_table_catalogs(VirtualTableRegistry& registry);
 void add_global_catalogs(VirtualTableRegistry& registry);
 void add_publication_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
+void add_access_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
 void add_information_schema(VirtualTableRegistry& registry);
 void add_catalog_functions(FunctionRegistry& registry);
 
 inline constexpr Oid kHeapMethodOid = 2;
 inline constexpr Oid kBtreeMethodOid = 403;
+
+// Returns the value of a column such as pg_class.relacl.
+types::Value make_grant_list(const catalog::Catalog& catalog, Oid object_oid);
 
 // The values of pg_type.typstorage and pg_type.typcollation.
 char get_type_storage(const types::TypeInfo& type);

@@ -9,6 +9,7 @@ void add_system_catalog(VirtualTableRegistry& tables, FunctionRegistry& function
   system::add_global_catalogs(tables);
   system::add_publication_catalogs(tables, functions);
   system::add_information_schema(tables);
+  system::add_access_catalogs(tables, functions);
   system::add_catalog_functions(functions);
 }
 

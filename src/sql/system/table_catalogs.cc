@@ -13,7 +13,10 @@ bool has_triggers(const catalog::Table& table) {
 
 void add_namespace_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const auto& [oid, schema] : catalog.get_schemas()) {
-    rows.add_row({{"oid", oid}, {"nspname", schema->name}});
+    rows.add_row({{"oid", oid},
+                  {"nspname", schema->name},
+                  {"nspowner", get_owner_oid(catalog, oid)},
+                  {"nspacl", make_grant_list(catalog, oid)}});
   }
 }
 
@@ -22,6 +25,8 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
     rows.add_row({{"oid", relation.oid},
                   {"relname", relation.name},
                   {"relnamespace", schema_oid},
+                  {"relowner", get_owner_oid(catalog, relation.oid)},
+                  {"relacl", make_grant_list(catalog, relation.oid)},
                   {"relkind", kind},
                   {"relnatts", column_count}});
   };
@@ -161,7 +166,7 @@ void add_table_view_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const auto& [oid, table] : catalog.list_tables()) {
     rows.add_row({{"schemaname", catalog.find_schema(table->schema_oid)->name},
                   {"tablename", table->name},
-                  {"tableowner", rows.get_session().get_user_name()},
+                  {"tableowner", get_owner_name(catalog, oid)},
                   {"hastriggers", has_triggers(*table)},
                   {"hasindexes", !table->list_indexes().empty()}});
   }

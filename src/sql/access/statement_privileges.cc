@@ -1,0 +1,83 @@
+#include "sql/access/statement_privileges.h"
+
+#include <algorithm>
+
+#include "sql/planner/usage.h"
+#include "sql/session_context.h"
+#include "transaction/transaction.h"
+
+namespace walshift::sql {
+namespace {
+
+template <typename... Clauses>
+bool reads_target(const ModifyTarget& target, const Clauses&... clauses) {
+  VariableSet columns = make_variable_set(target.old_row);
+  columns.merge(make_variable_set(target.new_row));
+  return (Usage(target.returning).reads_any(columns) || ... || Usage(clauses).reads_any(columns));
+}
+
+std::string_view get_error_field(const Error& error, ErrorField field) {
+  const auto entry =
+      std::ranges::find(error.get_fields(), field, &Error::Fields::value_type::first);
+  return entry != error.get_fields().end() ? entry->second : std::string_view();
+}
+
+}  // namespace
+
+std::vector<RequiredPrivilege> list_required_privileges(const BoundStatement& statement,
+                                                        const Usage& usage) {
+  std::vector<RequiredPrivilege> required;
+  required.reserve(statement.tables.size());
+  for (const auto& table : statement.tables) {
+    required.push_back({table->oid, privilege::kSelect});
+  }
+  const auto add_target = [&](const ModifyTarget& target, Privileges privilege, bool is_read) {
+    // Each reference to a table has its own entry, so any other reference still needs SELECT.
+    if (!is_read) {
+      required.erase(std::ranges::find(required, target.table->oid, &RequiredPrivilege::table_oid));
+    }
+    required.push_back({target.table->oid, privilege});
+  };
+  if (const auto* insert = std::get_if<Insert>(&statement.body)) {
+    const std::optional<OnConflict>& on_conflict = insert->on_conflict;
+    add_target(insert->target, privilege::kInsert,
+               reads_target(insert->target) || (on_conflict && on_conflict->has_target));
+    if (on_conflict && !on_conflict->assignments.empty()) {
+      required.push_back({insert->target.table->oid, privilege::kUpdate});
+    }
+  } else if (const auto* update = std::get_if<Update>(&statement.body)) {
+    add_target(update->target, privilege::kUpdate,
+               reads_target(update->target, update->where, update->assignments));
+  } else if (const auto* deletion = std::get_if<Delete>(&statement.body)) {
+    add_target(deletion->target, privilege::kDelete,
+               reads_target(deletion->target, deletion->where));
+  }
+  for (const Oid oid : usage.row_locked_tables) {
+    required.push_back({oid, privilege::kUpdate});
+  }
+  return required;
+}
+
+Error redact_row_values(const Error& error, Oid target_oid, SessionContext& session) {
+  if (!error.get_state().starts_with("23")) {
+    return error;
+  }
+  // A foreign key can raise the error for another table.
+  const catalog::Relation relation = session.get_transaction().get_catalog()->resolve_relation(
+      get_error_field(error, ErrorField::kSchema), get_error_field(error, ErrorField::kTable), {});
+  const Authorizer authorizer(session);
+  if (authorizer.is_superuser() ||
+      (authorizer.has_privilege(target_oid, privilege::kSelect) && relation.table != nullptr &&
+       authorizer.has_privilege(relation.table->oid, privilege::kSelect))) {
+    return error;
+  }
+  Error redacted(error.get_state(), "{}", error.get_message());
+  for (const auto& [field, value] : error.get_fields()) {
+    if (field != ErrorField::kDetail) {
+      redacted = Error(redacted).with_field(field, value);
+    }
+  }
+  return redacted;
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <vector>
+
+#include "common/error.h"
+#include "sql/access/privileges.h"
+#include "sql/binder/statement.h"
+
+namespace walshift::sql {
+
+class Usage;
+
+struct RequiredPrivilege {
+  Oid table_oid = kInvalidOid;
+  Privileges privilege = privilege::kNone;
+};
+
+// `usage` is that of the whole statement.
+std::vector<RequiredPrivilege> list_required_privileges(const BoundStatement& statement,
+                                                        const Usage& usage);
+
+// Returns `error`, which a write to `target_oid` raised, without its detail if that could show
+// rows that the session's role may not read.
+Error redact_row_values(const Error& error, Oid target_oid, SessionContext& session);
+
+}  // namespace walshift::sql
