@@ -62,7 +62,8 @@ TEST(ConnectionTest, RefusesInvalidLengthBeforeBodyArrives) {
 TEST(HandshakeTest, DeclinesSslAndNegotiatesMinorVersion) {
   run_with_connection([](runtime::Socket& client, Connection& connection) {
     client.write_all("\0\0\0\x08\x04\xD2\x16\x2F"s + "\0\0\0\x10\0\3\0\2user\0u\0\0"s);
-    const auto request = std::get<StartupRequest>(read_first_request(connection, kNoDeadline));
+    const auto request =
+        std::get<StartupRequest>(read_first_request(connection, nullptr, kNoDeadline));
     EXPECT_EQ(request.parameters.at("user"), "u");
     char response = 0;
     client.read_some({&response, 1});
@@ -73,8 +74,9 @@ TEST(HandshakeTest, DeclinesSslAndNegotiatesMinorVersion) {
 
 TEST(HandshakeTest, TimesOutStalledClient) {
   run_with_connection([](runtime::Socket&, Connection& connection) {
-    EXPECT_EQ(capture_sql_state([&] { read_first_request(connection, make_deadline(5ms)); }),
-              sql_state::kConnectionFailure);
+    EXPECT_EQ(
+        capture_sql_state([&] { read_first_request(connection, nullptr, make_deadline(5ms)); }),
+        sql_state::kConnectionFailure);
   });
 }
 
