@@ -251,3 +251,25 @@ def test_roles_are_replicated_and_durable(cluster):
     with connect_as(standby, "reader") as connection:
         assert capture_outcome(connection, "TABLE shop.orders") == [(1, "first")]
         assert capture_outcome(connection, "TABLE shop.secrets") == "42501"
+
+
+def test_unsupported_clauses_are_refused(sessions):
+    for statement in ("ALTER ROLE guest CREATEROLE",
+                      "ALTER ROLE guest BYPASSRLS",
+                      "ALTER ROLE guest VALID UNTIL '2030-01-01'",
+                      "ALTER ROLE guest CONNECTION LIMIT 0",
+                      "ALTER ROLE guest RENAME TO visitor",
+                      "ALTER ROLE guest SET search_path = shop",
+                      "ALTER ROLE postgres PASSWORD 'other'",
+                      f"ALTER ROLE guest PASSWORD 'md5{'0' * 32}'",
+                      "GRANT SELECT (id) ON shop.orders TO guest",
+                      "GRANT ALL (id) ON shop.orders TO guest",
+                      "GRANT SELECT ON shop.orders TO guest WITH GRANT OPTION",
+                      "GRANT EXECUTE ON FUNCTION pg_promote TO guest",
+                      "GRANT reader TO guest WITH ADMIN OPTION",
+                      "ALTER TABLE shop.orders ADD extra int, OWNER TO guest",
+                      "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO guest",
+                      "REASSIGN OWNED BY keeper TO guest",
+                      "DROP OWNED BY keeper"):
+        assert capture_outcome(sessions["postgres"], statement) == "0A000", statement
+    sessions["postgres"].execute("ALTER ROLE guest NOCREATEDB NOCREATEROLE CONNECTION LIMIT -1")
