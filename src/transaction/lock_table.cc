@@ -108,7 +108,7 @@ struct LockEntry {
         ++next;
       } else {
         next = waiting.erase(next);
-        wakeups.add_task(std::exchange(*request.owner, {}).waiting_task);
+        wakeups.add_task(end_wait(*request.owner));
         add_holder(request);
       }
     }
