@@ -27,11 +27,14 @@ auto tie_fields(T& object) {
     return std::tie(object.oid, object.name, object.columns, object.parent_oid,
                     object.parent_index_oid, object.parent_columns, object.is_match_full,
                     object.update_action, object.delete_action, object.delete_set_columns);
+  } else if constexpr (std::same_as<Object, ViewSource>) {
+    return std::tie(object.position, object.relation_oid, object.schema_name, object.columns,
+                    object.column_names, object.used_columns, object.needs_primary_key);
   } else if constexpr (std::same_as<Object, Table>) {
     return std::tie(object.oid, object.schema_oid, object.name, object.storage_id, object.columns,
                     object.primary_key, object.indexes, object.checks, object.replica_identity,
                     object.replica_identity_index_oid, object.missing_values, object.foreign_keys,
-                    object.child_oids);
+                    object.child_oids, object.view_query, object.view_sources);
   } else if constexpr (std::same_as<Object, Sequence>) {
     return std::tie(object.oid, object.schema_oid, object.name, object.counter_id,
                     object.first_value, object.type_oid, object.start_value, object.increment,

@@ -89,9 +89,22 @@ struct ForeignKey {
   std::vector<AttributeNumber> delete_set_columns;  // Those that ON DELETE sets. Empty for all.
 };
 
+// What one relation name in a view's query meant when the view was defined. Through it, the stored
+// text keeps its meaning when relations or columns are renamed or added.
+struct ViewSource {
+  uint32_t position = 0;  // Of the name in Table::view_query.
+  Oid relation_oid = kInvalidOid;
+  std::string schema_name;
+  std::vector<AttributeNumber> columns;
+  std::vector<std::string> column_names;  // Parallel to `columns`.
+  std::vector<AttributeNumber> used_columns;
+  bool needs_primary_key = false;  // A GROUP BY relies on it.
+};
+
 // The values of pg_class.relreplident.
 enum class ReplicaIdentity : char { kDefault = 'd', kNothing = 'n', kFull = 'f', kIndex = 'i' };
 
+// A table, or a view, whose storage stays empty.
 struct Table {
   Oid oid = kInvalidOid;
   Oid schema_oid = kInvalidOid;
@@ -109,6 +122,10 @@ struct Table {
   // Includes every table with a foreign key to this one. Dropping a key or its table leaves the
   // entry, and so needs no lock on this table.
   std::vector<Oid> child_oids;
+  std::string view_query;
+  std::vector<ViewSource> view_sources;
+
+  bool is_view() const { return !view_query.empty(); }
 
   // Replaces `values` with one value per element of `columns`. Dropped columns are NULL, and the
   // values of `skipped_columns` are unspecified.

@@ -156,8 +156,7 @@ std::unique_ptr<Cursor> Engine::open_cursor(PlanPtr& plan, std::vector<types::Va
                                             SessionContext& session) {
   WALSHIFT_CHECK(parameters.size() == plan->get_parameter_types().size());
   if (plan->is_ddl()) {
-    return std::make_unique<MaterializedCursor>(
-        execute_ddl(*plan->get_statement().root, session, *this));
+    return std::make_unique<MaterializedCursor>(execute_ddl(plan->get_statement(), session, *this));
   }
   return begin_execution(plan, session).open_cursor(plan, std::move(parameters), session);
 }

@@ -42,6 +42,15 @@ def test_outcomes_equal_postgres(connection, postgres, name):
 
 @pytest.mark.parametrize("statement", [
     "CREATE TEMPORARY TABLE child (a int)",
+    "CREATE MATERIALIZED VIEW child AS SELECT 1",
+    "CREATE RECURSIVE VIEW child (a) AS SELECT 1",
+    "CREATE VIEW child WITH (security_barrier) AS SELECT 1",
+    "CREATE VIEW child AS SELECT * FROM parent WITH CHECK OPTION",
+    "CREATE VIEW child AS SELECT * FROM parent FOR UPDATE",
+    "CREATE VIEW child AS SELECT parent::text FROM parent",
+    "CREATE VIEW child AS SELECT nextval('counter')",
+    "CREATE VIEW child AS TABLE parent; DELETE FROM child",
+    "CREATE VIEW child AS TABLE parent; SELECT * FROM child FOR UPDATE",
     "CREATE TABLE child (a int REFERENCES parent DEFERRABLE)",
     "CREATE TABLE child (a int UNIQUE DEFERRABLE)",
     "CREATE TABLE child (a int, UNIQUE (a) INITIALLY DEFERRED)",

@@ -14,6 +14,7 @@ SCHEMA = """
     CREATE TABLE sales."Notes" (id int, note text);
     ALTER TABLE sales."Notes" REPLICA IDENTITY FULL;
     CREATE TABLE sales.line (order_id bigint REFERENCES orders ON DELETE CASCADE);
+    CREATE VIEW totals AS SELECT code, total * 2 AS doubled FROM orders;
     CREATE PUBLICATION all_tables FOR ALL TABLES;
     CREATE PUBLICATION codes FOR TABLE orders (id, code);
     CREATE PUBLICATION sales FOR TABLES IN SCHEMA sales WITH (publish = 'insert');
@@ -29,7 +30,7 @@ def servers(shared_node, postgres):
 
 @pytest.mark.parametrize("command", [
     r"\d", r"\dt sales.*", r"\di", r"\ds", r"\du", r"\dn sales", r"\d orders", r"\d orders_pkey",
-    r'\d sales."Notes"', r"\d sales.line", r"\dRp", r"\dRp+"])
+    r'\d sales."Notes"', r"\d sales.line", r"\dv", r"\d totals", r"\dRp", r"\dRp+"])
 def test_psql_output_equals_postgres(servers, postgres_binary_directory, command):
     actual, expected = (run_command(postgres_binary_directory / "psql", "--no-psqlrc", server.dsn,
                                     "--command", command).stdout for server in servers)

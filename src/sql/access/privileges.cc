@@ -46,7 +46,8 @@ SecuredObject describe_object(const Catalog& catalog, Oid oid) {
   Privileges public_privileges = kNone;
   if (const catalog::Relation relation = catalog.find_relation(oid); relation.table != nullptr) {
     oid = relation.table->oid;
-    object = {"table", relation.table->name, relation.table->schema_oid, kAllOnTable};
+    object = {relation.table->is_view() ? "view" : "table", relation.table->name,
+              relation.table->schema_oid, kAllOnTable};
   } else if (const catalog::Sequence* sequence = relation.sequence) {
     object = {"sequence", sequence->name, sequence->schema_oid, kSelect | kUpdate | kUsage};
   } else if (const catalog::Schema* schema = catalog.find_schema(oid)) {

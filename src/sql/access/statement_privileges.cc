@@ -28,8 +28,9 @@ std::vector<RequiredPrivilege> list_required_privileges(const BoundStatement& st
                                                         const Usage& usage) {
   std::vector<RequiredPrivilege> required;
   required.reserve(statement.tables.size());
-  for (const auto& table : statement.tables) {
-    required.push_back({table->oid, privilege::kSelect});
+  for (size_t i = 0; i < statement.tables.size(); ++i) {
+    required.push_back(
+        {statement.tables[i]->oid, privilege::kSelect, statement.enclosing_view_oids[i]});
   }
   const auto add_target = [&](const ModifyTarget& target, Privileges privilege, bool is_read) {
     // Each reference to a table has its own entry, so any other reference still needs SELECT.

@@ -13,6 +13,7 @@ class Usage;
 struct RequiredPrivilege {
   Oid table_oid = kInvalidOid;
   Privileges privilege = privilege::kNone;
+  Oid view_oid = kInvalidOid;  // If set, that view's owner needs the privilege instead.
 };
 
 // `usage` is that of the whole statement.

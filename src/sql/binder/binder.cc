@@ -34,6 +34,7 @@ BoundStatement bind_statement(const Node& statement, const BindEnvironment& envi
   result.parameter_types = std::move(state.parameter_types);
   result.variable_types = std::move(state.variable_types);
   result.tables = std::move(state.tables);
+  result.enclosing_view_oids = std::move(state.enclosing_view_oids);
   return result;
 }
 

@@ -30,6 +30,14 @@ struct BindEnvironment {
 BoundStatement bind_statement(const Node& statement, const BindEnvironment& environment,
                               std::span<const Oid> parameter_oids = {});
 
+struct BoundView {
+  std::shared_ptr<Query> query;
+  std::vector<catalog::ViewSource> sources;
+};
+
+// Binds the SelectStmt of a view that is being defined.
+BoundView bind_view_query(const Node& query, const BindEnvironment& environment);
+
 // An expression of the catalog, with a frame of its own.
 struct StandaloneExpression {
   Expression expression;

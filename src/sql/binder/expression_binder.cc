@@ -7,6 +7,7 @@
 
 #include "sql/binder/column_name.h"
 #include "sql/binder/record.h"
+#include "sql/binder/view_binder.h"
 #include "types/compare.h"
 
 namespace walshift::sql {
@@ -60,12 +61,21 @@ std::vector<OutputColumn> expand_star(const Node& fields, const Scope& scope) {
   if (qualifier.empty() && scope.relations.empty()) {
     throw Error(sql_state::kSyntaxError, "SELECT * with no tables specified is not valid");
   }
-  return qualifier.empty() ? scope.list_columns() : scope.get_relation(qualifier).columns;
+  std::vector<OutputColumn> columns =
+      qualifier.empty() ? scope.list_columns() : scope.get_relation(qualifier).columns;
+  for (const OutputColumn& column : columns) {
+    record_column_use(column, scope.state);
+  }
+  return columns;
 }
 
 Expression make_whole_row(const ScopeRelation& relation, const Scope& scope) {
   if (!scope.clause.allows_whole_rows) {
     throw_unsupported(fmt::format("a whole-row reference in {}", scope.clause.name));
+  }
+  // Its fields would have to follow later changes to the relation.
+  if (relation.is_catalog_relation && scope.state.view_sources != nullptr) {
+    throw_unsupported(fmt::format("a whole-row reference to \"{}\" in a view", relation.name));
   }
   if (relation.is_scalar) {
     return relation.columns[0].expression;
@@ -100,6 +110,7 @@ OutputColumn resolve_column_reference(const Node& node, Scope& scope) {
   if (const OutputColumn* column =
           qualifier.empty() ? scope.find_column(name)
                             : find_column_by_name(scope.get_relation(qualifier).columns, name)) {
+    record_column_use(*column, scope.state);
     return *column;
   }
   if (const ScopeRelation* relation = qualifier.empty() ? scope.find_relation(names) : nullptr) {

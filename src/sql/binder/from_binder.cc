@@ -2,6 +2,7 @@
 
 #include "sql/binder/column_name.h"
 #include "sql/binder/query_binder.h"
+#include "sql/binder/view_binder.h"
 #include "sql/virtual_table.h"
 
 namespace walshift::sql {
@@ -77,8 +78,10 @@ FromItem bind_named_relation(const Node& node, Scope& scope) {
   return item ? std::move(*item) : bind_catalog_relation(node, scope);
 }
 
-// Looks up relation.schema_name and relation.name, and on success fills relation.columns.
-std::optional<FromItem> find_catalog_relation(ScopeRelation& relation, Scope& scope) {
+// Looks up relation.schema_name and relation.name, or in a view, the source that it recorded for
+// `node`. On success, fills relation.columns.
+std::optional<FromItem> find_catalog_relation(const Node& node, ScopeRelation& relation,
+                                              Scope& scope) {
   const BindEnvironment& environment = scope.state.environment;
   if (const VirtualTable* table =
           environment.virtual_tables == nullptr
@@ -88,12 +91,16 @@ std::optional<FromItem> find_catalog_relation(ScopeRelation& relation, Scope& sc
       relation.columns.push_back({make_constant(column.type), column.name, table->oid,
                                   static_cast<int16_t>(relation.columns.size() + 1)});
     }
+    record_view_source(node, table->oid, relation, scope.state);
     return FromItem{.kind = FromKind::kVirtualTable,
                     .variables = scope.allocate_columns(relation.columns),
                     .virtual_table = table};
   }
+  const catalog::ViewSource* source = find_view_source(node, scope.state);
   const catalog::Relation match =
-      environment.catalog.resolve_relation(relation.schema_name, relation.name, {});
+      source != nullptr
+          ? environment.catalog.find_relation(source->relation_oid)
+          : environment.catalog.resolve_relation(relation.schema_name, relation.name, {});
   if (!match) {
     return std::nullopt;
   }
@@ -104,14 +111,22 @@ std::optional<FromItem> find_catalog_relation(ScopeRelation& relation, Scope& sc
     throw Error(sql_state::kWrongObjectType, "\"{}\" is an index", relation.name);
   }
   FromItem item{.table = environment.catalog.share_table(match.table->oid)};
-  relation.columns = allocate_table_row(*item.table, item.variables, scope);
+  BindState& state = scope.state;
+  state.tables.push_back(item.table);
+  state.enclosing_view_oids.push_back(
+      state.expanding_views.empty() ? kInvalidOid : state.expanding_views.back()->oid);
+  if (match.table->is_view()) {
+    item = expand_view(*match.table, relation, scope);
+  } else {
+    relation.columns = allocate_table_row(*item.table, item.variables, scope);
+  }
   for (size_t index = 0; index < relation.columns.size() && !relation.not_null_column_index;
        ++index) {
-    if (item.table->get_column(relation.columns[index].attnum).is_not_null) {
+    if (match.table->get_column(relation.columns[index].attnum).is_not_null) {
       relation.not_null_column_index = index;
     }
   }
-  scope.state.tables.push_back(item.table);
+  record_view_source(node, match.table->oid, relation, state);
   return item;
 }
 
@@ -208,6 +223,8 @@ std::vector<OutputColumn> merge_join_columns(const Node& node, std::vector<Outpu
     }
     OutputColumn first = extract_join_column(left, name, "left");
     OutputColumn second = extract_join_column(right, name, "right");
+    record_column_use(first, scope.state);
+    record_column_use(second, scope.state);
     std::vector<Expression> operands = make_list(first.expression, second.expression);
     const types::Type type = coerce_to_common_type(
         std::array{&first.expression, &second.expression}, "JOIN/USING", scope);
@@ -337,15 +354,25 @@ FromItem bind_catalog_relation(const Node& node, Scope& scope) {
   const std::string& name = node["relname"].get_string();
   const std::span<const std::string> search_path = scope.state.environment.search_path;
   std::vector<std::string> schema_names(search_path.begin(), search_path.end());
-  if (node["schemaname"]) {
+  const catalog::ViewSource* source = find_view_source(node, scope.state);
+  if (source != nullptr) {
+    schema_names = {source->schema_name};
+  } else if (node["schemaname"]) {
     schema_names = {node["schemaname"].get_string()};
   } else if (std::ranges::count(schema_names, "pg_catalog") == 0) {
     schema_names.insert(schema_names.begin(), "pg_catalog");
   }
   for (const std::string& schema_name : schema_names) {
     ScopeRelation relation{schema_name, name};
-    if (std::optional<FromItem> item = find_catalog_relation(relation, scope)) {
+    if (std::optional<FromItem> item = find_catalog_relation(node, relation, scope)) {
+      relation.is_catalog_relation = true;
+      if (source != nullptr) {
+        restore_source_columns(*source, relation);
+      }
       add_aliased_relation(std::move(relation), node["alias"], scope);
+      if (scope.relations.back().is_view && find_wait_policy(scope)) {
+        throw_unsupported("FOR UPDATE of a view");
+      }
       if (const std::optional<WaitPolicy> policy = find_wait_policy(scope); policy && item->table) {
         item->locks_rows = true;
         item->wait_policy = *policy;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/traversal.h"
+#include "sql/binder/view_binder.h"
 
 namespace walshift::sql {
 namespace {
@@ -58,7 +59,8 @@ void replace_group_keys(Expression& expression, Scope& scope) {
   }
   if (expression.kind == ExpressionKind::kVariable &&
       scope.state.variable_levels[expression.index] == scope.level) {
-    if (!depends_on_group_keys(expression.index, *query.from, query)) {
+    if (!depends_on_group_keys(expression.index, *query.from, query) ||
+        !record_key_use(expression.index, scope)) {
       throw Error(
           sql_state::kGroupingError,
           "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",

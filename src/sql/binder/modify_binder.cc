@@ -57,6 +57,9 @@ ModifyTarget bind_target(const Node& node, Scope& scope) {
   const Node& relation = node["relation"];
   const FromItem item =
       bind_with_position(relation, [&] { return bind_catalog_relation(relation, scope); });
+  if (scope.relations.back().is_view) {
+    throw_unsupported(fmt::format("modification of view \"{}\"", relation["relname"].get_string()));
+  }
   if (item.table == nullptr) {
     throw_unsupported(
         fmt::format("modification of system relation \"{}\"", relation["relname"].get_string()));

@@ -18,7 +18,10 @@ struct BindState {
   // For each variable, the Scope::level whose FROM clause defines it, otherwise 0.
   std::vector<size_t> variable_levels;
   std::vector<catalog::TablePtr> tables;
-  size_t join_count = 0;  // Includes WITH queries.
+  std::vector<Oid> enclosing_view_oids;
+  std::vector<const catalog::Table*> expanding_views;        // The innermost is last.
+  std::vector<catalog::ViewSource>* view_sources = nullptr;  // Set while a view is defined.
+  size_t join_count = 0;                                     // Includes WITH queries.
   StackGuard stack_guard;
 };
 
@@ -41,6 +44,8 @@ struct ScopeRelation {
   bool exposes_columns = true;
   // False where SQL forbids a LATERAL reference, as to the left side of a RIGHT JOIN.
   bool is_referenceable = true;
+  bool is_catalog_relation = false;
+  bool is_view = false;
   // The following determine the value of a whole-row reference.
   bool is_scalar = false;         // A function whose only column is that value.
   bool is_null_extended = false;  // By an outer join.

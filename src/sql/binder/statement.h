@@ -220,6 +220,8 @@ struct BoundStatement {
   std::vector<types::Type> variable_types;
   // Every table that the statement names, for table locks.
   std::vector<std::shared_ptr<const catalog::Table>> tables;
+  // Parallel to `tables`: the view whose query names the table, or kInvalidOid.
+  std::vector<Oid> enclosing_view_oids;
 };
 
 }  // namespace walshift::sql

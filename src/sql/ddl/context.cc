@@ -13,11 +13,14 @@ namespace {
 constexpr uint64_t kPublicationsLockId = uint64_t{1} << 32;
 constexpr uint64_t kNameLockFlag = uint64_t{1} << 63;
 
-constexpr std::string_view kKindNames[] = {"table", "index", "sequence"};
+constexpr std::string_view kKindNames[] = {"table", "index", "sequence", "view"};
 
 RelationKind get_relation_kind(const catalog::Relation& relation) {
   if (relation.sequence != nullptr) {
     return RelationKind::kSequence;
+  }
+  if (relation.table->is_view()) {
+    return RelationKind::kView;
   }
   return relation.is_table() ? RelationKind::kTable : RelationKind::kIndex;
 }

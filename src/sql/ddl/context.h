@@ -14,7 +14,7 @@ namespace walshift::sql::ddl {
 
 using transaction::LockMode;
 
-enum class RelationKind { kTable, kIndex, kSequence };
+enum class RelationKind { kTable, kIndex, kSequence, kView };
 
 // Name resolution, locking and catalog updates for one DDL statement.
 //
@@ -23,11 +23,12 @@ enum class RelationKind { kTable, kIndex, kSequence };
 // versions that it has returned alive, but pointers into them can be outdated.
 class Context {
  public:
-  Context(SessionContext& session, Engine& engine, bool is_write)
-      : session_(session), engine_(engine), is_write_(is_write) {}
+  Context(SessionContext& session, Engine& engine, bool is_write, std::string_view statement_text)
+      : session_(session), engine_(engine), is_write_(is_write), statement_text_(statement_text) {}
 
   SessionContext& get_session() const { return session_; }
   transaction::Transaction& get_transaction() const { return session_.get_transaction(); }
+  std::string_view get_statement_text() const { return statement_text_; }
   const catalog::Catalog& get_catalog();
   Authorizer get_authorizer() { return {get_catalog(), session_.get_role_oid()}; }
   BindEnvironment make_bind_environment();
@@ -90,6 +91,7 @@ class Context {
   SessionContext& session_;
   Engine& engine_;
   const bool is_write_;
+  const std::string_view statement_text_;
   std::vector<catalog::CatalogPtr> catalogs_;
 };
 

@@ -4,6 +4,8 @@
 
 #include "sql/ddl/access_statements.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/view.h"
+#include "sql/parser/parser.h"
 #include "sql/system/system_catalog.h"
 
 namespace walshift::sql {
@@ -86,6 +88,7 @@ constexpr Handler kHandlers[] = {
     {"CreateSeqStmt", ddl::execute_create_sequence, "CREATE SEQUENCE"},
     {"CreateStmt", ddl::execute_create_table, "CREATE TABLE"},
     {"DropRoleStmt", ddl::execute_drop_role, "DROP ROLE"},
+    {"CreateTableAsStmt", ddl::execute_create_table_as, "CREATE TABLE AS"},
     {"DropStmt", ddl::execute_drop, "DROP"},
     {"GrantRoleStmt", ddl::execute_grant_role, "GRANT or REVOKE"},
     {"GrantStmt", ddl::execute_grant, "GRANT or REVOKE"},
@@ -94,6 +97,7 @@ constexpr Handler kHandlers[] = {
     {"RenameStmt", ddl::execute_rename, "ALTER ... RENAME"},
     {"TruncateStmt", ddl::execute_truncate, "TRUNCATE TABLE"},
     {"VacuumStmt", execute_vacuum},
+    {"ViewStmt", ddl::execute_create_view, "CREATE VIEW"},
 };
 
 const Handler* find_handler(const Node& statement) {
@@ -105,10 +109,10 @@ const Handler* find_handler(const Node& statement) {
 
 bool is_ddl_statement(const Node& statement) { return find_handler(statement) != nullptr; }
 
-std::string execute_ddl(const Node& statement, SessionContext& session, Engine& engine) {
-  const Handler* handler = find_handler(statement);
+std::string execute_ddl(const Statement& statement, SessionContext& session, Engine& engine) {
+  const Handler* handler = find_handler(*statement.root);
   if (handler == nullptr) {
-    throw_unsupported(statement.get_type());
+    throw_unsupported(statement.root->get_type());
   }
   transaction::Transaction& transaction = session.get_transaction();
   const bool is_write = !handler->write_command.empty();
@@ -116,8 +120,8 @@ std::string execute_ddl(const Node& statement, SessionContext& session, Engine& 
     transaction.check_writable(handler->write_command);
   }
   transaction.begin_statement(is_write);
-  Context context(session, engine, is_write);
-  return handler->execute(statement, context);
+  Context context(session, engine, is_write, statement.text);
+  return handler->execute(*statement.root, context);
 }
 
 }  // namespace walshift::sql

@@ -2,6 +2,7 @@
 
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/view.h"
 
 namespace walshift::sql::ddl {
 namespace {
@@ -44,7 +45,9 @@ void drop_tables(const std::vector<Oid>& oids, bool is_cascade, Context& context
   }
   for (const Oid oid : oids) {
     if (const catalog::Table* table = old_catalog.find_table(oid)) {
-      drop_referencing_keys(*table, kInvalidOid, "table " + table->name, is_cascade, context);
+      const std::string object = (table->is_view() ? "view " : "table ") + table->name;
+      drop_referencing_keys(*table, kInvalidOid, object, is_cascade, context);
+      drop_dependent_views(oid, 0, object, is_cascade, context);
     }
     drop_owned_sequences(oid, 0, is_cascade, context);
     edit_publications(
@@ -131,8 +134,9 @@ std::string execute_drop(const Node& statement, Context& context) {
   };
   std::vector<Oid> table_oids;
   for (const Node& object : statement["objects"]) {
-    if (kind == "TABLE") {
-      if (const catalog::Relation relation = open_relation(object, RelationKind::kTable)) {
+    if (kind == "TABLE" || kind == "VIEW") {
+      if (const catalog::Relation relation =
+              open_relation(object, kind == "VIEW" ? RelationKind::kView : RelationKind::kTable)) {
         table_oids.push_back(relation.table->oid);
       }
     } else if (kind == "INDEX") {

@@ -41,6 +41,8 @@ Oid open_secured_relation(const Node& range_variable, std::string_view keyword, 
   RelationKind kind = RelationKind::kTable;
   if (keyword == "SEQUENCE" || (keyword == "TABLE" && match.sequence != nullptr)) {
     kind = RelationKind::kSequence;
+  } else if (keyword == "VIEW" || (match.table != nullptr && match.table->is_view())) {
+    kind = RelationKind::kView;
   }
   const catalog::Relation relation =
       context.open_relation(name, kind, mode, is_missing_ok, privileges);
@@ -184,7 +186,7 @@ std::string execute_alter_owner(const Node& statement, Context& context) {
 
 std::string execute_alter_relation_owner(const Node& statement, Context& context) {
   const std::string keyword = describe_enumerator(statement["objtype"].get_string());
-  if (keyword != "TABLE" && keyword != "SEQUENCE") {
+  if (keyword != "TABLE" && keyword != "SEQUENCE" && keyword != "VIEW") {
     throw_unsupported(fmt::format("ALTER {} ... OWNER TO", keyword));
   }
   const Oid oid =

@@ -82,6 +82,23 @@ std::vector<Oid> lock_truncated_tables(const Node& statement, Context& context) 
 
 }  // namespace
 
+std::optional<catalog::Table> reserve_table(const Node& range_variable, const Node& on_commit,
+                                            const Node& options, bool is_duplicate_ok,
+                                            Context& context) {
+  require_permanent_relation(range_variable);
+  if (on_commit.get_string() != "ONCOMMIT_NOOP") {
+    throw Error(sql_state::kInvalidTableDefinition,
+                "ON COMMIT can only be used on temporary tables");
+  }
+  check_storage_parameters(options);
+  const QualifiedName name = read_range_variable(range_variable);
+  const Oid schema_oid = context.open_creation_schema(name);
+  if (!context.reserve_relation_name(schema_oid, name.name, is_duplicate_ok)) {
+    return std::nullopt;
+  }
+  return catalog::Table{context.allocate_oid(), schema_oid, name.name, context.allocate_oid()};
+}
+
 std::string execute_create_table(const Node& statement, Context& context) {
   reject_fields(statement, {{"partbound", "PARTITION OF"},
                             {"partspec", "PARTITION BY"},
@@ -89,21 +106,13 @@ std::string execute_create_table(const Node& statement, Context& context) {
                             {"ofTypename", "CREATE TABLE OF"},
                             {"tablespacename", "TABLESPACE"},
                             {"accessMethod", "a table access method"}});
-  require_permanent_relation(statement["relation"]);
-  if (statement["oncommit"].get_string() != "ONCOMMIT_NOOP") {
-    throw Error(sql_state::kInvalidTableDefinition,
-                "ON COMMIT can only be used on temporary tables");
-  }
-  check_storage_parameters(statement["options"]);
-  const QualifiedName name = read_range_variable(statement["relation"]);
-  const Oid schema_oid = context.open_creation_schema(name);
-  if (!context.reserve_relation_name(schema_oid, name.name,
-                                     statement["if_not_exists"].get_boolean())) {
+  std::optional<catalog::Table> table =
+      reserve_table(statement["relation"], statement["oncommit"], statement["options"],
+                    statement["if_not_exists"].get_boolean(), context);
+  if (!table) {
     return "CREATE TABLE";
   }
-
-  TableEditor editor(context,
-                     {context.allocate_oid(), schema_oid, name.name, context.allocate_oid()});
+  TableEditor editor(context, std::move(*table));
   // A constraint can reference columns that are defined after it.
   std::vector<std::pair<const Node*, std::string>> constraints;
   for (const Node& element : statement["tableElts"]) {
@@ -184,15 +193,19 @@ std::string execute_rename(const Node& statement, Context& context) {
   const bool is_column =
       type == "OBJECT_COLUMN" && statement["relationType"].get_string() == "OBJECT_TABLE";
   const bool is_index = type == "OBJECT_INDEX";
-  if (!is_column && !is_index && type != "OBJECT_TABLE" && type != "OBJECT_TABCONSTRAINT") {
+  const bool is_view = type == "OBJECT_VIEW";
+  if (!is_column && !is_index && !is_view && type != "OBJECT_TABLE" &&
+      type != "OBJECT_TABCONSTRAINT") {
     throw_unsupported(fmt::format("ALTER {} ... RENAME", describe_enumerator(type)));
   }
   if (const catalog::Relation relation = context.open_relation(
           read_range_variable(statement["relation"]),
-          is_index ? RelationKind::kIndex : RelationKind::kTable, LockMode::kAccessExclusive,
-          statement["missing_ok"].get_boolean())) {
+          is_index  ? RelationKind::kIndex
+          : is_view ? RelationKind::kView
+                    : RelationKind::kTable,
+          LockMode::kAccessExclusive, statement["missing_ok"].get_boolean())) {
     catalog::Table table = *relation.table;
-    if (type == "OBJECT_TABLE") {
+    if (type == "OBJECT_TABLE" || is_view) {
       context.reserve_relation_name(table.schema_oid, new_name);
       table.name = new_name;
     }
@@ -206,7 +219,7 @@ std::string execute_rename(const Node& statement, Context& context) {
     }
     editor.apply_edits();
   }
-  return is_index ? "ALTER INDEX" : "ALTER TABLE";
+  return is_index ? "ALTER INDEX" : is_view ? "ALTER VIEW" : "ALTER TABLE";
 }
 
 std::string execute_truncate(const Node& statement, Context& context) {

@@ -3,6 +3,7 @@
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
+#include "sql/ddl/view.h"
 #include "sql/functions/function.h"
 #include "sql/parser/parser.h"
 #include "types/cast.h"
@@ -41,17 +42,7 @@ types::Type resolve_column_type(std::string_view column_name, const Node& defini
     return *serial_type;
   }
   const types::Type type = resolve_type_name(definition["typeName"]);
-  const Oid base_type =
-      types::is_array_type(type.oid) ? types::get_element_type(type.oid) : type.oid;
-  const types::Category category = types::get_type_info(base_type).category;
-  if (category == types::Category::kPseudo || category == types::Category::kUnknown) {
-    throw Error(sql_state::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}", column_name,
-                types::format_type(type));
-  }
-  // Their text depends on the current catalog, which a decoder of older WAL cannot use.
-  if (types::is_oid_alias_type(base_type)) {
-    throw_unsupported(fmt::format("a column of type {}", types::format_type(type)));
-  }
+  check_column_type(column_name, type);
   return type;
 }
 
@@ -88,6 +79,27 @@ Error make_duplicate_column_error(const catalog::Table& table, std::string_view 
 
 }  // namespace
 
+void check_column_type(std::string_view column_name, types::Type type) {
+  const Oid base_type =
+      types::is_array_type(type.oid) ? types::get_element_type(type.oid) : type.oid;
+  const types::Category category = types::get_type_info(base_type).category;
+  if (category == types::Category::kPseudo || category == types::Category::kUnknown) {
+    throw Error(sql_state::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}", column_name,
+                types::format_type(type));
+  }
+  // Their text depends on the current catalog, which a decoder of older WAL cannot use.
+  if (types::is_oid_alias_type(base_type)) {
+    throw_unsupported(fmt::format("a column of type {}", types::format_type(type)));
+  }
+}
+
+catalog::AttributeNumber get_next_column_number(const std::vector<catalog::Column>& columns) {
+  if (columns.size() == kMaxColumnCount) {
+    throw Error(sql_state::kTooManyColumns, "tables can have at most {} columns", kMaxColumnCount);
+  }
+  return static_cast<catalog::AttributeNumber>(columns.size() + 1);
+}
+
 catalog::Column& TableEditor::get_mutable_column(std::string_view name) {
   return table_.columns[require_column(table_, name).number - 1];
 }
@@ -113,10 +125,7 @@ std::vector<const Node*> TableEditor::add_column(const Node& definition, bool is
     context_.throw_unless_tolerated(is_duplicate_ok, make_duplicate_column_error(table_, name));
     return {};
   }
-  if (table_.columns.size() == kMaxColumnCount) {
-    throw Error(sql_state::kTooManyColumns, "tables can have at most {} columns", kMaxColumnCount);
-  }
-  catalog::Column column{name, static_cast<catalog::AttributeNumber>(table_.columns.size() + 1),
+  catalog::Column column{name, get_next_column_number(table_.columns),
                          resolve_column_type(name, definition)};
   const auto set_default = [&](std::string expression) {
     if (!column.default_expression.empty()) {
@@ -188,6 +197,9 @@ void TableEditor::drop_column(const std::string& name, bool is_missing_ok, bool 
     return references_column(publication, table_.oid, number) &&
            publication.remove_table(table_.oid);
   });
+
+  drop_dependent_views(table_.oid, number, fmt::format("column {} of table {}", name, table_.name),
+                       is_cascade, context_);
 
   // Dropping a sequence can remove the defaults of this table's other columns.
   context_.put_object(table_);
@@ -270,6 +282,10 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
       throw_unsupported(fmt::format(
           "altering the type of a column that publication \"{}\" references", publication->name));
     }
+  }
+  if (has_dependent_view(table_.oid, column.number, context_)) {
+    throw Error(sql_state::kFeatureNotSupported,
+                "cannot alter type of a column used by a view or rule");
   }
   if (column.type != original_->get_column(column.number).type) {
     throw Error(sql_state::kFeatureNotSupported, "cannot alter type of column \"{}\" twice", name);

@@ -5,6 +5,7 @@
 
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
+#include "sql/ddl/view.h"
 
 namespace walshift::sql::ddl {
 namespace {
@@ -162,6 +163,9 @@ void TableEditor::drop_constraint(const std::string& name, bool is_missing_ok, b
   std::erase_if(table_.foreign_keys,
                 [&](const catalog::ForeignKey& key) { return key.name == name; });
   if (table_.primary_key && table_.primary_key->name == name) {
+    drop_views_grouped_by_key(table_.oid,
+                              fmt::format("constraint {} on table {}", name, table_.name),
+                              is_cascade, context_);
     table_.primary_key.reset();
     needs_rewrite_ = true;
   }

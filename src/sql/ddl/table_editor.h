@@ -72,6 +72,18 @@ class TableEditor {
   bool needs_validation_ = false;
 };
 
+// Checks the clauses that each form of CREATE TABLE has, and returns a table without columns.
+// Returns nullopt only if `is_duplicate_ok`.
+std::optional<catalog::Table> reserve_table(const Node& range_variable, const Node& on_commit,
+                                            const Node& options, bool is_duplicate_ok,
+                                            Context& context);
+
+// Throws 42P16 or 0A000 if a column cannot have `type`.
+void check_column_type(std::string_view column_name, types::Type type);
+
+// Throws 54011 if a relation cannot have another column.
+catalog::AttributeNumber get_next_column_number(const std::vector<catalog::Column>& columns);
+
 // Gives `table` and its indexes new, empty storage.
 void assign_new_storage(catalog::Table& table, Context& context);
 

@@ -40,6 +40,11 @@ Operator plan_right_operands(Planner& planner, const FromItem& item,
 
 // Returns how narrowly an index restricts `item` under `conditions`; a higher result is narrower.
 std::pair<Selectivity, size_t> rate_access(const FromItem& item, const Expressions& conditions) {
+  // A subquery without FROM, such as the projection of a view, adds no scan.
+  if (item.kind == FromKind::kJoin && item.join_kind == JoinKind::kInner &&
+      item.children[1].kind == FromKind::kSubquery && !item.children[1].query->from) {
+    return rate_access(item.children[0], conditions);
+  }
   if (item.kind != FromKind::kTable) {
     return {Selectivity::kWholeTable, 0};
   }

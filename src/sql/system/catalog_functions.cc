@@ -89,6 +89,11 @@ Value get_constraint_definition(const FunctionCall& call) {
   return Value::from_text(fmt::format("CHECK ({})", check->expression));
 }
 
+Value get_view_definition(const FunctionCall& call) {
+  const catalog::Table* table = find_relation_argument(call).table;
+  return table != nullptr && table->is_view() ? Value::from_text(table->view_query) : Value();
+}
+
 Value get_replica_identity_index(const FunctionCall& call) {
   const catalog::Relation relation = find_relation_argument(call);
   const catalog::Index* index =
@@ -151,6 +156,8 @@ void add_absent_object_functions(FunctionRegistry& registry) {
                       return_null);
   registry.add_scalar("shobj_description", {kOid, kName}, kText, return_null);
   registry.add_scalar("col_description", {kOid, kInt4}, kText, return_null);
+  registry.add_scalar("pg_get_viewdef", {kOid}, kText, get_view_definition);
+  registry.add_scalar("pg_get_viewdef", {kOid, kBool}, kText, get_view_definition);
   registry.add_scalar("pg_get_triggerdef", {kOid, kBool}, kText, return_null);
   registry.add_scalar("pg_get_statisticsobjdef_columns", {kOid}, kText, return_null);
   registry.add_scalar("pg_is_other_temp_schema", {kOid}, kBool,

@@ -31,7 +31,7 @@ void add_schema_rows(const Catalog& catalog, RowBuilder& rows) {
 void add_table_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const auto& [oid, table] : catalog.list_tables()) {
     add_table_row(catalog, *table, rows);
-    rows.update_last_row({{"table_type", "BASE TABLE"}});
+    rows.update_last_row({{"table_type", table->is_view() ? "VIEW" : "BASE TABLE"}});
   }
 }
 

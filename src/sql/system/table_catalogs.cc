@@ -34,6 +34,10 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
     add_class(table, catalog.find_schema(table.schema_name)->oid, 'v', table.columns.size());
   }
   for (const auto& [oid, table] : catalog.list_tables()) {
+    if (table->is_view()) {
+      add_class(*table, table->schema_oid, 'v', table->columns.size());
+      continue;
+    }
     const auto indexes = table->list_indexes();
     add_class(*table, table->schema_oid, 'r', table->columns.size());
     rows.update_last_row({{"relam", kHeapMethodOid},
@@ -162,8 +166,22 @@ void add_sequence_rows(const Catalog& catalog, RowBuilder& rows) {
   }
 }
 
+void add_view_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, table] : catalog.list_tables()) {
+    if (table->is_view()) {
+      rows.add_row({{"schemaname", catalog.find_schema(table->schema_oid)->name},
+                    {"viewname", table->name},
+                    {"viewowner", get_owner_name(catalog, oid)},
+                    {"definition", table->view_query}});
+    }
+  }
+}
+
 void add_table_view_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const auto& [oid, table] : catalog.list_tables()) {
+    if (table->is_view()) {
+      continue;
+    }
     rows.add_row({{"schemaname", catalog.find_schema(table->schema_oid)->name},
                   {"tablename", table->name},
                   {"tableowner", get_owner_name(catalog, oid)},
@@ -230,6 +248,8 @@ void add_table_catalogs(VirtualTableRegistry& registry) {
            "schemaname:name tablename:name tableowner:name tablespace:name hasindexes:bool "
            "hasrules:bool=f hastriggers:bool=f rowsecurity:bool=f",
            add_table_view_rows},
+          {"pg_views", kInvalidOid, "schemaname:name viewname:name viewowner:name definition:text",
+           add_view_rows},
           {"pg_indexes", kInvalidOid,
            "schemaname:name tablename:name indexname:name tablespace:name indexdef:text",
            add_index_view_rows},
