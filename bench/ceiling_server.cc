@@ -39,7 +39,7 @@ void send_ready_for_query(protocol::Connection& connection) {
 void serve_client(runtime::Socket socket) {
   protocol::Connection connection(std::move(socket));
   std::string& output = connection.get_output();
-  read_first_request(connection, kNoDeadline);
+  read_first_request(connection, /*tls=*/nullptr, kNoDeadline);
   protocol::MessageWriter(output, BackendType::kAuthentication).write_big_endian<int32_t>(0);
   protocol::write_parameter_status(output, "server_version", "18.0");
   send_ready_for_query(connection);
