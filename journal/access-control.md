@@ -27,3 +27,13 @@ ownership unless its caller names another privilege, so a new statement is restr
 A wrong guess: the binder's table list was assumed to have one entry per reference, but it had one
 per table, so `INSERT INTO t SELECT ... FROM t` needed no `SELECT`. The comparison with PostgreSQL
 showed it, and the binder now keeps every reference.
+
+## Two escalations in the first version
+
+Checking against the transaction's catalog looked consistent, but a role could keep an exported snapshot
+open, lose a privilege, and import the snapshot in a new session to get it back. A former superuser could
+make that permanent. Roles and grants now come from the newest catalog, and only the objects from the
+snapshot.
+
+`ON DELETE SET DEFAULT` evaluated the child's default as the role that deleted the parent, so the child's
+owner could make a superuser call a function. Referential actions now run as the child's owner.

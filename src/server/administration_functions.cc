@@ -120,11 +120,10 @@ Value promote_node(const FunctionCall& call, BackgroundPromotion& background_pro
 template <void (*kSendSignal)(const SessionStatus&)>
 Value signal_session(const FunctionCall& call) {
   const auto process_id = static_cast<int32_t>(call[0].get_integer());
-  const catalog::Catalog& catalog = *call.session.get_transaction().get_catalog();
   const sql::Authorizer authorizer(call.session);
   const auto send_signal = [&](const SessionStatus& status) {
     if (!authorizer.has_privileges_of(status.user_oid) ||
-        sql::Authorizer(catalog, status.user_oid).is_superuser()) {
+        sql::Authorizer(call.session, status.user_oid).is_superuser()) {
       authorizer.check_superuser(fmt::format("signal a session of role \"{}\"", status.user_name));
     }
     kSendSignal(status);

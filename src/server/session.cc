@@ -48,8 +48,8 @@ SettingValue Session::resolve_role(const catalog::Catalog& catalog, const std::s
 }
 
 bool Session::is_superuser() const {
-  return role_oid_ == sql::kInitialRoleOid ||
-         sql::Authorizer(*get_node().get_database().get_catalog(), role_oid_).is_superuser();
+  return get_role_oid() == sql::kInitialRoleOid ||
+         sql::Authorizer(*get_node().get_database().get_catalog(), get_role_oid()).is_superuser();
 }
 
 bool Session::can_read_setting(Setting setting) const {
@@ -156,6 +156,10 @@ void Session::set_setting(std::string_view name, std::string_view value, bool is
 
 void Session::assign_setting(std::string_view name, std::optional<std::string_view> text,
                              bool is_local) {
+  if (is_acting_as_owner()) {
+    throw Error(sql_state::kInsufficientPrivilege,
+                "cannot set parameter \"{}\" within a referential action", name);
+  }
   if (is_custom_setting_name(name)) {
     settings_.set_value(settings_.define_custom_setting(name), {std::string(text.value_or(""))},
                         is_local);
@@ -172,7 +176,7 @@ void Session::assign_setting(std::string_view name, std::optional<std::string_vi
   }
   SettingValue value = text ? parse_setting_value(setting, *text) : settings_.get_default(setting);
   if (setting == Setting::kRole && text) {
-    value = resolve_role(*get_transaction().get_catalog(), value.text);
+    value = resolve_role(*get_transaction().get_newest_catalog(), value.text);
   }
   if (setting == Setting::kTransactionIsolation) {
     transaction_block_.set_isolation_level(value.text);

@@ -101,7 +101,7 @@ class Session final : public sql::SessionContext {
   void set_setting(std::string_view name, std::string_view value, bool is_local) override;
   const std::vector<std::string>& get_search_path() const override { return search_path_; }
   const types::FormatOptions& get_format_options() const override { return format_options_; }
-  Oid get_role_oid() const override { return role_oid_; }
+  Oid get_session_role_oid() const override { return role_oid_; }
   const std::string& get_user_name() const override { return role_name_; }
   const std::string& get_database_name() const override { return status_.database_name; }
   int32_t get_process_id() const override { return status_.process_id; }

@@ -54,7 +54,14 @@ class SessionContext {
   virtual const types::FormatOptions& get_format_options() const = 0;
 
   // The current role, whose privileges apply.
-  virtual Oid get_role_oid() const { return kInitialRoleOid; }
+  Oid get_role_oid() const {
+    return is_acting_as_owner() ? acting_owner_oid_ : get_session_role_oid();
+  }
+  virtual Oid get_session_role_oid() const { return kInitialRoleOid; }
+
+  // While `owner_oid` is valid, it is the current role and settings cannot change.
+  void set_acting_owner(Oid owner_oid) { acting_owner_oid_ = owner_oid; }
+  bool is_acting_as_owner() const { return acting_owner_oid_ != kInvalidOid; }
   virtual const std::string& get_user_name() const = 0;
 
   virtual const std::string& get_database_name() const = 0;
@@ -69,6 +76,7 @@ class SessionContext {
 
  private:
   SequenceValues sequence_values_;
+  Oid acting_owner_oid_ = kInvalidOid;
 };
 
 }  // namespace walshift::sql

@@ -159,7 +159,7 @@ void StatementPlan::check_privileges(SessionContext& session) const {
   for (const RequiredPrivilege& required : required_privileges_) {
     if (required.view_oid != kInvalidOid) {
       const catalog::Catalog& catalog = *session.get_transaction().get_catalog();
-      Authorizer(catalog, get_owner_oid(catalog, required.view_oid))
+      Authorizer(session, get_owner_oid(catalog, required.view_oid))
           .check_privilege(required.table_oid, required.privilege);
     } else if (session.get_role_oid() != kInitialRoleOid) {
       Authorizer(session).check_relation_access(required.table_oid, required.privilege);

@@ -122,6 +122,15 @@ const catalog::CatalogPtr& Transaction::get_catalog() {
   return catalog_;
 }
 
+catalog::CatalogPtr Transaction::get_newest_catalog() {
+  const catalog::CatalogPtr& snapshot_catalog = get_catalog();
+  if (committed_catalog_->get_version() == database_.catalog_version_) {
+    return snapshot_catalog;
+  }
+  const catalog::CatalogPtr newest = database_.get_catalog();
+  return catalog_changes_.empty() ? newest : newest->apply_changes(catalog_changes_);
+}
+
 // Until its first use, the snapshot of REPEATABLE READ can still advance past a lock wait.
 const Snapshot& Transaction::use_snapshot() {
   if (view_.snapshot == nullptr) {

@@ -104,6 +104,9 @@ class Transaction {
   // Returns the snapshot's catalog with this transaction's changes. Usable before any statement.
   const catalog::CatalogPtr& get_catalog();
 
+  // Like get_catalog, but includes the commits after the snapshot.
+  catalog::CatalogPtr get_newest_catalog();
+
   // Returns a name for Database::find_exported_snapshot, valid until this transaction ends.
   std::string export_snapshot();
 

@@ -273,3 +273,34 @@ def test_unsupported_clauses_are_refused(sessions):
                       "DROP OWNED BY keeper"):
         assert capture_outcome(sessions["postgres"], statement) == "0A000", statement
     sessions["postgres"].execute("ALTER ROLE guest NOCREATEDB NOCREATEROLE CONNECTION LIMIT -1")
+
+
+@pytest.mark.parametrize("grant, revocation, statement", [
+    ("GRANT INSERT ON shop.secrets TO guest", "REVOKE INSERT ON shop.secrets FROM guest",
+     "INSERT INTO shop.secrets VALUES ('a')"),
+    ("GRANT keeper TO guest", "REVOKE keeper FROM guest", "TABLE shop.secrets"),
+    ("ALTER ROLE guest SUPERUSER", "ALTER ROLE guest NOSUPERUSER", "SET ROLE postgres"),
+    ("ALTER ROLE guest SUPERUSER", "ALTER ROLE guest NOSUPERUSER", "SELECT pg_reload_conf()")])
+def test_old_snapshot_does_not_restore_a_privilege(sessions, grant, revocation, statement):
+    sessions["postgres"].execute(grant)
+    with sessions["reader"].transaction(), sessions["guest"].transaction(force_rollback=True):
+        snapshot, = sessions["reader"].execute("SELECT pg_export_snapshot()").fetchone()
+        sessions["postgres"].execute(revocation)
+        sessions["guest"].execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+        sessions["guest"].execute(f"SET TRANSACTION SNAPSHOT '{snapshot}'")
+        assert capture_outcome(sessions["guest"], statement) == "42501"
+
+
+@pytest.mark.parametrize("default, expected", [
+    ("nullif(nextval('shop.orders_id_seq') * 0, 0)", "DELETE 1"),
+    ("nullif(pg_reload_conf()::int, 1)", "42501"),
+    ("nullif(length(set_config('role', 'guest', false)), 5)", "42501")])
+def test_referential_action_runs_as_child_owner(sessions, reference_sessions, default, expected):
+    for by_role in (reference_sessions, sessions):
+        by_role["keeper"].execute(f"""
+            CREATE TABLE shop.lines (
+                id int DEFAULT {default} REFERENCES shop.orders ON DELETE SET DEFAULT);
+            INSERT INTO shop.lines VALUES (1);
+            GRANT DELETE ON shop.orders TO guest""")
+        role = "postgres" if expected == "42501" else "guest"
+        assert capture_outcome(by_role[role], "DELETE FROM shop.orders") == expected

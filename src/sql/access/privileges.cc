@@ -139,8 +139,12 @@ std::string get_role_name(const Catalog& catalog, Oid oid) {
 Authorizer::Authorizer(const Catalog& catalog, Oid role_oid)
     : catalog_(catalog), role_(find_role(catalog, role_oid)) {}
 
-Authorizer::Authorizer(SessionContext& session)
-    : Authorizer(*session.get_transaction().get_catalog(), session.get_role_oid()) {}
+Authorizer::Authorizer(SessionContext& session, Oid role_oid)
+    : catalog_(*session.get_transaction().get_catalog()),
+      newest_catalog_(session.get_transaction().get_newest_catalog()),
+      role_(find_role(*newest_catalog_, role_oid)) {}
+
+Authorizer::Authorizer(SessionContext& session) : Authorizer(session, session.get_role_oid()) {}
 
 bool Authorizer::is_member_of(Oid role_oid, bool requires_inheritance) const {
   if (role_ == nullptr || role_->oid == role_oid) {
@@ -156,7 +160,7 @@ bool Authorizer::is_member_of(Oid role_oid, bool requires_inheritance) const {
   };
   add_parents(*role_);
   for (size_t visited_count = 0; visited_count < ancestor_oids.size();) {
-    if (const Role* ancestor = find_role(catalog_, ancestor_oids[visited_count++])) {
+    if (const Role* ancestor = find_role(get_newest_catalog(), ancestor_oids[visited_count++])) {
       add_parents(*ancestor);
     }
   }
@@ -179,10 +183,16 @@ bool Authorizer::has_privilege(Oid object_oid, Privileges privileges) const {
                     (grant.grantee_oid == kPublicRoleOid || has_privileges_of(grant.grantee_oid));
            });
   };
-  const catalog::ObjectAccess* access = catalog_.find_access(object_oid);
-  return is_superuser() ||
-         (access != nullptr ? is_permitted(*access)
-                            : is_permitted(describe_object(catalog_, object_oid).access));
+  if (is_superuser()) {
+    return true;
+  }
+  if (const catalog::ObjectAccess* access = get_newest_catalog().find_access(object_oid)) {
+    return is_permitted(*access);
+  }
+  // The object has default grants, or was dropped after the snapshot.
+  const SecuredObject object = describe_object(get_newest_catalog(), object_oid);
+  return is_permitted(object.kind.empty() ? describe_object(catalog_, object_oid).access
+                                          : object.access);
 }
 
 void Authorizer::check_privilege(Oid object_oid, Privileges privileges) const {

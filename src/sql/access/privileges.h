@@ -65,7 +65,10 @@ std::string get_role_name(const catalog::Catalog& catalog, Oid oid);
 class Authorizer {
  public:
   Authorizer(const catalog::Catalog& catalog, Oid role_oid);
-  // For the current role and the transaction's catalog. Valid until the session next waits.
+  // For the objects of the session's transaction, with the newest roles and grants: an old snapshot
+  // must not restore a revoked privilege. Valid until the session next waits.
+  Authorizer(SessionContext& session, Oid role_oid);
+  // For the current role.
   explicit Authorizer(SessionContext& session);
 
   bool is_superuser() const { return role_ != nullptr && role_->is_superuser; }
@@ -85,7 +88,12 @@ class Authorizer {
   void check_replication(std::string_view action) const;
 
  private:
+  const catalog::Catalog& get_newest_catalog() const {
+    return newest_catalog_ != nullptr ? *newest_catalog_ : catalog_;
+  }
+
   const catalog::Catalog& catalog_;
+  catalog::CatalogPtr newest_catalog_;
   const catalog::Role* role_;
 };
 

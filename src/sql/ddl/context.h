@@ -30,7 +30,7 @@ class Context {
   transaction::Transaction& get_transaction() const { return session_.get_transaction(); }
   std::string_view get_statement_text() const { return statement_text_; }
   const catalog::Catalog& get_catalog();
-  Authorizer get_authorizer() { return {get_catalog(), session_.get_role_oid()}; }
+  Authorizer get_authorizer() { return Authorizer(session_); }
   BindEnvironment make_bind_environment();
   Oid allocate_oid() { return get_transaction().allocate_oid(); }
 

@@ -1,5 +1,6 @@
 #include "sql/executor/foreign_keys.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include <map>
 
 #include "runtime/task.h"
+#include "sql/access/privileges.h"
 #include "sql/binder/binder.h"
 #include "sql/engine.h"
 #include "sql/executor/modify.h"
@@ -302,6 +304,10 @@ class Enforcer {
     const Row child_row =
         copy_key(change.old_row, key.parent_columns, *reference.child, key.columns);
     if (action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict) {
+      // The child's defaults and CHECK constraints are its owner's code, which the role that wrote
+      // the parent has not chosen to run.
+      session_.set_acting_owner(get_owner_oid(*transaction_.get_catalog(), reference.child->oid));
+      const absl::Cleanup restore_role = [this] { session_.set_acting_owner(kInvalidOid); };
       ActionWriter& writer =
           writers_.try_emplace({key.oid, is_delete}, reference, is_delete, session_).first->second;
       std::vector<KeyChange> changes =
