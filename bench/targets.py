@@ -174,6 +174,9 @@ def measure_write_gaps(experiment: Experiment, load: Load) -> Figures:
 
 
 def measure_many_sessions(experiment: Experiment, load: Load) -> Figures:
+    # Memory that the schema load freed would otherwise be released during the measurement.
+    experiment.cluster.stop()
+    experiment.cluster.start()
     cluster = experiment.cluster
     primary = cluster.get_primary()
     initial_kib = cluster.measure_memory_kib()
