@@ -174,7 +174,7 @@ def measure_write_gaps(experiment: Experiment, load: Load) -> Figures:
 
 
 def measure_many_sessions(experiment: Experiment, load: Load) -> Figures:
-    # Memory that the schema load freed would otherwise be released during the measurement.
+    # The nodes must not release the schema load's memory during the measurement.
     experiment.cluster.stop()
     experiment.cluster.start()
     cluster = experiment.cluster
