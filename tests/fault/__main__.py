@@ -46,7 +46,7 @@ def parse_options():
         help="inject this fault instead of random ones (repeatable)")
     add_local_command("drills", scenarios.run_drills, 100)
     add_local_command("stuck-consumers", scenarios.run_stuck_consumers)
-    add_local_command("standby-faults", scenarios.measure_standby_faults, 1, session_count=64,
+    add_local_command("standby-faults", scenarios.measure_standby_faults, 1, session_count=256,
                       rate=10000)
     add_local_command("write-gaps", scenarios.measure_write_gaps, 5, session_count=800, rate=20000)
     record = add_command("record", scenarios.record_history)
