@@ -74,3 +74,7 @@ The write gap of a killed primary also missed 500 ms on 8 cores, in 2 of 6 kills
 connections close, so most of the gap probably passes in the kernel's teardown of the process; that was
 not traced. Counting only sessions that must reconnect, the gaps on 8 cores reached 565 ms for a
 switchover and 777 ms for a kill. On 32 cores all gaps met their limits.
+
+`tests/run_switch_races latency` passed on a2b3446 (maximum 91 ms with cluster slots, 143 ms with local
+ones) and failed on 3a3c9cd (181 and 249 ms). The runs were on different 8-core VMs, so a regression
+and machine noise are both possible. It was not rerun, and the cause is unknown.
