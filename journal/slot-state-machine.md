@@ -60,3 +60,10 @@ Each of these temporary mutations of `state_machine.cc` failed the random simula
 | Append the off record behind an unapplied creation | 1 | an off record follows a valid cluster slot |
 | Accept a delayed join of an earlier incarnation | 5 | the cluster does not become quiescent |
 | Restore local slots without checking the last status record | 16 | a valid slot spans an off record |
+
+## An unexplained commit of 249 ms
+
+`tests/run_switch_races latency` passed on a2b3446 (maxima of 91 and 143 ms) and failed on 3a3c9cd (181 and
+249 ms). The second run was on another VM and made 17-27% fewer commits, so it does not separate a slower
+machine from a regression. The test reports only the maximum, not whether that commit overlapped a switch,
+a checkpoint or pgbench's startup. The cause is not known.
