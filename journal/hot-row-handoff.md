@@ -8,6 +8,9 @@ hands. On an 8-core VM that other work had saturated, the unthrottled mix reache
 latency of 7 ms and a p99 of 1.8 s, which fits nearly all 800 sessions queueing for that row. On 32 cores,
 5,000 sessions reached less than half the rate of 800.
 
+Blaming the other work was a wrong guess. With that VM idle, one 14 s run of 4e65f5f at a target of 20,000/s,
+directly after the load, reached 16,300/s. The four nodes used 4.3 cores and pgbench 1.7.
+
 ## Profile
 
 One 5 s sample of that saturated run, so only the proportions mean something. CPU is in percent of a core.

@@ -67,3 +67,7 @@ Each of these temporary mutations of `state_machine.cc` failed the random simula
 249 ms). The second run was on another VM and made 17-27% fewer commits, so it does not separate a slower
 machine from a regression. The test reports only the maximum, not whether that commit overlapped a switch,
 a checkpoint or pgbench's startup. The cause is not known.
+
+A diagnostic run of the local scope on 4e65f5f, on a third machine, kept pgbench's logs. Its slowest commit,
+144 ms, was a session's first transaction, and mid-run peaks were about 95 ms. That points to pgbench's
+startup, but does not show that it caused the 249 ms.
