@@ -71,7 +71,6 @@ class Node final : private replication::Listener {
   void set_writable_term(Term term);
 
   void on_leadership_changed(const replication::Leadership& leadership) override;
-  void on_peer_changed(const replication::PeerStatus&) override {}
   void on_message_received(NodeId sender_id, std::string_view payload) override;
   void on_seed_received() override { options_.on_reopen_required(); }
   void export_seed(const Path& output_directory, NodeId recipient_id) override;

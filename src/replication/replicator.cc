@@ -218,7 +218,6 @@ class Replicator::Implementation final : private consensus::Environment {
       peer.is_reachable = is_connected;
       peer.incarnation = incarnation;
     }
-    listener_.on_peer_changed(peer);
     consensus_.handle_connection_change(peer_id, is_connected, get_monotonic_time());
     publish_changes();
   }

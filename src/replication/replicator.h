@@ -76,9 +76,6 @@ class Listener {
   // applied that record. On a former primary, the WAL already rejects appends.
   virtual void on_leadership_changed(const Leadership& leadership) = 0;
 
-  // The reachability or the incarnation of `peer` changed. Precedes that incarnation's messages.
-  virtual void on_peer_changed(const PeerStatus& peer) = 0;
-
   virtual void on_message_received(NodeId sender_id, std::string_view payload) = 0;
 
   // A seed is ready (reseed.h). The node receives no WAL until it is closed and opened again.

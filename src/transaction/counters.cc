@@ -132,9 +132,4 @@ void Counters::set_position(const catalog::Sequence& sequence, CounterPosition p
   primary_state_.wait_until_visible(lsn);
 }
 
-CounterPosition Counters::get_position(const catalog::Sequence& sequence) {
-  std::unique_lock guard(mutex_);
-  return load_counter(sequence, guard).position;
-}
-
 }  // namespace walshift::transaction

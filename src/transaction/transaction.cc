@@ -279,16 +279,6 @@ void Transaction::set_sequence(const catalog::Sequence& definition, int64_t valu
   get_primary_state().get_counters().set_position(sequence, {value, is_called});
 }
 
-std::optional<int64_t> Transaction::read_sequence(const catalog::Sequence& sequence) {
-  const CounterPosition position = options_.term == 0
-                                       ? read_stored_position(database_.store_, sequence)
-                                       : get_primary_state().get_counters().get_position(sequence);
-  if (!position.is_called) {
-    return std::nullopt;
-  }
-  return std::clamp(position.value, sequence.minimum_value, sequence.maximum_value);
-}
-
 Xid Transaction::get_xid() {
   if (options_.term == 0) {
     throw Error(sql_state::kReadOnlySqlTransaction,

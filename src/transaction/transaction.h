@@ -194,9 +194,6 @@ class Transaction {
   int64_t advance_sequence(const catalog::Sequence& sequence);
   void set_sequence(const catalog::Sequence& sequence, int64_t value, bool is_called);
 
-  // Returns the last value that the sequence gave out or skipped, or nullopt if there is none.
-  std::optional<int64_t> read_sequence(const catalog::Sequence& sequence);
-
   // Assigns the xid on the first call.
   Xid get_xid();
 

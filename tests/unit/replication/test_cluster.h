@@ -91,7 +91,6 @@ class TestNode final : public Listener {
     std::filesystem::copy(options.directory / "store", output_directory / "store");
   }
   void verify_seed_file(const Path&) override {}
-  void on_peer_changed(const PeerStatus&) override {}
   void on_message_received(NodeId sender_id, std::string_view payload) override {
     const std::lock_guard lock(mutex_);
     messages_.push_back(fmt::format("{}:{}", sender_id, payload));
