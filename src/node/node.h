@@ -21,7 +21,6 @@ std::string_view get_role_name(Role role);
 struct NodeOptions {
   Path directory;
   replication::Options replication;  // The node sets `directory` and `committed_lsn`.
-  size_t memory_budget_bytes = size_t{512} << 20;
   CheckpointOptions checkpoint;
   SlotLimits slot_limits;
 

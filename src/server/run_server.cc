@@ -9,6 +9,7 @@
 
 #include "common/crypto.h"
 #include "common/log.h"
+#include "common/memory_budget.h"
 #include "node/node.h"
 #include "server/administration.h"
 #include "server/client_listener.h"
@@ -101,7 +102,7 @@ node::NodeOptions make_node_options(const Configuration& configuration, const Se
         member.upstream.empty() ? kNoNode : get_member(configuration, member.upstream).id;
     options.replication.members.push_back({member.id, member.name, member.peer_address, upstream});
   }
-  options.memory_budget_bytes = settings.get_number(Setting::kMemoryBudget);
+  set_memory_budget(settings.get_number(Setting::kMemoryBudget));
   options.checkpoint.timeout = settings.get_duration(Setting::kCheckpointTimeout);
   options.checkpoint.max_wal_size = settings.get_number(Setting::kMaxWalSize);
   options.slot_limits.idle_timeout = settings.get_duration(Setting::kIdleReplicationSlotTimeout);

@@ -12,6 +12,7 @@
 #include "common/bytes.h"
 #include "common/corruption.h"
 #include "common/log.h"
+#include "common/memory_budget.h"
 #include "storage/nonblocking_read.h"
 
 namespace walshift::storage {
@@ -74,7 +75,7 @@ rocksdb::BlockBasedTableOptions make_table_options(size_t cache_bytes) {
 }  // namespace
 
 rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
-  const size_t budget_bytes = store_options.memory_budget_bytes;
+  const size_t budget_bytes = get_store_memory_limit();
   rocksdb::Options options;
   options.env = get_nonblocking_environment();
   options.compaction_readahead_size = size_t{1} << 20;

@@ -7,6 +7,7 @@
 
 #include "common/check.h"
 #include "common/checksum.h"
+#include "common/memory_budget.h"
 #include "runtime/task.h"
 #include "storage/batch.h"
 #include "storage/nonblocking_read.h"
@@ -47,9 +48,7 @@ bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
 class Store::Writer {
  public:
   Writer(rocksdb::DB& database, const StoreOptions& options)
-      : database_(database),
-        cache_(options.memory_budget_bytes / 2),
-        patcher_(options.apply_patch) {}
+      : database_(database), cache_(get_store_memory_limit() / 2), patcher_(options.apply_patch) {}
 
   // Thread-safe. Returns false if `key` is absent.
   bool read_newest_value(std::string_view key, std::string& value) {

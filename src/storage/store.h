@@ -23,7 +23,6 @@ using PatchFunction = void (*)(std::string_view value, std::string_view patch, s
 
 struct StoreOptions {
   Path directory;
-  size_t memory_budget_bytes = size_t{512} << 20;  // For the caches and the memtables.
   PatchFunction apply_patch = nullptr;
 };
 
