@@ -32,6 +32,18 @@ std::string describe_transaction(std::string_view payload, bool is_rich) {
                      is_rich ? fmt::format(" xid={}", reader.get_header().xid) : "");
 }
 
+std::string describe_chunked_record(const wal::Record& record) {
+  const auto [begin_lsn, body] = wal::split_chunked_payload(record.payload);
+  std::string description = "begin=" + format_lsn(begin_lsn);
+  if (record.type == wal::RecordType::kChunk) {
+    description += " " + describe_transaction(body, false);
+  } else if (!body.empty()) {
+    description +=
+        fmt::format(" xid={}", transaction::CommitRecordReader(body, true).get_header().xid);
+  }
+  return description;
+}
+
 // Throws XX001 if the payload is malformed.
 std::string describe_payload(const wal::Record& record) {
   switch (record.type) {
@@ -45,7 +57,13 @@ std::string describe_payload(const wal::Record& record) {
     case wal::RecordType::kSlot:
       return slot::describe_command(slot::decode_command(record.payload));
     case wal::RecordType::kSequence:
+    case wal::RecordType::kLeanBegin:
+    case wal::RecordType::kRichBegin:
       return "";
+    case wal::RecordType::kChunk:
+    case wal::RecordType::kCommit:
+    case wal::RecordType::kAbort:
+      return describe_chunked_record(record);
   }
   throw Error(sql_state::kDataCorrupted, "WAL record at {} has unknown type {}",
               format_lsn(record.start_lsn), static_cast<int>(record.type));

@@ -38,6 +38,16 @@ std::string_view get_record_type_name(RecordType type) {
       return "status";
     case RecordType::kSlot:
       return "slot";
+    case RecordType::kLeanBegin:
+      return "lean_begin";
+    case RecordType::kRichBegin:
+      return "rich_begin";
+    case RecordType::kChunk:
+      return "chunk";
+    case RecordType::kCommit:
+      return "commit";
+    case RecordType::kAbort:
+      return "abort";
   }
   return "unknown";
 }
@@ -126,5 +136,16 @@ std::string encode_term_start(Term term) {
 bool decode_status(std::string_view payload) { return ByteReader(payload).read_fixed<bool>(); }
 
 Term decode_term_start(std::string_view payload) { return ByteReader(payload).read_fixed<Term>(); }
+
+std::string start_chunked_payload(Lsn begin_lsn) {
+  std::string payload;
+  ByteWriter(payload).write_fixed(begin_lsn);
+  return payload;
+}
+
+ChunkedPayload split_chunked_payload(std::string_view payload) {
+  ByteReader reader(payload);
+  return {reader.read_fixed<Lsn>(), reader.get_remaining()};
+}
 
 }  // namespace walshift::wal

@@ -24,6 +24,15 @@ enum class RecordType : uint8_t {
   kSequence = 4,  // Reserves a range of a sequence, of xids or of OIDs.
   kStatus = 5,    // One byte: 1 turns rich mode on, 0 turns it off.
   kSlot = 6,      // A change to a cluster slot.
+
+  // A chunked transaction: a begin record, chunks, and a commit or abort record, interleaved with
+  // other records. A term-start record aborts the open ones. A begin record has no payload; the
+  // others start with its start LSN (see split_chunked_payload).
+  kLeanBegin = 7,
+  kRichBegin = 8,
+  kChunk = 9,    // Whole entries of transaction/commit_record.h.
+  kCommit = 10,  // The CommitHeader of a rich transaction; nothing for a lean one.
+  kAbort = 11,
 };
 
 std::string_view get_record_type_name(RecordType type);
@@ -31,6 +40,14 @@ std::string_view get_record_type_name(RecordType type);
 // Returns whether the record is for the slot state machine rather than for the tables.
 inline bool is_control_record(RecordType type) {
   return type == RecordType::kTermStart || type == RecordType::kStatus || type == RecordType::kSlot;
+}
+
+inline bool is_chunked_begin(RecordType type) {
+  return type == RecordType::kLeanBegin || type == RecordType::kRichBegin;
+}
+
+inline bool is_chunked_end(RecordType type) {
+  return type == RecordType::kCommit || type == RecordType::kAbort;
 }
 
 struct Record {
@@ -83,5 +100,15 @@ Term decode_term_start(std::string_view payload);
 
 // Returns true for an on record.
 bool decode_status(std::string_view payload);
+
+// The payload of a kChunk, kCommit or kAbort record.
+struct ChunkedPayload {
+  Lsn begin_lsn = kInvalidLsn;  // The start of the transaction's begin record.
+  std::string_view body;
+};
+
+// Returns a payload to which the caller appends the body.
+std::string start_chunked_payload(Lsn begin_lsn);
+ChunkedPayload split_chunked_payload(std::string_view payload);
 
 }  // namespace walshift::wal

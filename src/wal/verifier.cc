@@ -28,7 +28,34 @@ void scan_log(const Path& directory, const std::function<void(const Record&)>& v
   }
 }
 
+bool Verifier::check_chunked_record(const Record& record) {
+  const auto [begin_lsn, body] = split_chunked_payload(record.payload);
+  const auto found = open_transactions_.find(begin_lsn);
+  if (found == open_transactions_.end()) {
+    if (begin_lsn >= first_known_lsn_) {
+      throw Error(sql_state::kDataCorrupted,
+                  "{} record at {} has begin_lsn {}, where no open transaction begins",
+                  get_record_type_name(record.type), format_lsn(record.start_lsn),
+                  format_lsn(begin_lsn));
+    }
+    return record.type == RecordType::kCommit && body.empty();
+  }
+  const bool is_lean = found->second == RecordType::kLeanBegin;
+  if (is_chunked_end(record.type)) {
+    open_transactions_.erase(found);
+  }
+  return is_lean;
+}
+
 void Verifier::check_record(const Record& record) {
+  first_known_lsn_ = std::min(first_known_lsn_, record.start_lsn);
+  bool is_lean =
+      record.type == RecordType::kLeanTransaction || record.type == RecordType::kLeanBegin;
+  if (is_chunked_begin(record.type)) {
+    open_transactions_.emplace(record.start_lsn, record.type);
+  } else if (record.type == RecordType::kChunk || is_chunked_end(record.type)) {
+    is_lean = check_chunked_record(record);
+  }
   if (record.type == RecordType::kTermStart) {
     const Term term = decode_term_start(record.payload);
     if (term <= term_) {
@@ -36,12 +63,14 @@ void Verifier::check_record(const Record& record) {
                   format_lsn(record.start_lsn), term_);
     }
     term_ = term;
+    first_known_lsn_ = kInvalidLsn;
+    open_transactions_.clear();
   } else if (record.type == RecordType::kStatus) {
     const bool is_on = decode_status(record.payload);
     check_level(!is_on, record.start_lsn);
     is_rich_ = is_on;
     last_lean_lsn_ = kInvalidLsn;
-  } else if (record.type == RecordType::kLeanTransaction) {
+  } else if (is_lean) {
     last_lean_lsn_ = record.start_lsn;
     if (is_rich_) {
       check_level(*is_rich_, record.start_lsn);

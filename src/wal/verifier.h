@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "common/file.h"
@@ -12,8 +13,9 @@ namespace walshift::wal {
 // and for an invalid record that had been synced.
 void scan_log(const Path& directory, const std::function<void(const Record&)>& visit);
 
-// Checks, for consecutive records, that terms increase, that status records alternate, and that no
-// lean transaction lies between an on record and the next off record (I3).
+// Checks, for consecutive records, that terms increase, that status records alternate, that
+// chunks belong to open transactions, and that no lean transaction lies between an on record and
+// the next off record (I3).
 class Verifier {
  public:
   // Throws XX001 for a violation.
@@ -24,6 +26,11 @@ class Verifier {
   void check_level(bool is_rich, Lsn lsn);
 
  private:
+  // Returns whether the transaction of a kChunk, kCommit or kAbort record is known to be lean.
+  bool check_chunked_record(const Record& record);
+
+  Lsn first_known_lsn_ = kMaxLsn;                // A transaction that began earlier may be open.
+  std::map<Lsn, RecordType> open_transactions_;  // Their begin records.
   std::optional<bool> is_rich_;
   Lsn last_lean_lsn_ = kInvalidLsn;  // Since the last status record.
   Term term_ = 0;

@@ -86,6 +86,7 @@ AppendResult Wal::begin_term(Term term) {
   const std::lock_guard lock(mutex_);
   history_.add_term(term, tail_->get_end_lsn());
   open_term_ = term;
+  lean_begin_lsns_.clear();
   return append_unlocked(RecordEncoder(RecordType::kTermStart, payload), nullptr);
 }
 
@@ -102,16 +103,28 @@ AppendResult Wal::append(RecordType type, std::string_view payload, Term term) {
   if (open_term_ == 0 || term != open_term_) {
     return {AppendStatus::kWrongTerm};
   }
-  if ((is_space_exhausted_ || is_disk_full_) && !is_control_record(type)) [[unlikely]] {
+  if ((is_space_exhausted_ || is_disk_full_) && !is_control_record(type) && !is_chunked_end(type))
+      [[unlikely]] {
     throw Error(sql_state::kDiskFull, "cannot write WAL: the disk of \"{}\" is full",
                 directory_.native())
         .with_hint("Free disk space; writes then resume without a restart.");
   }
-  if (is_barrier_raised_ && type == RecordType::kLeanTransaction) {
+  if (is_barrier_raised_ &&
+      (type == RecordType::kLeanTransaction || type == RecordType::kLeanBegin)) {
     ++barrier_rejection_count_;
     return {AppendStatus::kRejectedByBarrier};
   }
+  if (type == RecordType::kLeanBegin) {
+    lean_begin_lsns_.push_back(tail_->get_end_lsn());
+  } else if (is_chunked_end(type)) {
+    std::erase(lean_begin_lsns_, split_chunked_payload(payload).begin_lsn);
+  }
   return append_unlocked(encoder, std::move(block));
+}
+
+bool Wal::is_barrier_complete() const {
+  const std::lock_guard lock(mutex_);
+  return lean_begin_lsns_.empty();
 }
 
 void Wal::set_barrier(bool is_raised) {

@@ -68,8 +68,10 @@ class Wal {
   void set_log_logical_info(bool is_set) { log_logical_info_ = is_set; }
   bool get_log_logical_info() const { return log_logical_info_; }
 
-  // Step 2: once set_barrier(true) returns, no kLeanTransaction enters the log.
+  // Step 2: once set_barrier(true) returns, no kLeanTransaction or kLeanBegin enters the log.
   void set_barrier(bool is_raised);
+  // Returns whether each lean chunked transaction of the open term has its commit or abort record.
+  bool is_barrier_complete() const;
   uint64_t get_barrier_rejection_count() const { return barrier_rejection_count_; }
 
   // The end of the last appended record, and of the last durable one.
@@ -132,6 +134,7 @@ class Wal {
   TermHistory history_;
   Term open_term_ = 0;
   bool is_barrier_raised_ = false;
+  std::vector<Lsn> lean_begin_lsns_;  // Of the open lean chunked transactions of open_term_.
   bool is_stopping_ = false;
 
   std::atomic<bool> log_logical_info_ = false;

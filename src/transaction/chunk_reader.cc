@@ -1,0 +1,35 @@
+#include "transaction/chunk_reader.h"
+
+namespace walshift::transaction {
+
+ChunkReader::ChunkReader(const wal::Wal& wal, const wal::Record& commit_record)
+    : begin_lsn_(wal::split_chunked_payload(commit_record.payload).begin_lsn),
+      limit_lsn_(commit_record.start_lsn),
+      records_(wal, begin_lsn_) {
+  const std::string_view body = wal::split_chunked_payload(commit_record.payload).body;
+  header_ = CommitRecordReader(body, !body.empty()).get_header();
+}
+
+std::optional<Entry> ChunkReader::read_entry() {
+  while (true) {
+    if (std::optional<Entry> entry = entries_.read_entry()) {
+      ++entry_lsn_;
+      return entry;
+    }
+    runtime::yield_if_due(runtime::Interrupts::kNone);
+    const std::optional<wal::Record> record = records_.read_record(limit_lsn_);
+    if (!record) {
+      return std::nullopt;
+    }
+    if (record->type != wal::RecordType::kChunk) {
+      continue;
+    }
+    if (const auto [begin_lsn, body] = wal::split_chunked_payload(record->payload);
+        begin_lsn == begin_lsn_) {
+      entries_ = CommitRecordReader(body, false);
+      entry_lsn_ = record->start_lsn;
+    }
+  }
+}
+
+}  // namespace walshift::transaction

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "transaction/commit_record.h"
+#include "wal/reader.h"
+
+namespace walshift::transaction {
+
+// Reads the entries of a committed chunked transaction from the WAL, in constant memory. The caller
+// retains the WAL from the transaction's begin record. Not thread-safe.
+class ChunkReader {
+ public:
+  // `commit_record` has the type kCommit, and need not outlive the reader.
+  ChunkReader(const wal::Wal& wal, const wal::Record& commit_record);
+
+  bool is_rich() const { return header_.xid != 0; }
+
+  // All zero for a lean transaction.
+  const CommitHeader& get_header() const { return header_; }
+
+  // Returns nullopt after the last entry. The entry is valid until the next call. Yields, but
+  // throws no interrupt.
+  std::optional<Entry> read_entry();
+
+  // A position inside the chunk of the last entry, which increases with each entry.
+  Lsn get_entry_lsn() const { return entry_lsn_; }
+
+ private:
+  const Lsn begin_lsn_;
+  const Lsn limit_lsn_;
+  CommitHeader header_;
+  wal::Reader records_;
+  CommitRecordReader entries_{{}, false};
+  Lsn entry_lsn_ = kInvalidLsn;
+};
+
+}  // namespace walshift::transaction
