@@ -113,6 +113,16 @@ void SlotService::apply_record(const wal::Record& record) {
   state_changed_.notify_all();
 }
 
+void SlotService::begin_chunked_transaction(Lsn first_lsn) {
+  const std::lock_guard lock(mutex_);
+  state_machine_.begin_chunked_transaction(first_lsn);
+}
+
+void SlotService::end_chunked_transaction(Lsn first_lsn) {
+  const std::lock_guard lock(mutex_);
+  state_machine_.end_chunked_transaction(first_lsn);
+}
+
 void SlotService::wait_for_current_state() {
   const runtime::Watermark& applied_watermark = database_.get_applied_watermark();
   if (replicator_.has_lease()) {
@@ -235,6 +245,8 @@ std::optional<Lsn> SlotService::append_slot_record(Term term, std::string_view p
 void SlotService::set_log_logical_info(bool is_set) { wal_.set_log_logical_info(is_set); }
 
 void SlotService::set_barrier(bool is_set) { wal_.set_barrier(is_set); }
+
+bool SlotService::is_barrier_complete() { return true; }
 
 void SlotService::enable_writes(Term term) { options_.on_writable(term); }
 

@@ -119,6 +119,11 @@ class SlotService final : private slot::Environment {
   // applies that record.
   void apply_record(const wal::Record& record);
 
+  // For the applier: before it publishes the first chunk of a transaction, which starts at
+  // `first_lsn`, and after it has published that transaction's commit or abort record.
+  void begin_chunked_transaction(Lsn first_lsn);
+  void end_chunked_transaction(Lsn first_lsn);
+
   // The replicator's callbacks.
   void on_leadership_changed(const replication::Leadership& leadership);
   void on_message_received(std::string_view payload);
@@ -167,6 +172,7 @@ class SlotService final : private slot::Environment {
   std::optional<Lsn> append_slot_record(Term term, std::string_view payload) override;
   void set_log_logical_info(bool is_set) override;
   void set_barrier(bool is_set) override;
+  bool is_barrier_complete() override;
   void enable_writes(Term term) override;
   void send_to_primary(std::string payload) override;
   Lsn get_applied_lsn() override;

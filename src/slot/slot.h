@@ -45,8 +45,10 @@ struct Slot {
   SessionId holder;  // The session that has acquired the slot.
 
   Lsn activation_lsn = kInvalidLsn;  // The end of the on record that the slot depends on.
-  Lsn restart_lsn = kInvalidLsn;     // A record boundary at or before confirmed_lsn.
-  Lsn confirmed_lsn = kInvalidLsn;   // Transactions that end after it are delivered.
+  // A record boundary at or before confirmed_lsn and the first chunk of each transaction open
+  // there.
+  Lsn restart_lsn = kInvalidLsn;
+  Lsn confirmed_lsn = kInvalidLsn;  // Transactions that end after it are delivered.
 
   Invalidation invalidation = Invalidation::kNone;
   Lsn invalidation_lsn = kInvalidLsn;

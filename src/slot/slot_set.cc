@@ -14,6 +14,13 @@ bool is_being_created(const Slot& slot, SessionId session) {
   return slot.state != State::kReady && slot.owner == session;
 }
 
+void start_slot(Slot& slot, LogPosition position) {
+  slot.state = State::kCreating;
+  slot.activation_lsn = position.activation_lsn;
+  slot.restart_lsn = position.restart_lsn;
+  slot.confirmed_lsn = position.lsn;
+}
+
 Outcome persist_slot(Slot& slot, const Command& command) {
   if (slot.state != State::kCreating || slot.owner != command.session) {
     return Outcome::kAborted;
@@ -136,14 +143,9 @@ Result SlotSet::create_slot(const Command& command, LogPosition position) {
     if (!source->is_valid()) {
       return {Outcome::kInvalidated, *source};
     }
-    slot.state = State::kCreating;
-    slot.activation_lsn = source->activation_lsn;
-    slot.restart_lsn = source->restart_lsn;
-    slot.confirmed_lsn = source->confirmed_lsn;
+    start_slot(slot, {source->confirmed_lsn, source->restart_lsn, source->activation_lsn});
   } else if (position.activation_lsn != kInvalidLsn) {
-    slot.state = State::kCreating;
-    slot.activation_lsn = position.activation_lsn;
-    slot.restart_lsn = slot.confirmed_lsn = position.lsn;
+    start_slot(slot, position);
   }
   slots_.emplace(slot.name, slot);
   return {Outcome::kSuccess, slot};
@@ -163,11 +165,10 @@ void SlotSet::end_sessions(const Command& command) {
   }
 }
 
-void SlotSet::apply_activation(Lsn lsn) {
+void SlotSet::apply_activation(LogPosition position) {
   for (auto& [name, slot] : slots_) {
     if (slot.state == State::kRequested) {
-      slot.state = State::kCreating;
-      slot.activation_lsn = slot.restart_lsn = slot.confirmed_lsn = lsn;
+      start_slot(slot, position);
     }
   }
 }

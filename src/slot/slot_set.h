@@ -11,6 +11,7 @@ namespace walshift::slot {
 // Where in the log a command takes effect.
 struct LogPosition {
   Lsn lsn = kInvalidLsn;
+  Lsn restart_lsn = kInvalidLsn;     // Of a slot that starts at `lsn`.
   Lsn activation_lsn = kInvalidLsn;  // kInvalidLsn while decoding is disabled.
 };
 
@@ -24,8 +25,8 @@ class SlotSet {
 
   Result apply_command(const Command& command, LogPosition position);
 
-  // Starts the requested slots at the on record that ends at `lsn`.
-  void apply_activation(Lsn lsn);
+  // Starts the requested slots at the on record that ends at `position`.
+  void apply_activation(LogPosition position);
 
   // Invalidates the ready slots and removes the creating slots that depend on an on record before
   // the status record that ends at `lsn`.

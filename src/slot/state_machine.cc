@@ -85,7 +85,16 @@ Result StateMachine::apply_local_command(const Command& command) {
     return {Outcome::kLevelInsufficient, {.name = command.name}};
   }
   return local_slots_.apply_command(
-      command, {environment_.get_applied_lsn(), is_decoding_enabled ? status_lsn_ : kInvalidLsn});
+      command, make_position(environment_.get_applied_lsn(), is_decoding_enabled));
+}
+
+Lsn StateMachine::get_oldest_chunk_lsn() const {
+  return open_transaction_lsns_.empty() ? kMaxLsn : *open_transaction_lsns_.begin();
+}
+
+LogPosition StateMachine::make_position(Lsn lsn, bool is_decoding_enabled) const {
+  return {lsn, std::min(lsn, get_oldest_chunk_lsn()),
+          is_decoding_enabled ? status_lsn_ : kInvalidLsn};
 }
 
 void StateMachine::complete_request(Request request, const Result& result) {
@@ -182,6 +191,7 @@ void StateMachine::start_leading() {
 void StateMachine::apply_term_start(Term term, Lsn end_lsn) {
   applied_lsn_ = end_lsn;
   applied_term_ = term;
+  open_transaction_lsns_.clear();
   for (SlotSet* slots : {&cluster_slots_, &local_slots_}) {
     slots->remove_slots_in_state(State::kRequested);
     slots->remove_slots_in_state(State::kCreating);
@@ -197,7 +207,7 @@ void StateMachine::apply_status_record(bool is_on, Lsn end_lsn) {
   is_rich_ = is_on;
   for (SlotSet* slots : {&cluster_slots_, &local_slots_}) {
     if (is_on) {
-      slots->apply_activation(end_lsn);
+      slots->apply_activation(make_position(end_lsn, true));
     } else {
       slots->apply_deactivation(end_lsn);
     }
@@ -208,8 +218,7 @@ void StateMachine::apply_status_record(bool is_on, Lsn end_lsn) {
 void StateMachine::apply_slot_record(std::string_view payload, Lsn end_lsn) {
   applied_lsn_ = end_lsn;
   const Command command = decode_command(payload);
-  const Result result =
-      cluster_slots_.apply_command(command, {end_lsn, is_rich_ ? status_lsn_ : kInvalidLsn});
+  const Result result = cluster_slots_.apply_command(command, make_position(end_lsn, is_rich_));
   if (command.sequence_number != 0) {
     applied_channels_[command.session.node_id] = {command.incarnation, command.sequence_number};
   }
@@ -219,6 +228,15 @@ void StateMachine::apply_slot_record(std::string_view payload, Lsn end_lsn) {
     complete_request(std::move(unapplied_requests_.front()), result);
     unapplied_requests_.pop_front();
   }
+  finish_event();
+}
+
+void StateMachine::begin_chunked_transaction(Lsn first_lsn) {
+  open_transaction_lsns_.insert(first_lsn);
+}
+
+void StateMachine::end_chunked_transaction(Lsn first_lsn) {
+  open_transaction_lsns_.erase(first_lsn);
   finish_event();
 }
 
@@ -244,8 +262,9 @@ bool StateMachine::is_switch_complete() const {
   return phase_ == Phase::kLean || phase_ == Phase::kRich || phase_ == Phase::kFlagCleared;
 }
 
-// A switch always runs to its end, whatever happens to the slots that caused it. Only the stable
-// phases kLean and kRich evaluate slot presence.
+// Slot presence is evaluated only where the primary can stay for long: in kLean, in kRich, and
+// while the barrier is incomplete. Otherwise a switch runs to its end, whatever happens to its
+// slots.
 bool StateMachine::advance_switch() {
   const Phase previous_phase = phase_;
   const bool is_status_applied = applied_lsn_ >= appended_status_lsn_;
@@ -263,7 +282,10 @@ bool StateMachine::advance_switch() {
       }
       break;
     case Phase::kBarrierSet:
-      if (!environment_.is_held("activation_before_record")) {
+      if (!environment_.is_barrier_complete()) {
+        // Without an on record, the reversal needs no off record.
+        phase_ = is_rich_mode_needed() ? phase_ : Phase::kOffAppended;
+      } else if (!environment_.is_held("activation_before_record")) {
         append_status_record(true, Phase::kOnAppended);
       }
       break;
@@ -338,6 +360,10 @@ std::string StateMachine::encode_replicated_state() const {
   std::string bytes = encode_slot_set(cluster_slots_);
   ByteWriter writer(bytes);
   write_fields(writer, std::tie(applied_lsn_, applied_term_, is_rich_, status_lsn_));
+  writer.write_varint(open_transaction_lsns_.size());
+  for (const Lsn first_lsn : open_transaction_lsns_) {
+    writer.write_varint(first_lsn);
+  }
   for (const auto& [node_id, channel] : applied_channels_) {
     write_fields(writer, std::tie(node_id, channel.incarnation, channel.sequence_number));
   }
@@ -348,6 +374,9 @@ void StateMachine::restore_replicated_state(std::string_view bytes) {
   ByteReader reader(bytes);
   cluster_slots_.decode_slots(reader);
   read_fields(reader, std::tie(applied_lsn_, applied_term_, is_rich_, status_lsn_));
+  for (uint64_t count = reader.read_varint(); count > 0; --count) {
+    open_transaction_lsns_.insert(reader.read_varint());
+  }
   while (!reader.is_at_end()) {
     NodeId node_id = kNoNode;
     Channel channel;
@@ -390,7 +419,7 @@ void StateMachine::restore_local_slots(std::string_view bytes, Lsn oldest_wal_ls
 
 Lsn StateMachine::get_retained_lsn() const {
   return std::min({cluster_slots_.get_minimum_restart_lsn(), local_slots_.get_minimum_restart_lsn(),
-                   saved_restart_lsn_});
+                   saved_restart_lsn_, get_oldest_chunk_lsn()});
 }
 
 std::string StateMachine::encode_state_for_tests() const {

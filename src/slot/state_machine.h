@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -24,8 +25,11 @@ class Environment {
   // Writers read this flag when they encode a transaction.
   virtual void set_log_logical_info(bool is_set) = 0;
 
-  // After a call with true has returned, the WAL rejects every lean transaction.
+  // After a call with true has returned, the WAL rejects every new lean transaction.
   virtual void set_barrier(bool is_set) = 0;
+
+  // Returns true once each lean chunked transaction has appended its commit or abort record.
+  virtual bool is_barrier_complete() = 0;
 
   // The end of recovery is complete: the primary of `term` may accept writes.
   virtual void enable_writes(Term term) = 0;
@@ -74,6 +78,12 @@ class StateMachine {
   void apply_status_record(bool is_on, Lsn end_lsn);
   void apply_slot_record(std::string_view payload, Lsn end_lsn);
 
+  // A chunked transaction is identified by `first_lsn`, the start of its first chunk. It must begin
+  // before Environment::get_applied_lsn passes that chunk, and end only after that has reached its
+  // commit or abort record. A term-start record ends all.
+  void begin_chunked_transaction(Lsn first_lsn);
+  void end_chunked_transaction(Lsn first_lsn);
+
   // Retransmits stalled commands and enforces `limits`. Call periodically.
   void run_maintenance(const Limits& limits);
 
@@ -96,7 +106,7 @@ class StateMachine {
     return scope == Scope::kCluster ? cluster_slots_ : local_slots_;
   }
 
-  // Returns the oldest LSN that a slot needs now or after a crash, or kMaxLsn.
+  // Returns the oldest LSN that an existing or new slot needs, now or after a crash, or kMaxLsn.
   Lsn get_retained_lsn() const;
 
   // Two state machines with the same result behave the same, apart from completions and
@@ -132,6 +142,8 @@ class StateMachine {
   bool is_leading() const { return primary_term_ != 0 && primary_term_ == applied_term_; }
   bool is_rich_mode_needed() const;
   bool is_switch_complete() const;
+  Lsn get_oldest_chunk_lsn() const;
+  LogPosition make_position(Lsn lsn, bool is_decoding_enabled) const;
 
   void start_leading();
   void finish_event();
@@ -155,6 +167,7 @@ class StateMachine {
   bool is_rich_ = false;
   Lsn status_lsn_ = kInvalidLsn;  // The end of the last status record.
   std::map<NodeId, Channel> applied_channels_;
+  std::set<Lsn> open_transaction_lsns_;  // The first_lsn of each open chunked transaction.
   SlotSet cluster_slots_{Scope::kCluster};
 
   SlotSet local_slots_{Scope::kLocal};

@@ -9,8 +9,8 @@
 #include "tests/simulation/slot_model.h"
 
 // Visits every interleaving of a small configuration: two nodes with a session each, which creates
-// a slot and then cancels or persists and drops it; one transaction; and at most one failover, from
-// node 1 to node 2, which loses any part of the uncommitted log.
+// a slot and then cancels or persists and drops it; one unchunked transaction; and at most one
+// failover, from node 1 to node 2, which loses any part of the uncommitted log.
 namespace walshift::simulation {
 namespace {
 
@@ -62,6 +62,7 @@ class NodeEnvironment final : public slot::Environment {
   }
   void set_log_logical_info(bool is_set) override { get_node().log_logical_info = is_set; }
   void set_barrier(bool is_set) override { get_node().has_barrier = is_set; }
+  bool is_barrier_complete() override { return true; }
   void enable_writes(Term term) override { get_node().writable_term = term; }
   Lsn get_applied_lsn() override { return get_node().applied_lsn; }
   WallTime get_current_time() override { return 0; }

@@ -20,7 +20,15 @@ void CommittedLog::add_record(Record record) {
                     "status records do not alternate");
     status_lsns_.push_back(get_end_lsn() + 1);
   }
+  if (record.kind == RecordKind::kTermStart) {
+    open_transaction_lsns_.clear();
+  } else if (record.kind == RecordKind::kFirstChunk) {
+    open_transaction_lsns_.push_back(get_end_lsn());
+  }
+  std::erase(open_transaction_lsns_, record.first_lsn);
   records_.push_back(std::move(record));
+  restart_lsns_.push_back(open_transaction_lsns_.empty() ? get_end_lsn()
+                                                         : open_transaction_lsns_.front());
 }
 
 void CommittedLog::apply_record(slot::StateMachine& machine, Lsn end_lsn) const {
@@ -38,6 +46,10 @@ void CommittedLog::apply_record(slot::StateMachine& machine, Lsn end_lsn) const 
     machine.apply_status_record(record.kind == RecordKind::kOn, end_lsn);
   } else if (record.kind == RecordKind::kSlot) {
     machine.apply_slot_record(record.payload, end_lsn);
+  } else if (record.kind == RecordKind::kFirstChunk) {
+    machine.begin_chunked_transaction(end_lsn - 1);
+  } else if (record.first_lsn != kInvalidLsn) {
+    machine.end_chunked_transaction(record.first_lsn);
   }
 }
 
@@ -49,7 +61,9 @@ void CommittedLog::check_slots(const slot::StateMachine& machine, Lsn applied_ls
         continue;
       }
       check_invariant(slot.restart_lsn >= oldest_wal_lsn, "a valid slot lost its WAL");
-      const auto next_status = std::ranges::upper_bound(status_lsns_, slot.restart_lsn);
+      check_invariant(slot.restart_lsn <= get_restart_lsn(slot.confirmed_lsn),
+                      "a valid slot restarts after a chunk that it needs");
+      const auto next_status = std::ranges::upper_bound(status_lsns_, slot.confirmed_lsn);
       check_invariant((next_status - status_lsns_.begin()) % 2 == 1,
                       "a valid slot starts in lean WAL");
       check_invariant(next_status == status_lsns_.end() || *next_status > applied_lsn,

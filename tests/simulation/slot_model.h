@@ -13,12 +13,24 @@ inline constexpr slot::Scope kScopes[] = {slot::Scope::kCluster, slot::Scope::kL
 // Throws std::logic_error unless `condition` holds.
 void check_invariant(bool condition, const char* description);
 
-enum class RecordKind : uint8_t { kOther, kTermStart, kLean, kRich, kOn, kOff, kSlot };
+// A chunked transaction is its kFirstChunk and a kLean, kRich or kAbort record with `first_lsn`.
+enum class RecordKind : uint8_t {
+  kOther,
+  kTermStart,
+  kLean,
+  kRich,
+  kOn,
+  kOff,
+  kSlot,
+  kFirstChunk,
+  kAbort
+};
 
 struct Record {
   RecordKind kind = RecordKind::kOther;
   Term term = 0;
   std::string payload;
+  Lsn first_lsn = kInvalidLsn;
 };
 
 // The record at index i ends at LSN i + 1.
@@ -30,6 +42,9 @@ class CommittedLog {
   Lsn get_end_lsn() const { return records_.size(); }
   const Record& get_record(Lsn end_lsn) const { return records_[end_lsn - 1]; }
 
+  // Returns the oldest LSN that the transactions that end after `lsn` can need.
+  Lsn get_restart_lsn(Lsn lsn) const { return restart_lsns_[lsn]; }
+
   // Dispatches a record as the replayer does, and checks its effect on the cluster slots.
   void apply_record(slot::StateMachine& machine, Lsn end_lsn) const;
 
@@ -38,7 +53,9 @@ class CommittedLog {
 
  private:
   std::vector<Record> records_;
-  std::vector<Lsn> status_lsns_;  // The on records are at the even indexes.
+  std::vector<Lsn> status_lsns_;            // The on records are at the even indexes.
+  std::vector<Lsn> open_transaction_lsns_;  // Ascending.
+  std::vector<Lsn> restart_lsns_ = {0};
 };
 
 }  // namespace walshift::simulation

@@ -22,6 +22,20 @@ std::optional<Lsn> SlotSimulator::Node::append_slot_record(Term term, std::strin
   return simulator->append_record(*this, {RecordKind::kSlot, term, std::string(payload)});
 }
 
+bool SlotSimulator::Node::is_barrier_complete() {
+  const bool is_complete = std::ranges::none_of(chunked_commits, [&](const Record& record) {
+    return record.kind == RecordKind::kLean && record.term == member->open_term;
+  });
+  simulator->count_event("lean chunks delay the barrier", !is_complete);
+  return is_complete;
+}
+
+void SlotSimulator::Node::set_barrier(bool is_set) {
+  simulator->count_event("incomplete barrier is lifted",
+                         has_barrier && !is_set && !is_barrier_complete());
+  has_barrier = is_set;
+}
+
 void SlotSimulator::Node::send_to_primary(std::string payload) {
   simulator->messages_.push_back(std::move(payload));
 }
@@ -158,11 +172,14 @@ void SlotSimulator::start_node(Node& node) {
   node.reported_leadership = {};
   node.sessions = {};
   node.encoded_transactions.clear();
+  node.chunked_commits.clear();
   node.applied_lsn = node.disk.checkpoint_lsn;
   node.writable_term = 0;
   node.log_logical_info = node.has_barrier = false;
   node.machine.emplace(node.id, random_() | 1, node);
   if (!node.disk.checkpoint_state.empty()) {
+    count_event("restart from a checkpoint inside a chunked transaction",
+                log_.get_restart_lsn(node.applied_lsn) < node.applied_lsn);
     node.machine->restore_replicated_state(node.disk.checkpoint_state);
   }
   if (!node.disk.local_slots.empty()) {
@@ -193,6 +210,8 @@ void SlotSimulator::commit_record(Term term) {
       count_event("failover loses a slot record", candidate.kind == RecordKind::kSlot);
     }
   }
+  count_event("failover aborts a chunked transaction",
+              record.kind == RecordKind::kTermStart && log_.get_restart_lsn(lsn - 1) < lsn - 1);
   log_.add_record(std::move(record));
 }
 
@@ -253,6 +272,9 @@ void SlotSimulator::step_writer(Node& node) {
   if (node.writable_term == 0 || node.writable_term != node.member->open_term) {
     return;
   }
+  if (!node.chunked_commits.empty() && draw_chance(10)) {
+    return end_chunked_transaction(node);
+  }
   if (node.encoded_transactions.empty() || draw_chance(50)) {
     node.encoded_transactions.push_back(node.log_logical_info ? RecordKind::kRich
                                                               : RecordKind::kLean);
@@ -263,9 +285,24 @@ void SlotSimulator::step_writer(Node& node) {
   if (kind == RecordKind::kLean && node.has_barrier) {
     check_invariant(node.log_logical_info, "a rejected writer would encode lean again");
     count_event("barrier rejects a transaction");
+  } else if (draw_chance(10)) {
+    const Lsn first_lsn = node.member->disk.record_terms.size();
+    append_record(node, {RecordKind::kFirstChunk, node.writable_term});
+    // A streamed load is decodable at either level.
+    node.chunked_commits.push_back(
+        {draw_chance(30) ? RecordKind::kRich : kind, node.writable_term, "", first_lsn});
   } else {
     append_record(node, {kind, node.writable_term});
   }
+}
+
+void SlotSimulator::end_chunked_transaction(Node& node) {
+  std::swap(node.chunked_commits[draw_number(node.chunked_commits.size())],
+            node.chunked_commits.back());
+  Record& record = node.chunked_commits.back();
+  record.kind = draw_chance(20) ? RecordKind::kAbort : record.kind;
+  append_record(node, record);
+  node.chunked_commits.pop_back();
 }
 
 void SlotSimulator::step_local_save(Node& node) {
@@ -354,6 +391,11 @@ void SlotSimulator::step_session(Node& node, Session& session) {
     const bool is_local = session.scope == Scope::kLocal;
     if (is_success) {
       count_event(is_local ? "local creation" : "cluster creation");
+      count_event(is_local ? "local slot starts inside a chunked transaction"
+                           : "cluster slot starts inside a chunked transaction",
+                  result->slot.restart_lsn < result->slot.confirmed_lsn);
+      count_event("slot restarts before its on record",
+                  result->slot.restart_lsn < result->slot.activation_lsn);
       count_event("copy", !session.command.source_name.empty());
       creations_[session.command.plugin].is_permanent_success =
           !is_local && !session.command.is_temporary;
@@ -366,7 +408,8 @@ void SlotSimulator::step_session(Node& node, Session& session) {
     submit_command(node, session, Operation::kRelease, SessionState::kIdle);
   } else if (result) {
     count_event("advance after a revocation", result->slot.holder.node_id != node.id);
-    session.command.restart_lsn = session.command.confirmed_lsn = draw_number(node.applied_lsn + 1);
+    session.command.confirmed_lsn = draw_number(node.applied_lsn + 1);
+    session.command.restart_lsn = log_.get_restart_lsn(session.command.confirmed_lsn);
     submit_command(node, session, Operation::kAdvance, SessionState::kConsuming);
   }
 }
@@ -394,6 +437,9 @@ void SlotSimulator::run_until_quiescent() {
                           !uncommitted_records_.empty();
     for (Node& node : nodes_) {
       report_leadership(node);
+      if (!node.chunked_commits.empty()) {
+        end_chunked_transaction(node);
+      }
       apply_records(node, node.member->committed_count);
       node.machine->run_maintenance({});
       step_local_save(node);

@@ -46,7 +46,8 @@ class SlotSimulator {
     std::optional<Lsn> append_status_record(Term term, bool is_on) override;
     std::optional<Lsn> append_slot_record(Term term, std::string_view payload) override;
     void set_log_logical_info(bool is_set) override { log_logical_info = is_set; }
-    void set_barrier(bool is_set) override { has_barrier = is_set; }
+    void set_barrier(bool is_set) override;
+    bool is_barrier_complete() override;
     void enable_writes(Term term) override {
       writable_term = term;
       encoded_transactions.clear();
@@ -66,6 +67,7 @@ class SlotSimulator {
     std::optional<std::string> unfinished_save;
     std::array<Session, 3> sessions;
     std::vector<RecordKind> encoded_transactions;
+    std::vector<Record> chunked_commits;  // Of the transactions whose first chunk is appended.
     Lsn applied_lsn = 0;
     Term writable_term = 0;
     bool log_logical_info = false;
@@ -91,6 +93,7 @@ class SlotSimulator {
   void commit_record(Term term);
   void deliver_message();
   void step_writer(Node& node);
+  void end_chunked_transaction(Node& node);
   void step_local_save(Node& node);
   void write_checkpoint(Node& node);
   void run_maintenance(Node& node);
