@@ -1,6 +1,7 @@
 """The measurements of bench.interfaces. Each generator yields the same labels on every server."""
 
 import argparse
+import contextlib
 import io
 import itertools
 import re
@@ -9,6 +10,8 @@ import zlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
+
+import psycopg2  # type: ignore[import]
 
 from bench.checker import Violation
 from bench.consumer import PLUGIN_OPTIONS
@@ -30,6 +33,21 @@ UPDATE = KEY + "UPDATE parcels SET scan_count = scan_count + 1 WHERE parcel_id =
 UPDATE_CHECK = "SELECT sum(parcel_id * scan_count) FROM parcels"
 RANGE_SCAN = ("SELECT parcel_id, depot_id, label FROM parcels "
               "WHERE parcel_id >= {key} AND parcel_id < {key} + {row_count} ORDER BY parcel_id;")
+QUERIES = {
+    "count": "SELECT count(*) FROM parcels",
+    "filter and group": """SELECT depot_id, count(*) FROM parcels WHERE label < 'c'
+        GROUP BY 1 ORDER BY 1""",
+    "numeric arithmetic": """SELECT sum(unit_price * (sku % 7)), avg(round(unit_price * 1.19, 2))
+        FROM inventory WHERE unit_price > 5.25""",
+    "sort with LIMIT": "SELECT parcel_id FROM parcels ORDER BY label LIMIT 10",
+    "sort": "SELECT sku, unit_price FROM inventory ORDER BY description",
+    "hash join": """SELECT count(*), sum(b.sku) FROM inventory AS a
+        JOIN inventory AS b USING (description)""",
+    "index join": """SELECT count(*), max(description) FROM parcels JOIN inventory
+        ON sku = parcel_id * 37 WHERE parcel_id <= 1000""",
+    "join on a key": """SELECT count(*), sum(unit_price) FROM parcels JOIN inventory
+        ON sku = parcel_id * 7 % 100000""",
+}
 CREATE_EVENTS = """DROP TABLE IF EXISTS events; CREATE TABLE events (
     id bigint PRIMARY KEY, depot_id integer, price numeric(10, 2), note text,
     created timestamptz)"""
@@ -132,18 +150,20 @@ def measure_scans(subject: Subject) -> Iterator[Result]:
             f"range of {row_count} rows", KEY + RANGE_SCAN.format(key=":key", row_count=row_count),
             "prepared", session_count, subject.options.statements // divisor,
             RANGE_SCAN.format(key=7, row_count=row_count))
-    query = "SELECT depot_id, count(*) FROM parcels WHERE label < 'c' GROUP BY 1 ORDER BY 1"
-    yield subject.measure_call("grouped table scan, per row", 10 * subject.options.parcels,
-                               lambda: [subject.fetch_rows(query) for _ in range(10)])
+
+
+def measure_queries(subject: Subject) -> Iterator[Result]:
+    for name, query in QUERIES.items():
+        yield subject.measure_script(name, query, "simple", 1, subject.options.statements // 2000,
+                                     query)
 
 
 def measure_copy(subject: Subject) -> Iterator[Result]:
     def copy_out() -> int:
         for _ in range(call_count):
             data.seek(0)
-            with cursor.copy(f"COPY events TO STDOUT (FORMAT {copy_format})") as copy:
-                data.writelines(copy)
-        return zlib.crc32(data.getvalue())
+            output_cursor.copy_expert(f"COPY events TO STDOUT (FORMAT {copy_format})", data)
+        return zlib.crc32(data.getbuffer())
 
     def copy_in() -> None:
         for call_index in range(call_count):
@@ -160,7 +180,11 @@ def measure_copy(subject: Subject) -> Iterator[Result]:
         for copy_format in "text", "csv", "binary":
             data = io.BytesIO()
             suffix = f"{row_count} rows, {copy_format}, per row"
-            yield subject.measure_call(f"COPY out {suffix}", row_count * call_count, copy_out)
+            # psycopg 3 handles each received row in Python, and would be slower than the servers.
+            with contextlib.closing(psycopg2.connect(subject.dsn)) as output_connection:
+                output_connection.autocommit = True
+                output_cursor = output_connection.cursor()
+                yield subject.measure_call(f"COPY out {suffix}", row_count * call_count, copy_out)
             cursor.execute(CREATE_EVENTS)
             result = subject.measure_call(f"COPY in {suffix}", row_count * call_count, copy_in,
                                           is_write=True)
@@ -218,4 +242,4 @@ def measure_decoding(subject: Subject) -> Iterator[Result]:
 
 GROUPS: dict[str, Callable[[Subject], Iterator[Result]]] = {
     "reads": measure_point_reads, "updates": measure_updates, "scans": measure_scans,
-    "copy": measure_copy, "decoding": measure_decoding}
+    "queries": measure_queries, "copy": measure_copy, "decoding": measure_decoding}

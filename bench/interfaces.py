@@ -6,15 +6,12 @@ import os
 import subprocess
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from bench.__main__ import SPARE_CONNECTION_COUNT, Samples, print_summary
+from bench.__main__ import Samples, print_summary
 from bench.checker import Violation
-from bench.cluster import start_walshift
+from bench.comparison import add_comparison_options, start_clusters
 from bench.interface_cases import GROUPS, POINT_READ, Result, Subject, run_pgbench
-from bench.postgres import DEBIAN_BINARY_DIRECTORY, start_postgres
 from bench.program import add_count_option, create_parser, print_progress, run_program
-from bench.server import BaseCluster
 from bench.system import create_directory, read_process_fields
 from bench.workload import load_schema
 
@@ -24,14 +21,11 @@ PLUGINS = ["pgoutput", "test_decoding", "wal2json"]
 
 def parse_options() -> argparse.Namespace:
     parser = create_parser("bench.interfaces", __doc__, parcel_count=200_000)
-    parser.add_argument("--postgres-binary-directory", type=Path, default=DEBIAN_BINARY_DIRECTORY,
-                        metavar="DIRECTORY", help="the directory of postgres and initdb")
-    parser.add_argument("--no-postgres", action="store_true", help="measure only Walshift")
+    add_comparison_options(parser)
     parser.add_argument("--groups", nargs="+", choices=GROUP_NAMES, default=GROUP_NAMES,
                         help="the measurements; ceiling needs ceiling_server beside --binary")
     parser.add_argument("--plugins", nargs="+", choices=PLUGINS, default=PLUGINS,
                         help="output plugins, which PostgreSQL must have too")
-    add_count_option(parser, "--repeats", 3, "repetitions of each measurement")
     add_count_option(parser, "--statements", 20_000, "point reads per run; other counts scale",
                      minimum=100)
     add_count_option(parser, "--rows", 200_000, "rows of a large COPY or transaction", minimum=100)
@@ -93,13 +87,8 @@ def measure_group(name: str, subjects: dict[Subject, Samples]) -> None:
 
 
 def start_subjects(stack: contextlib.ExitStack, options: argparse.Namespace) -> list[Subject]:
-    clusters: list[BaseCluster] = [
-        stack.enter_context(start_walshift(options.binary, {"memory_budget": "512MB"}))]
-    if not options.no_postgres:
-        clusters.append(stack.enter_context(start_postgres(options.postgres_binary_directory, 4, {
-            "shared_buffers": "512MB", "max_wal_size": "64GB", "checkpoint_timeout": "1d",
-            "output_plugin_libraries": ", ".join(options.plugins),
-            "max_connections": max(options.sessions, 64) + SPARE_CONNECTION_COUNT})))
+    clusters = start_clusters(stack, options, max(options.sessions, 64),
+                              {"output_plugin_libraries": ", ".join(options.plugins)})
     directory = stack.enter_context(create_directory("walshift-clients-"))
     subjects = []
     for cluster in clusters:
@@ -124,7 +113,7 @@ def main() -> None:
                 measure_sessions(subject, samples)
         for subject in subjects:
             load_schema(subject.cluster.get_primary(), options.parcels)
-            subject.connection.execute("VACUUM ANALYZE parcels")
+            subject.connection.execute("VACUUM ANALYZE parcels, inventory")
             subject.cluster.wait_for_replay()
         for name in [name for name in options.groups if name != "sessions"] * options.repeats:
             print_progress(f"Measuring {name}")

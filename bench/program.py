@@ -32,11 +32,13 @@ def add_count_option(parser: argparse.ArgumentParser, name: str, default: int | 
     parser.add_argument(name, type=parse_count, default=default, help=description, metavar="N")
 
 
-def create_parser(module: str, description: str, parcel_count: int) -> argparse.ArgumentParser:
+def create_parser(module: str, description: str,
+                  parcel_count: int | None = None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(f"python3 -m {module}", description=description,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--binary", type=Path, default=RELEASE_BINARY, help="the walshift program")
-    add_count_option(parser, "--parcels", parcel_count, "rows in the parcels table", minimum=2)
+    if parcel_count is not None:
+        add_count_option(parser, "--parcels", parcel_count, "rows in the parcels table", minimum=2)
     return parser
 
 
