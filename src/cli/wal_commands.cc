@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "consensus/membership.h"
 #include "node/directory.h"
 #include "slot/command.h"
 #include "transaction/commit_record.h"
@@ -54,6 +55,8 @@ std::string describe_payload(const wal::Record& record) {
       return describe_transaction(record.payload, record.type == wal::RecordType::kRichTransaction);
     case wal::RecordType::kStatus:
       return wal::decode_status(record.payload) ? "on" : "off";
+    case wal::RecordType::kMembership:
+      return consensus::format_membership(consensus::decode_membership(record.payload));
     case wal::RecordType::kSlot:
       return slot::describe_command(slot::decode_command(record.payload));
     case wal::RecordType::kSequence:

@@ -66,6 +66,10 @@ void Replayer::apply_control_record(const wal::Record& record) {
     runtime::pause_at_injection_point(
         fmt::format("replay_before_{}", wal::get_record_type_name(record.type)));
   }
+  if (record.type == wal::RecordType::kMembership) {
+    database_.publish(record.end_lsn);  // It took effect when it was appended.
+    return;
+  }
   const std::lock_guard lock(control_record_mutex_);
   slot_service_.apply_record(record);
   if (record.type == wal::RecordType::kStatus) {

@@ -36,6 +36,8 @@ std::string_view get_record_type_name(RecordType type) {
       return "sequence";
     case RecordType::kStatus:
       return "status";
+    case RecordType::kMembership:
+      return "membership";
     case RecordType::kSlot:
       return "slot";
     case RecordType::kLeanBegin:

@@ -25,6 +25,8 @@ enum class RecordType : uint8_t {
   kStatus = 5,    // One byte: 1 turns rich mode on, 0 turns it off.
   kSlot = 6,      // A change to a cluster slot.
 
+  kMembership = 16,  // consensus/membership.h
+
   // A chunked transaction: a begin record, chunks, and a commit or abort record, interleaved with
   // other records. A term-start record aborts the open ones. A begin record has no payload; the
   // others start with its start LSN (see split_chunked_payload).
@@ -37,9 +39,10 @@ enum class RecordType : uint8_t {
 
 std::string_view get_record_type_name(RecordType type);
 
-// Returns whether the record is for the slot state machine rather than for the tables.
+// Returns whether the record is about the cluster rather than the tables.
 inline bool is_control_record(RecordType type) {
-  return type == RecordType::kTermStart || type == RecordType::kStatus || type == RecordType::kSlot;
+  return type == RecordType::kTermStart || type == RecordType::kStatus ||
+         type == RecordType::kSlot || type == RecordType::kMembership;
 }
 
 inline bool is_chunked_begin(RecordType type) {

@@ -14,6 +14,7 @@ void TermHistory::add_term(Term term, Lsn start_lsn) {
 
 void TermHistory::truncate(Lsn end_lsn) {
   std::erase_if(entries_, [&](const Entry& entry) { return entry.start_lsn >= end_lsn; });
+  std::erase_if(memberships_, [&](const auto& record) { return record.start_lsn >= end_lsn; });
 }
 
 Term TermHistory::get_term_at(Lsn end_lsn) const {
@@ -34,12 +35,20 @@ void TermHistory::encode(ByteWriter& writer) const {
     writer.write_varint(entry.term);
     writer.write_varint(entry.start_lsn);
   }
+  writer.write_varint(memberships_.size());
+  for (const MembershipRecord& record : memberships_) {
+    writer.write_varint(record.start_lsn);
+    writer.write_string(record.payload);
+  }
 }
 
 TermHistory TermHistory::decode(ByteReader& reader) {
   TermHistory history;
   for (uint64_t count = reader.read_varint(); count > 0; --count) {
     history.entries_.push_back({reader.read_varint(), reader.read_varint()});
+  }
+  for (uint64_t count = reader.read_varint(); count > 0; --count) {
+    history.memberships_.push_back({reader.read_varint(), std::string(reader.read_string())});
   }
   return history;
 }

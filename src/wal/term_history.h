@@ -16,7 +16,8 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
-// Where each term of a log begins. Records carry no term of their own.
+// Where each term of a log begins, and a copy of each membership record: what an election needs of
+// a log whose segments may be gone. Records carry no term of their own.
 class TermHistory {
  public:
   struct Entry {
@@ -26,10 +27,23 @@ class TermHistory {
     bool operator==(const Entry&) const = default;
   };
 
+  struct MembershipRecord {
+    Lsn start_lsn = kInvalidLsn;
+    std::string payload;
+
+    bool operator==(const MembershipRecord&) const = default;
+  };
+
   // Both fields must exceed those of the last entry.
   void add_term(Term term, Lsn start_lsn);
 
-  // Removes the terms that start at or after `end_lsn`.
+  void add_membership(Lsn start_lsn, std::string_view payload) {
+    memberships_.push_back({start_lsn, std::string(payload)});
+  }
+  void clear_memberships() { memberships_.clear(); }
+  const std::vector<MembershipRecord>& get_memberships() const { return memberships_; }
+
+  // Removes the terms and memberships that start at or after `end_lsn`.
   void truncate(Lsn end_lsn);
 
   // Returns the term of the record that ends at `end_lsn`, or 0 if no record precedes it.
@@ -47,6 +61,7 @@ class TermHistory {
 
  private:
   std::vector<Entry> entries_;
+  std::vector<MembershipRecord> memberships_;
 };
 
 }  // namespace walshift::wal

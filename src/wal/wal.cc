@@ -119,6 +119,9 @@ AppendResult Wal::append(RecordType type, std::string_view payload, Term term) {
   } else if (is_chunked_end(type)) {
     std::erase(lean_begin_lsns_, split_chunked_payload(payload).begin_lsn);
   }
+  if (type == RecordType::kMembership) [[unlikely]] {
+    history_.add_membership(tail_->get_end_lsn(), payload);
+  }
   return append_unlocked(encoder, std::move(block));
 }
 
@@ -177,6 +180,8 @@ bool Wal::append_replicated(LogPosition previous, std::string_view records,
   while (const auto record = iterator.read_record()) {
     if (record->type == RecordType::kTermStart) {
       history_.add_term(decode_term_start(record->payload), record->start_lsn);
+    } else if (record->type == RecordType::kMembership) {
+      history_.add_membership(record->start_lsn, record->payload);
     }
   }
   if (records.empty()) {

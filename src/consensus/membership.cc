@@ -1,0 +1,152 @@
+#include "consensus/membership.h"
+
+#include "common/bytes.h"
+
+namespace walshift::consensus {
+namespace {
+
+Membership make_next_version(Membership membership) {
+  ++membership.version;
+  return membership;
+}
+
+Member& get_member(Membership& membership, NodeId id) {
+  return *std::ranges::find(membership.members, id, &Member::id);
+}
+
+}  // namespace
+
+std::string_view get_voting_state_name(VotingState state) {
+  switch (state) {
+    case VotingState::kVoter:
+      return "voter";
+    case VotingState::kLearner:
+      return "learner";
+    case VotingState::kJoining:
+      return "joining";
+    case VotingState::kLeaving:
+      return "leaving";
+  }
+  return "unknown";
+}
+
+const Member* Membership::find_member(NodeId id) const {
+  const auto member = std::ranges::find(members, id, &Member::id);
+  return member == members.end() ? nullptr : &*member;
+}
+
+bool Membership::has_voter(NodeId id) const {
+  const Member* member = find_member(id);
+  return member != nullptr &&
+         (member->state == VotingState::kVoter || member->state == VotingState::kJoining);
+}
+
+bool Membership::is_joint() const {
+  return std::ranges::any_of(members, [](const Member& member) {
+    return member.state == VotingState::kJoining || member.state == VotingState::kLeaving;
+  });
+}
+
+Membership Membership::add_learner(Member member) const {
+  for (const Member& other : members) {
+    if (other.name == member.name || other.peer_address == member.peer_address) {
+      throw Error(sql_state::kDuplicateObject, "member \"{}\" at {} has the same name or address",
+                  other.name, other.peer_address);
+    }
+  }
+  if (member.id != highest_id + 1) {
+    throw Error(sql_state::kInvalidParameterValue, "the next member's id must be {}, not {}",
+                highest_id + 1, member.id);
+  }
+  if (member.upstream != kNoNode && find_member(member.upstream) == nullptr) {
+    throw Error(sql_state::kInvalidParameterValue, "upstream id {} is not a member",
+                member.upstream);
+  }
+  if (members.size() >= kMaxMemberCount) {
+    throw Error(sql_state::kProgramLimitExceeded, "a cluster can have at most {} members",
+                kMaxMemberCount);
+  }
+  Membership next = make_next_version(*this);
+  next.highest_id = member.id;
+  member.state = VotingState::kLearner;
+  next.members.push_back(std::move(member));
+  return next;
+}
+
+Membership Membership::begin_promotion(NodeId learner_id) const {
+  Membership next = make_next_version(*this);
+  get_member(next, learner_id).state = VotingState::kJoining;
+  return next;
+}
+
+Membership Membership::begin_removal(NodeId id) const {
+  Membership next = make_next_version(*this);
+  Member& removed_member = get_member(next, id);
+  for (Member& member : next.members) {
+    if (member.upstream == id) {
+      member.upstream = removed_member.upstream;
+    }
+  }
+  if (removed_member.state == VotingState::kLearner) {
+    std::erase_if(next.members, [&](const Member& member) { return member.id == id; });
+  } else {
+    removed_member.state = VotingState::kLeaving;
+  }
+  return next;
+}
+
+Membership Membership::finish_change() const {
+  Membership next = make_next_version(*this);
+  std::erase_if(next.members,
+                [](const Member& member) { return member.state == VotingState::kLeaving; });
+  for (Member& member : next.members) {
+    if (member.state == VotingState::kJoining) {
+      member.state = VotingState::kVoter;
+    }
+  }
+  return next;
+}
+
+Membership make_initial_membership(std::vector<Member> members) {
+  std::ranges::sort(members, {}, &Member::id);
+  return {.highest_id = members.back().id, .members = std::move(members)};
+}
+
+std::string encode_membership(const Membership& membership) {
+  std::string bytes;
+  ByteWriter writer(bytes);
+  writer.write_varint(membership.version);
+  writer.write_fixed(membership.highest_id);
+  for (const Member& member : membership.members) {
+    writer.write_fixed(member.id);
+    writer.write_string(member.name);
+    writer.write_string(member.peer_address);
+    writer.write_fixed(member.upstream);
+    writer.write_fixed(member.state);
+  }
+  return bytes;
+}
+
+Membership decode_membership(std::string_view bytes) {
+  ByteReader reader(bytes);
+  Membership membership{reader.read_varint(), reader.read_fixed<NodeId>()};
+  while (!reader.is_at_end()) {
+    membership.members.push_back({reader.read_fixed<NodeId>(), std::string(reader.read_string()),
+                                  std::string(reader.read_string()), reader.read_fixed<NodeId>(),
+                                  reader.read_fixed<VotingState>()});
+  }
+  return membership;
+}
+
+std::string format_membership(const Membership& membership) {
+  std::string text;
+  for (const Member& member : membership.members) {
+    text += (text.empty() ? "" : ", ") + member.name;
+    if (member.state != VotingState::kVoter) {
+      text += fmt::format(" ({})", get_voting_state_name(member.state));
+    }
+  }
+  return text;
+}
+
+}  // namespace walshift::consensus
