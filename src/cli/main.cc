@@ -25,7 +25,7 @@ void add_serve_command(CLI::App& app, Arguments& arguments) {
   serve->add_option("--config", arguments.path, "The node's TOML file")
       ->required()
       ->type_name("FILE");
-  serve->callback([&] { server::run_server(server::load_configuration(arguments.path)); });
+  serve->callback([&] { server::run_server(arguments.path); });
 }
 
 void add_setting(ClusterOptions& options, const std::string& assignment) {
@@ -36,7 +36,7 @@ void add_setting(ClusterOptions& options, const std::string& assignment) {
   const std::string name = assignment.substr(0, equals_index);
   const std::string value = assignment.substr(equals_index + 1);
   server::validate_setting(name, value);
-  options.settings[name] = value;
+  options.settings[std::string(server::get_definition(server::resolve_setting(name)).name)] = value;
 }
 
 void add_cluster_commands(CLI::App& app, Arguments& arguments) {

@@ -11,7 +11,8 @@ constexpr Duration kCheckpointRetryInterval = 1s;
 Checkpointer::Checkpointer(CheckpointOptions options, const Directory& directory, wal::Wal& wal,
                            storage::Store& store, transaction::Database& database,
                            SlotService& slot_service, Replayer& replayer)
-    : options_(options),
+    : timeout_(options.timeout),
+      max_wal_size_(options.max_wal_size),
       directory_(directory),
       wal_(wal),
       store_(store),
@@ -47,18 +48,33 @@ void Checkpointer::request_checkpoint() {
   request_watermark_.advance_to(database_.get_applied_watermark().get_lsn());
 }
 
+void Checkpointer::set_options(CheckpointOptions options) {
+  timeout_ = options.timeout;
+  max_wal_size_ = options.max_wal_size;
+  worker_.unpark();
+}
+
+void Checkpointer::wait_until_due() {
+  const TimePoint start_time = get_monotonic_time();
+  const runtime::Watermark& applied_watermark = database_.get_applied_watermark();
+  const Lsn redo_lsn = redo_hold_->get_lsn();
+  const runtime::Watermark::Alarm request_alarm(request_watermark_, redo_lsn + 1);
+  while (true) {
+    const Lsn due_lsn = redo_lsn + max_wal_size_;
+    const TimePoint due_time = start_time + timeout_.load();
+    const runtime::Watermark::Alarm size_alarm(applied_watermark, due_lsn);
+    if (request_watermark_.get_lsn() > redo_lsn || applied_watermark.get_lsn() >= due_lsn ||
+        get_monotonic_time() >= due_time) {
+      return;
+    }
+    runtime::check_interrupts();
+    runtime::Task::get_current().park(due_time);
+  }
+}
+
 void Checkpointer::run_schedule() {
   while (true) {
-    const runtime::Watermark& applied_watermark = database_.get_applied_watermark();
-    const Lsn redo_lsn = redo_hold_->get_lsn();
-    const Lsn due_lsn = redo_lsn + options_.max_wal_size;
-    const runtime::Watermark::Alarm size_alarm(applied_watermark, due_lsn);
-    const runtime::Watermark::Alarm request_alarm(request_watermark_, redo_lsn + 1);
-    runtime::Task::get_current().wait_until(
-        [&] {
-          return request_watermark_.get_lsn() > redo_lsn || applied_watermark.get_lsn() >= due_lsn;
-        },
-        make_deadline(options_.timeout));
+    wait_until_due();
     try {
       take_checkpoint();
     } catch (const Error& error) {

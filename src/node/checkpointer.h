@@ -25,10 +25,15 @@ class Checkpointer {
   // Starts a checkpoint in the background.
   void request_checkpoint();
 
+  // The new limits count from the previous scheduled checkpoint.
+  void set_options(CheckpointOptions options);
+
  private:
+  void wait_until_due();
   void run_schedule();
 
-  const CheckpointOptions options_;
+  std::atomic<Duration> timeout_;
+  std::atomic<uint64_t> max_wal_size_;
   const Directory& directory_;
   wal::Wal& wal_;
   storage::Store& store_;

@@ -59,6 +59,9 @@ class Node final : private replication::Listener {
   // The CHECKPOINT statement. Blocks the calling task.
   void checkpoint();
 
+  // Call it after start.
+  void set_checkpoint_options(CheckpointOptions options) { checkpointer_->set_options(options); }
+
   wal::Wal& get_wal() { return wal_; }
   storage::Store& get_store() { return *store_; }
   transaction::Database& get_database() { return database_; }

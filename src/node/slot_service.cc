@@ -180,16 +180,24 @@ void SlotService::run_maintenance() {
   save_local_slots();
 }
 
+void SlotService::set_limits(const SlotLimits& limits) {
+  const std::lock_guard lock(mutex_);
+  limits_ = limits;
+}
+
 slot::Limits SlotService::compute_limits() {
-  slot::Limits limits{.idle_timeout = options_.limits.idle_timeout};
+  const SlotLimits configured = [this] {
+    const std::lock_guard lock(mutex_);
+    return limits_;
+  }();
+  slot::Limits limits{.idle_timeout = configured.idle_timeout};
   const Lsn applied_lsn = database_.get_applied_watermark().get_lsn();
   // During redo and catch-up, the slots' positions and holders are outdated.
   if (applied_lsn < replicator_.get_catch_up_lsn().value_or(kMaxLsn)) {
     return {};
   }
-  if (options_.limits.max_wal_keep_size) {
-    limits.minimum_restart_lsn =
-        subtract_saturating(applied_lsn, *options_.limits.max_wal_keep_size);
+  if (configured.max_wal_keep_size) {
+    limits.minimum_restart_lsn = subtract_saturating(applied_lsn, *configured.max_wal_keep_size);
   }
   if (const DiskSpace space = get_disk_space(options_.directory);
       space.available_size < space.reserve_size) {

@@ -152,7 +152,8 @@ class SlotService final : private slot::Environment {
 
   SlotStatistics get_statistics(const std::string& name) const;
 
-  const SlotLimits& get_limits() const { return options_.limits; }
+  // Replaces SlotServiceOptions::limits from the next maintenance on.
+  void set_limits(const SlotLimits& limits);
 
   // The remaining methods block the calling task. `process_id` identifies its session. If the
   // outcome cannot be learned, they throw a fatal 08007; any other error means no effect.
@@ -202,6 +203,7 @@ class SlotService final : private slot::Environment {
 
   std::mutex file_mutex_;  // Serializes the writes of "local_slots". Taken before mutex_.
   mutable std::mutex mutex_;
+  SlotLimits limits_ = options_.limits;
   slot::StateMachine state_machine_;
   transaction::SnapshotPtr event_snapshot_;  // Where a slot that starts in this event starts.
   Lsn applying_lsn_ = kMaxLsn;  // The end of a record that may be published but is not applied.

@@ -113,16 +113,11 @@ void TlsSession::end_output() {
   }
 }
 
-TlsContext::TlsContext(std::string certificate_path, std::string key_path)
-    : certificate_path_(std::move(certificate_path)), key_path_(std::move(key_path)) {
-  load_files();
-}
-
-void TlsContext::load_files() {
-  check_key_permissions(key_path_);
+TlsContext::TlsContext(const std::string& certificate_path, const std::string& key_path) {
+  check_key_permissions(key_path);
   ERR_clear_error();
-  std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
-  SSL_CTX* context = owner.get();
+  context_.reset(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  SSL_CTX* context = context_.get();
   WALSHIFT_CHECK(context != nullptr);
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   // As in PostgreSQL, a session is neither resumed nor renegotiated.
@@ -131,17 +126,14 @@ void TlsContext::load_files() {
   SSL_CTX_set_num_tickets(context, 0);
   // The default callback would prompt on the terminal for the passphrase of an encrypted key.
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });
-  check_file_loaded(SSL_CTX_use_certificate_chain_file(context, certificate_path_.c_str()),
-                    "certificate", certificate_path_);
-  check_file_loaded(SSL_CTX_use_PrivateKey_file(context, key_path_.c_str(), SSL_FILETYPE_PEM),
-                    "private key", key_path_);
-  check_file_loaded(SSL_CTX_check_private_key(context), "private key", key_path_);
-  const std::lock_guard lock(mutex_);
-  context_ = std::move(owner);
+  check_file_loaded(SSL_CTX_use_certificate_chain_file(context, certificate_path.c_str()),
+                    "certificate", certificate_path);
+  check_file_loaded(SSL_CTX_use_PrivateKey_file(context, key_path.c_str(), SSL_FILETYPE_PEM),
+                    "private key", key_path);
+  check_file_loaded(SSL_CTX_check_private_key(context), "private key", key_path);
 }
 
 std::unique_ptr<TlsSession> TlsContext::create_session() const {
-  const std::lock_guard lock(mutex_);
   return std::make_unique<TlsSession>(*context_);
 }
 

@@ -3,7 +3,6 @@
 #include <openssl/types.h>
 
 #include <memory>
-#include <mutex>
 #include <span>
 #include <string>
 #include <string_view>
@@ -39,22 +38,16 @@ class TlsSession {
   bool has_failed_ = false;
 };
 
-// A certificate chain and its private key, both in PEM files. Thread-safe.
+// A certificate chain and its private key. Thread-safe.
 class TlsContext {
  public:
-  // Throws like load_files.
-  TlsContext(std::string certificate_path, std::string key_path);
-
-  // Reads the files again, for later sessions. Throws F0000 and keeps the previous certificate if
-  // a file is invalid, the key does not match, or other users have access to the key file.
-  void load_files();
+  // Reads two PEM files. Throws F0000 if one is invalid, the key does not match, or other users
+  // have access to the key file.
+  TlsContext(const std::string& certificate_path, const std::string& key_path);
 
   std::unique_ptr<TlsSession> create_session() const;
 
  private:
-  const std::string certificate_path_;
-  const std::string key_path_;
-  mutable std::mutex mutex_;
   std::shared_ptr<SSL_CTX> context_;
 };
 

@@ -19,6 +19,8 @@ class Worker {
   Worker(std::string thread_name, std::function<void()> function);
   ~Worker();
 
+  void unpark() { task_->unpark(); }
+
  private:
   std::thread thread_;
   std::shared_ptr<Task> task_;

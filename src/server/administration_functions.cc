@@ -4,6 +4,7 @@
 #include "common/log.h"
 #include "node/node.h"
 #include "server/administration.h"
+#include "server/node_settings.h"
 #include "server/session.h"
 #include "sql/access/privileges.h"
 #include "sql/functions/registry.h"
@@ -139,11 +140,8 @@ Value signal_session(const FunctionCall& call) {
   return Value::from_bool(exists);
 }
 
-// The certificate is the only part of the configuration that can change at run time.
 Value reload_configuration(const FunctionCall& call) {
-  if (protocol::TlsContext* tls = get_session(call.session).get_server().tls) {
-    runtime::run_blocking([tls] { tls->load_files(); });
-  }
+  runtime::run_blocking([&call] { reload_settings(get_session(call.session).get_server()); });
   return Value::from_bool(true);
 }
 

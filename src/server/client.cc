@@ -106,7 +106,7 @@ std::optional<ScramVerifier> find_verifier(const ServerContext& server, const ca
   if (role == nullptr) {
     return std::nullopt;
   }
-  return role->oid == sql::kInitialRoleOid ? server.superuser_verifier
+  return role->oid == sql::kInitialRoleOid ? server.settings.get_snapshot()->superuser_verifier
                                            : parse_scram_verifier(role->password_verifier);
 }
 
@@ -153,9 +153,11 @@ void authorize_connection(const catalog::Catalog& catalog, const SessionOptions&
 }
 
 void serve_connection(const ServerContext& server, protocol::Connection& connection) {
+  const std::shared_ptr<const SettingSnapshot> settings = server.settings.get_snapshot();
   const TimePoint deadline =
-      make_deadline(server.settings.get_duration(Setting::kAuthenticationTimeout));
-  const auto first_request = read_first_request(connection, server.tls, deadline);
+      make_deadline(settings->values.get_duration(Setting::kAuthenticationTimeout));
+  const auto first_request =
+      read_first_request(connection, settings->tls ? &*settings->tls : nullptr, deadline);
   if (const auto* request = std::get_if<protocol::CancelRequest>(&first_request)) {
     server.sessions.visit_session(request->process_id, [request](const SessionStatus& status) {
       if (are_secrets_equal(status.cancel_key, request->cancel_key)) {
@@ -166,7 +168,7 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
   }
 
   const auto& request = std::get<protocol::StartupRequest>(first_request);
-  if (!connection.is_encrypted() && server.settings.get_number(Setting::kRequireSsl) != 0) {
+  if (!connection.is_encrypted() && settings->values.get_number(Setting::kRequireSsl) != 0) {
     throw Error(sql_state::kInvalidAuthorizationSpecification, "the server requires TLS")
         .with_hint("Connect with sslmode=verify-full.");
   }
@@ -175,7 +177,7 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
         .with_detail("The node has not caught up with a primary yet.");
   }
   const Oid user_oid = authenticate_user(server, connection, request, deadline);
-  SessionOptions options = parse_session_options(request, server.settings);
+  SessionOptions options = parse_session_options(request, settings->values);
   options.user_oid = user_oid;
   authorize_connection(*server.node.get_database().get_catalog(), options);
   Session session(server, connection, std::move(options));

@@ -26,7 +26,6 @@ class ClientListener {
   Worker& select_worker();
 
   const ServerContext& server_;
-  const size_t max_worker_count_;
   std::atomic<size_t> connection_count_ = 0;
   std::list<Worker> workers_;  // Only the accepting coroutine changes it.
   runtime::EventLoop accept_loop_{"accept"};

@@ -17,11 +17,20 @@ namespace {
 
 using sql_state::kConfigFileError;
 
+// Runs `validate` and adds the line of `value` to the message of its Error.
+void validate_at_line(const toml::node& value, const std::function<void()>& validate) {
+  try {
+    validate();
+  } catch (const Error& error) {
+    throw Error(kConfigFileError, "line {}: {}", value.source().begin.line, error.get_message());
+  }
+}
+
 void check_known_keys(const toml::table& table, std::initializer_list<std::string_view> keys) {
   for (const auto& [key, value] : table) {
     if (std::ranges::find(keys, key.str()) == keys.end()) {
-      throw Error(kConfigFileError, "line {}: unknown key \"{}\"", value.source().begin.line,
-                  key.str());
+      throw Error(kConfigFileError, "line {}: unknown key \"{}\"{}", value.source().begin.line,
+                  key.str(), find_setting(key) ? "; move it into the table [settings]" : "");
     }
   }
 }
@@ -55,14 +64,15 @@ Integer get_positive_integer(const toml::table& table, std::string_view key) {
   const std::string text = get_text(table, key);
   Integer number = 0;
   if (!absl::SimpleAtoi(text, &number) || number == 0) {
-    throw Error(kConfigFileError, "\"{}\" must be a positive integer, not \"{}\"", key, text);
+    throw Error(kConfigFileError, "line {}: \"{}\" must be a positive integer, not \"{}\"",
+                table.at(key).source().begin.line, key, text);
   }
   return number;
 }
 
 std::string get_address(const toml::table& table, std::string_view key) {
   std::string address = get_text(table, key);
-  runtime::parse_address(address);
+  validate_at_line(table.at(key), [&] { runtime::parse_address(address); });
   return address;
 }
 
@@ -104,6 +114,21 @@ void validate_members(const Configuration& configuration) {
   }
 }
 
+// The result has the canonical spelling of each name.
+SettingTexts parse_settings(const toml::table& table) {
+  SettingTexts settings;
+  for (const auto& [key, value] : table) {
+    const std::string text = format_scalar(key, value);
+    validate_at_line(value, [&] {
+      validate_setting(key, text);
+      if (!settings.emplace(get_definition(resolve_setting(key)).name, text).second) {
+        throw Error(kConfigFileError, "parameter \"{}\" is set twice", key.str());
+      }
+    });
+  }
+  return settings;
+}
+
 Configuration parse_configuration(const toml::table& table, const Path& base_directory) {
   check_known_keys(
       table, {"cluster_name", "node_name", "system_identifier", "data_directory", "listen_address",
@@ -127,32 +152,53 @@ Configuration parse_configuration(const toml::table& table, const Path& base_dir
   }
   validate_members(configuration);
   if (const toml::node* settings = table.get("settings")) {
-    for (const auto& [key, value] : get_table("settings", *settings)) {
-      const std::string text = format_scalar(key, value);
-      validate_setting(key, text);
-      const Setting setting = resolve_setting(key);
-      const bool is_path =
-          !text.empty() && (setting == Setting::kSslCertFile || setting == Setting::kSslKeyFile);
-      // Symbolic links stay unresolved, because a certificate renewal can replace them.
-      configuration.settings.emplace(key.str(), is_path ? (base_directory / text).string() : text);
-    }
+    configuration.settings = parse_settings(get_table("settings", *settings));
+  }
+  for (auto& [name, text] : configuration.settings) {
+    text = resolve_setting_path(resolve_setting(name), text, base_directory);
   }
   return configuration;
+}
+
+template <typename Parser>
+auto parse_file(const Path& path, const Parser& parse_table) {
+  std::string cause;
+  try {
+    return parse_table(toml::parse(read_file(path)));
+  } catch (const toml::parse_error& error) {
+    cause = fmt::format("line {}: {} (the syntax is TOML, as in max_wal_size = '1GB')",
+                        error.source().begin.line, error.description());
+  } catch (const std::exception& error) {
+    cause = error.what();
+  }
+  throw Error(kConfigFileError, "invalid configuration file \"{}\": {}", path.string(), cause);
+}
+
+toml::table make_setting_table(const SettingTexts& settings) {
+  toml::table table;
+  table.insert(settings.begin(), settings.end());
+  return table;
 }
 
 }  // namespace
 
 Configuration load_configuration(const Path& path) {
-  std::string cause;
-  try {
-    return parse_configuration(toml::parse(read_file(path)),
-                               std::filesystem::absolute(path).parent_path());
-  } catch (const toml::parse_error& error) {
-    cause = fmt::format("line {}: {}", error.source().begin.line, error.description());
-  } catch (const Error& error) {
-    cause = error.get_message();
-  }
-  throw Error(kConfigFileError, "invalid configuration file \"{}\": {}", path.string(), cause);
+  return parse_file(path, [&path](const toml::table& table) {
+    return parse_configuration(table, std::filesystem::absolute(path).parent_path());
+  });
+}
+
+SettingTexts load_setting_file(const Path& path) { return parse_file(path, parse_settings); }
+
+std::string format_setting_file(const SettingTexts& settings) {
+  return (std::ostringstream() << make_setting_table(settings) << '\n').str();
+}
+
+std::string resolve_setting_path(Setting setting, const std::string& text,
+                                 const Path& base_directory) {
+  const bool is_path = setting == Setting::kSslCertFile || setting == Setting::kSslKeyFile;
+  // Symbolic links stay unresolved, because a certificate renewal can replace them.
+  return is_path && !text.empty() ? (base_directory / text).string() : text;
 }
 
 std::string format_configuration(const Configuration& configuration) {
@@ -165,8 +211,6 @@ std::string format_configuration(const Configuration& configuration) {
     }
     members.push_back(std::move(entry));
   }
-  toml::table settings;
-  settings.insert(configuration.settings.begin(), configuration.settings.end());
   std::ostringstream output;
   output << toml::table{{"cluster_name", configuration.cluster_name},
                         {"node_name", configuration.node_name},
@@ -178,7 +222,7 @@ std::string format_configuration(const Configuration& configuration) {
                         {"password_file", configuration.password_file.string()},
                         {"peer_secret_file", configuration.peer_secret_file.string()},
                         {"members", std::move(members)},
-                        {"settings", std::move(settings)}}
+                        {"settings", make_setting_table(configuration.settings)}}
          << '\n';
   return output.str();
 }
@@ -186,7 +230,8 @@ std::string format_configuration(const Configuration& configuration) {
 void validate_setting(std::string_view name, std::string_view value) {
   const Setting setting = resolve_setting(name);
   const SettingContext context = get_definition(setting).context;
-  if (context != SettingContext::kServer && context != SettingContext::kUser) {
+  if (context == SettingContext::kInternal || context == SettingContext::kTransaction ||
+      setting == Setting::kRole) {
     throw Error(sql_state::kCantChangeRuntimeParam, "parameter \"{}\" cannot be configured", name);
   }
   parse_setting_value(setting, value);
@@ -201,7 +246,11 @@ const MemberConfiguration& get_member(const Configuration& configuration, std::s
 }
 
 std::string read_secret_file(const Path& path) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   std::string secret = read_file(path);
+  if (secret.starts_with(kByteOrderMark)) {
+    secret.erase(0, kByteOrderMark.size());
+  }
   absl::StripAsciiWhitespace(&secret);
   if (secret.empty()) {
     throw Error(kConfigFileError, "file \"{}\" is empty", path.string());

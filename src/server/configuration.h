@@ -8,6 +8,7 @@
 
 #include "common/file.h"
 #include "common/identifiers.h"
+#include "server/setting_definitions.h"
 
 namespace walshift::server {
 
@@ -20,6 +21,9 @@ struct MemberConfiguration {
   bool operator==(const MemberConfiguration&) const = default;
 };
 
+// Unparsed values by setting name.
+using SettingTexts = std::map<std::string, std::string>;
+
 // The TOML configuration file of one node.
 struct Configuration {
   std::string cluster_name;
@@ -31,7 +35,7 @@ struct Configuration {
   Path password_file;          // Holds the superuser's password, on one line.
   Path peer_secret_file;       // Holds the secret that members authenticate with, on one line.
   std::vector<MemberConfiguration> members;
-  std::map<std::string, std::string> settings;
+  SettingTexts settings;
 
   bool operator==(const Configuration&) const = default;
 };
@@ -42,6 +46,14 @@ Configuration load_configuration(const Path& path);
 
 // Returns the text that load_configuration reads.
 std::string format_configuration(const Configuration& configuration);
+
+// Read and write a TOML file that has only settings. The first throws like load_configuration.
+SettingTexts load_setting_file(const Path& path);
+std::string format_setting_file(const SettingTexts& settings);
+
+// Returns `text`, made absolute if `setting` is the path of a file.
+std::string resolve_setting_path(Setting setting, const std::string& text,
+                                 const Path& base_directory);
 
 // Throws unless `name` is a setting that the file may contain and `value` is valid for it.
 void validate_setting(std::string_view name, std::string_view value);

@@ -7,7 +7,6 @@
 
 #include <csignal>
 
-#include "common/crypto.h"
 #include "common/log.h"
 #include "common/memory_budget.h"
 #include "node/node.h"
@@ -15,6 +14,7 @@
 #include "server/client_listener.h"
 #include "server/http_server.h"
 #include "server/logical/registration.h"
+#include "server/node_settings.h"
 #include "server/session.h"
 
 namespace walshift::server {
@@ -46,46 +46,14 @@ sigset_t configure_process() {
   return signals;
 }
 
-Settings make_settings(const Configuration& configuration) {
-  Settings settings;
-  for (const auto& [name, value] : configuration.settings) {
-    settings.set_default(resolve_setting(name), value);
-  }
-  settings.set_default(Setting::kClusterName, configuration.cluster_name);
-  settings.set_default(Setting::kDataDirectory, configuration.data_directory.string());
-  settings.set_default(Setting::kMaxReplicationSlots, std::to_string(slot::kMaxSlotCount));
-  settings.set_default(Setting::kPort,
-                       std::to_string(runtime::parse_address(configuration.listen_address).port));
-  settings.set_default(Setting::kSsl,
-                       settings.get_text(Setting::kSslCertFile).empty() ? "off" : "on");
-  return settings;
-}
-
-// Returns nullptr if TLS is not configured.
-std::unique_ptr<protocol::TlsContext> make_tls_context(const Settings& settings) {
-  const std::string& certificate_path = settings.get_text(Setting::kSslCertFile);
-  const std::string& key_path = settings.get_text(Setting::kSslKeyFile);
-  if (certificate_path.empty() && key_path.empty() &&
-      settings.get_number(Setting::kRequireSsl) == 0) {
-    return nullptr;
-  }
-  if (certificate_path.empty() || key_path.empty()) {
-    throw Error(sql_state::kConfigFileError, "TLS needs both ssl_cert_file and ssl_key_file");
-  }
-  return std::make_unique<protocol::TlsContext>(certificate_path, key_path);
-}
-
-// Returns the first signal other than SIGHUP, which reloads the certificate.
-int wait_for_stop_signal(const sigset_t& signals, protocol::TlsContext* tls) {
+// Returns the first signal other than SIGHUP, which reloads the settings.
+int wait_for_stop_signal(const sigset_t& signals, const ServerContext& server) {
   int signal_number = 0;
   while (sigwait(&signals, &signal_number) == 0 && signal_number == SIGHUP) {
     try {
-      if (tls != nullptr) {
-        tls->load_files();
-        log_info("reloaded the TLS certificate");
-      }
+      reload_settings(server);
     } catch (const Error& error) {
-      log_warning("the TLS certificate was not reloaded: {}", error.what());
+      log_warning("the configuration was not reloaded: {}", error.what());
     }
   }
   return signal_number;
@@ -103,12 +71,8 @@ node::NodeOptions make_node_options(const Configuration& configuration, const Se
     options.replication.members.push_back({member.id, member.name, member.peer_address, upstream});
   }
   set_memory_budget(settings.get_number(Setting::kMemoryBudget));
-  options.checkpoint.timeout = settings.get_duration(Setting::kCheckpointTimeout);
-  options.checkpoint.max_wal_size = settings.get_number(Setting::kMaxWalSize);
-  options.slot_limits.idle_timeout = settings.get_duration(Setting::kIdleReplicationSlotTimeout);
-  if (const int64_t size = settings.get_number(Setting::kMaxSlotWalKeepSize); size >= 0) {
-    options.slot_limits.max_wal_keep_size = size;
-  }
+  options.checkpoint = make_checkpoint_options(settings);
+  options.slot_limits = make_slot_limits(settings);
   return options;
 }
 
@@ -124,14 +88,14 @@ void disconnect_demoted_sessions(const SessionRegistry& sessions, Term writable_
 }
 
 // Returns the signal that stopped the node.
-int serve_until_signal(const Configuration& configuration, const sigset_t& signals) {
-  const Settings settings = make_settings(configuration);
-  const std::unique_ptr<protocol::TlsContext> tls = make_tls_context(settings);
-  SessionRegistry sessions(settings.get_number(Setting::kMaxConnections));
+int serve_until_signal(SettingService& settings, const sigset_t& signals) {
+  const Configuration& configuration = settings.get_configuration();
+  SessionRegistry sessions;
 
   std::unique_ptr<node::Node> node;
   runtime::EventLoop timer_loop("demotion");
-  node::NodeOptions node_options = make_node_options(configuration, settings);
+  node::NodeOptions node_options =
+      make_node_options(configuration, settings.get_snapshot()->values);
   node_options.on_writable_term_changed = [&] {
     disconnect_demoted_sessions(sessions, node->get_writable_term(), /*includes_commits=*/false);
     if (node->get_writable_term() == 0) {
@@ -149,14 +113,7 @@ int serve_until_signal(const Configuration& configuration, const sigset_t& signa
   register_statistics_views(engine.get_virtual_tables());
   register_logical_replication(engine);
   restrict_privileged_functions(engine.get_functions());
-  const ServerContext server{configuration,
-                             *node,
-                             engine,
-                             sessions,
-                             settings,
-                             make_scram_verifier(read_secret_file(configuration.password_file),
-                                                 generate_random_bytes(kScramSaltSize)),
-                             tls.get()};
+  const ServerContext server{configuration, *node, engine, sessions, settings};
 
   const absl::Cleanup node_stopper = [&node] { node->stop(); };
   const ClientListener client_listener(server);
@@ -165,16 +122,17 @@ int serve_until_signal(const Configuration& configuration, const sigset_t& signa
   log_info("node \"{}\" of cluster \"{}\" listens on {}", configuration.node_name,
            configuration.cluster_name, configuration.listen_address);
 
-  const int signal_number = wait_for_stop_signal(signals, tls.get());
+  const int signal_number = wait_for_stop_signal(signals, server);
   log_info("received signal {}; shutting down", signal_number);
   return signal_number;
 }
 
 }  // namespace
 
-void run_server(const Configuration& configuration) {
+void run_server(const Path& configuration_path) {
   const sigset_t signals = configure_process();
-  while (serve_until_signal(configuration, signals) == kReopenSignal) {
+  SettingService settings(configuration_path);
+  while (serve_until_signal(settings, signals) == kReopenSignal) {
     log_info("reopening the node");
   }
 }

@@ -23,8 +23,8 @@ Session::Session(const ServerContext& server, protocol::Connection& connection,
   settings_.set_default_value(Setting::kRole, resolve_role(*get_node().get_database().get_catalog(),
                                                            settings_.get_text(Setting::kRole)));
   refresh_primary_term();
-  apply_settings();
-  server_.sessions.add_session(status_);
+  refresh_settings();
+  server_.sessions.add_session(status_, settings_.get_number(Setting::kMaxConnections));
 }
 
 Session::~Session() {
@@ -91,6 +91,7 @@ void Session::begin_statement() {
     // A cancel request that arrived while the session was idle has no effect.
     status_.task->clear_interrupts();
     status_.state.store(SessionState::kActive, std::memory_order_relaxed);
+    refresh_settings();
   }
   if (const Duration timeout = settings_.get_duration(Setting::kStatementTimeout); timeout > 0ms) {
     status_.task->set_statement_deadline(make_deadline(timeout));
@@ -182,8 +183,19 @@ void Session::assign_setting(std::string_view name, std::optional<std::string_vi
     transaction_block_.set_isolation_level(value.text);
   } else if (setting == Setting::kTransactionReadOnly) {
     transaction_block_.set_read_only(value.number != 0);
+  } else if (!text && !is_local) {
+    settings_.reset_value(setting);
+    apply_settings();
   } else {
     settings_.set_value(setting, std::move(value), is_local || is_transaction_setting);
+    apply_settings();
+  }
+}
+
+void Session::refresh_settings() {
+  const uint64_t version = server_.settings.get_version();
+  if (std::exchange(node_settings_version_, version) != version) [[unlikely]] {
+    settings_.inherit_defaults(server_.settings.get_snapshot()->values);
     apply_settings();
   }
 }

@@ -9,7 +9,7 @@
 #include "server/configuration.h"
 #include "server/portal.h"
 #include "server/session_registry.h"
-#include "server/settings.h"
+#include "server/setting_service.h"
 #include "server/transaction_block.h"
 #include "sql/functions/object_names.h"
 #include "sql/session_context.h"
@@ -26,9 +26,7 @@ struct ServerContext {
   node::Node& node;
   sql::Engine& engine;
   SessionRegistry& sessions;
-  const Settings& settings;
-  ScramVerifier superuser_verifier;
-  protocol::TlsContext* tls = nullptr;  // Null without a certificate.
+  SettingService& settings;
 };
 
 // What the client asked for in its startup packet.
@@ -82,6 +80,9 @@ class Session final : public sql::SessionContext {
   // Acts as SET, or as RESET if `text` is nullopt.
   void assign_setting(std::string_view name, std::optional<std::string_view> text, bool is_local);
 
+  // Adopts the node's settings if they were reloaded. Lock-free otherwise.
+  void refresh_settings();
+
   // Updates the state that is derived from the settings. Call it after changing get_settings.
   void apply_settings();
 
@@ -121,6 +122,7 @@ class Session final : public sql::SessionContext {
   bool is_statement_active_ = false;
 
   Settings settings_;
+  uint64_t node_settings_version_ = 0;
   uint64_t applied_settings_version_ = 0;
   Oid role_oid_ = kInvalidOid;
   std::string role_name_;

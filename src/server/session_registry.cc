@@ -6,12 +6,12 @@
 
 namespace walshift::server {
 
-void SessionRegistry::add_session(SessionStatus& status) {
+void SessionRegistry::add_session(SessionStatus& status, size_t max_session_count) {
   status.cancel_key = generate_random_bytes(sizeof(int32_t));
   const std::lock_guard lock(mutex_);
-  if (sessions_.size() >= max_session_count_) {
+  if (sessions_.size() >= max_session_count) {
     throw Error(sql_state::kTooManyConnections, "sorry, too many clients already")
-        .with_detail(fmt::format("max_connections is {}.", max_session_count_));
+        .with_detail(fmt::format("max_connections is {}.", max_session_count));
   }
   do {
     last_process_id_ = last_process_id_ % std::numeric_limits<int32_t>::max() + 1;

@@ -54,10 +54,8 @@ struct SessionStatus {
 // The authenticated sessions of a node. Thread-safe.
 class SessionRegistry {
  public:
-  explicit SessionRegistry(size_t max_session_count) : max_session_count_(max_session_count) {}
-
   // Assigns process_id and cancel_key. `status` must live until remove_session. Throws 53300.
-  void add_session(SessionStatus& status);
+  void add_session(SessionStatus& status, size_t max_session_count);
   void remove_session(const SessionStatus& status);
 
   // `visitor` runs under the registry's mutex, and must not wait. visit_session returns false if
@@ -67,7 +65,6 @@ class SessionRegistry {
   void visit_sessions(const Visitor& visitor) const;
 
  private:
-  const size_t max_session_count_;
   mutable std::mutex mutex_;
   std::map<int32_t, const SessionStatus*> sessions_;
   int32_t last_process_id_ = 0;

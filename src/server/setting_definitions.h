@@ -61,7 +61,8 @@ enum class SettingType { kBoolean, kInteger, kDuration, kSize, kEnum, kString };
 
 enum class SettingContext {
   kInternal,     // Read-only.
-  kServer,       // Set in the configuration file.
+  kServer,       // Set in the configuration file or by ALTER SYSTEM, and read at startup.
+  kReloadable,   // Also read at each reload.
   kUser,         // Also set by a session.
   kTransaction,  // Set by a session, for one transaction.
 };

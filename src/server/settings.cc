@@ -30,6 +30,19 @@ void Settings::set_default(Setting setting, std::string_view text) {
 }
 
 void Settings::set_default_value(Setting setting, SettingValue value) {
+  session_defaults_.insert(setting);
+  set_node_default(setting, std::move(value));
+}
+
+void Settings::inherit_defaults(const Settings& node_settings) {
+  for (size_t index = 0; index < node_settings.defaults_.size(); ++index) {
+    if (const auto setting = static_cast<Setting>(index); !session_defaults_.contains(setting)) {
+      set_node_default(setting, node_settings.get_default(setting));
+    }
+  }
+}
+
+void Settings::set_node_default(Setting setting, SettingValue value) {
   defaults_[static_cast<size_t>(setting)] = std::move(value);
   ++version_;
 }
@@ -38,6 +51,19 @@ void Settings::set_value(Setting setting, SettingValue value, bool is_local) {
   begin_change();
   overrides_.local_values.erase(setting);
   (is_local ? overrides_.local_values : overrides_.session_values)[setting] = std::move(value);
+}
+
+void Settings::reset_value(Setting setting) {
+  begin_change();
+  overrides_.local_values.erase(setting);
+  overrides_.session_values.erase(setting);
+}
+
+std::string_view Settings::get_session_source(Setting setting) const {
+  if (&get_value(setting) != &get_default(setting)) {
+    return "session";
+  }
+  return session_defaults_.contains(setting) ? "client" : "";
 }
 
 std::optional<Setting> Settings::find_custom_setting(std::string_view name) const {
@@ -88,6 +114,11 @@ void Settings::end_transaction(bool is_committed) {
 
 void check_user_setting(Setting setting) {
   const SettingDefinition& definition = get_definition(setting);
+  if (definition.context == SettingContext::kReloadable) {
+    throw Error(sql_state::kCantChangeRuntimeParam, "parameter \"{}\" cannot be changed now",
+                definition.name)
+        .with_hint("Use ALTER SYSTEM, then pg_reload_conf().");
+  }
   if (definition.context != SettingContext::kUser) {
     throw Error(
         sql_state::kCantChangeRuntimeParam, "parameter \"{}\" cannot be changed{}", definition.name,

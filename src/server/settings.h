@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "common/clock.h"
@@ -32,10 +33,22 @@ class Settings {
 
   // The default is the value that RESET restores.
   const SettingValue& get_default(Setting setting) const;
+  void set_node_default(Setting setting, SettingValue value);
+
+  // Set a session's own default, such as one from its startup packet, which a reload keeps.
   void set_default(Setting setting, std::string_view text);
   void set_default_value(Setting setting, SettingValue value);
 
+  // Copies the other defaults from `node_settings`.
+  void inherit_defaults(const Settings& node_settings);
+
   void set_value(Setting setting, SettingValue value, bool is_local);
+
+  // Makes `setting` follow its default again, also through later reloads.
+  void reset_value(Setting setting);
+
+  // Returns pg_settings.source if the session has chosen the value, and otherwise an empty string.
+  std::string_view get_session_source(Setting setting) const;
 
   // A custom setting has a dot in its name, holds any text and has no SettingDefinition. It exists
   // from its first assignment until the session ends. The second method throws 54000 at the limit.
@@ -55,6 +68,7 @@ class Settings {
   void begin_change();
 
   std::vector<SettingValue> defaults_;
+  std::set<Setting> session_defaults_;
   std::map<std::string, Setting> custom_settings_;
   Overrides overrides_;
   std::optional<Overrides> overrides_before_transaction_;

@@ -18,8 +18,9 @@ sql::VirtualRows read_settings(sql::SessionContext& context) {
   // Indexed by SettingType and SettingContext.
   constexpr std::string_view kTypeNames[] = {"bool",    "integer", "integer",
                                              "integer", "enum",    "string"};
-  constexpr std::string_view kContextNames[] = {"internal", "postmaster", "user", "user"};
+  constexpr std::string_view kContextNames[] = {"internal", "postmaster", "sighup", "user", "user"};
   Session& session = get_session(context);
+  const auto snapshot = session.get_server().settings.get_snapshot();
   sql::VirtualRows rows;
   for (const SettingDefinition& definition : get_setting_definitions()) {
     const auto setting = resolve_setting(definition.name);
@@ -29,6 +30,12 @@ sql::VirtualRows read_settings(sql::SessionContext& context) {
     const auto make_value = [setting](const SettingValue& value) {
       return Value::from_text(format_in_base_unit(setting, value));
     };
+    const auto file = snapshot->source_files.find(setting);
+    std::string_view source = session.get_settings().get_session_source(setting);
+    const bool is_from_file = source.empty() && file != snapshot->source_files.end();
+    if (source.empty()) {
+      source = is_from_file ? "configuration file" : "default";
+    }
     rows.push_back(
         {Value::from_text(definition.name), make_value(session.get_setting_value(setting)),
          make_text_or_null(definition.type == SettingType::kEnum ? "" : definition.type_argument),
@@ -36,7 +43,9 @@ sql::VirtualRows read_settings(sql::SessionContext& context) {
          Value::from_text(kContextNames[static_cast<size_t>(definition.context)]),
          Value::from_text(kTypeNames[static_cast<size_t>(definition.type)]),
          make_value(parse_setting_value(setting, definition.default_text)),
-         make_value(session.get_settings().get_default(setting))});
+         make_value(session.get_settings().get_default(setting)), Value::from_text(source),
+         is_from_file && session.is_superuser() ? Value::from_text(file->second.native()) : Value(),
+         Value::from_bool(snapshot->pending_restart.contains(setting))});
   }
   return rows;
 }
@@ -127,7 +136,10 @@ void register_statistics_views(sql::VirtualTableRegistry& tables) {
                                 {"context", kText},
                                 {"vartype", kText},
                                 {"boot_val", kText},
-                                {"reset_val", kText}},
+                                {"reset_val", kText},
+                                {"source", kText},
+                                {"sourcefile", kText},
+                                {"pending_restart", types::kBool}},
                     .read_rows = read_settings});
   tables.add_table({.name = "pg_stat_activity",
                     .columns = {{"datname", kName},

@@ -8,7 +8,8 @@
 namespace walshift::server {
 namespace {
 
-void set_variable(Session& session, const sql::Node& statement) {
+// Returns the value that a VariableSetStmt assigns, or nullopt for the default.
+std::optional<std::string> get_assigned_text(const Session& session, const sql::Node& statement) {
   const std::string& name = statement["name"].get_string();
   const std::string& kind = statement["kind"].get_string();
   std::optional<std::string> text;
@@ -23,7 +24,7 @@ void set_variable(Session& session, const sql::Node& statement) {
     }
     text = fmt::to_string(fmt::join(elements, ", "));
   }
-  session.assign_setting(name, text, statement["is_local"].get_boolean());
+  return text;
 }
 
 void import_snapshot(Session& session, const std::string& name) {
@@ -73,13 +74,44 @@ CursorPtr execute_set(Session& session, const NodePtr& statement) {
   if (kind == "VAR_RESET_ALL") {
     reset_all_settings(session);
   } else if (kind != "VAR_SET_MULTI") {
-    set_variable(session, *statement);
+    session.assign_setting(name, get_assigned_text(session, *statement), is_local);
   } else if (name == "TRANSACTION SNAPSHOT") {
     import_snapshot(session, format_constant(arguments.at(0)));
   } else {
     apply_transaction_modes(session, arguments, name == "TRANSACTION" ? "" : "default_", is_local);
   }
   return make_result(kind.starts_with("VAR_RESET") ? "RESET" : "SET");
+}
+
+CursorPtr execute_alter_system(Session& session, const NodePtr& statement) {
+  if (session.get_transaction_block().is_in_block()) {
+    throw Error(sql_state::kActiveSqlTransaction,
+                "ALTER SYSTEM cannot run inside a transaction block");
+  }
+  if (!session.is_superuser()) {
+    throw Error(sql_state::kInsufficientPrivilege, "must be superuser to execute ALTER SYSTEM");
+  }
+  const sql::Node& assignment = (*statement)["setstmt"];
+  const std::optional<std::string> text = get_assigned_text(session, assignment);
+  SettingService& settings = session.get_server().settings;
+  session.disable_cancellation();
+  runtime::run_blocking([&] {
+    if (assignment["kind"].get_string() == "VAR_RESET_ALL") {
+      settings.remove_overrides();
+    } else {
+      settings.store_override(assignment["name"].get_string(), text);
+    }
+  });
+  // Not an error, because a certificate and its key take two statements.
+  try {
+    runtime::run_blocking([&settings] { settings.validate_files(); });
+  } catch (const Error& error) {
+    session.send_notice(sql::NoticeSeverity::kWarning,
+                        Error(sql_state::kConfigFileError,
+                              "the node cannot reload or restart with its stored settings: {}",
+                              error.get_message()));
+  }
+  return make_result("ALTER SYSTEM");
 }
 
 std::optional<ResultColumns> describe_show(Session& session, const sql::Node& statement) {

@@ -41,6 +41,7 @@ CursorPtr execute_unlisten(Session& /*session*/, const NodePtr& /*statement*/) {
 }
 
 constexpr Utility kUtilities[] = {
+    {"AlterSystemStmt", execute_alter_system},
     {"CheckPointStmt", execute_checkpoint},
     {"ClosePortalStmt", execute_close},
     {"CopyStmt", execute_copy},

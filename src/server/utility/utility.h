@@ -35,6 +35,7 @@ Error make_no_block_error(std::string_view command);
 
 // setting_statements.cc
 CursorPtr execute_set(Session& session, const NodePtr& statement);
+CursorPtr execute_alter_system(Session& session, const NodePtr& statement);
 CursorPtr execute_show(Session& session, const NodePtr& statement);
 std::optional<ResultColumns> describe_show(Session& session, const sql::Node& statement);
 std::string format_constant(const sql::Node& constant);
