@@ -36,6 +36,8 @@ class Batch {
   // Orders the mutations by key, and those of one key by the order of addition.
   void sort_mutations();
 
+  std::span<const Mutation> get_mutations() const { return mutations_; }
+
   // After sort_mutations, calls `visit` with the mutations of each key.
   void visit_keys(const std::function<void(std::span<const Mutation>)>& visit) const;
 

@@ -3,6 +3,7 @@
 #include "common/bytes.h"
 #include "runtime/task.h"
 #include "storage/nonblocking_read.h"
+#include "storage/range_cache.h"
 #include "storage/rocksdb_adapter.h"
 #include "storage/store.h"
 
@@ -131,8 +132,17 @@ class ChunkedIterator final : public Iterator {
 
 std::unique_ptr<Iterator> Store::create_iterator(SnapshotPtr snapshot, KeyRange range,
                                                  Direction direction) const {
-  return std::make_unique<ChunkedIterator>(
-      *database_, snapshot ? std::move(snapshot) : create_snapshot(), std::move(range), direction);
+  if (!snapshot) {
+    snapshot = create_snapshot();
+  }
+  const Sequence sequence = snapshot->GetSequenceNumber();
+  auto read_range = [this, snapshot = std::move(snapshot), direction](KeyRange keys) {
+    return std::make_unique<ChunkedIterator>(*database_, snapshot, std::move(keys), direction);
+  };
+  if (direction == Direction::kBackward) {
+    return read_range(std::move(range));
+  }
+  return create_caching_iterator(*range_cache_, sequence, std::move(range), std::move(read_range));
 }
 
 }  // namespace walshift::storage

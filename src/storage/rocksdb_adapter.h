@@ -7,7 +7,7 @@
 // Private to the storage module: how it configures RocksDB and represents values in it.
 namespace walshift::storage {
 
-// Uses half of the memory budget. The other half is for the ValueCache.
+// Uses half of the memory budget. The other half is for the ValueCache and the RangeCache.
 rocksdb::Options make_rocksdb_options(const StoreOptions& options);
 
 // Throws 53100, XX001 or 58030 unless `status` is OK.

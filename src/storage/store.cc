@@ -11,6 +11,7 @@
 #include "runtime/task.h"
 #include "storage/batch.h"
 #include "storage/nonblocking_read.h"
+#include "storage/range_cache.h"
 #include "storage/rocksdb_adapter.h"
 #include "storage/value_cache.h"
 #include "storage/waiting_file.h"
@@ -44,11 +45,14 @@ bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
 
 }  // namespace
 
-// Reduces a batch to one RocksDB operation per key where it can, and keeps the cache current.
+// Reduces a batch to one RocksDB operation per key where it can, and keeps the caches current.
 class Store::Writer {
  public:
-  Writer(rocksdb::DB& database, const StoreOptions& options)
-      : database_(database), cache_(get_store_memory_limit() / 2), patcher_(options.apply_patch) {}
+  Writer(rocksdb::DB& database, RangeCache& range_cache, const StoreOptions& options)
+      : database_(database),
+        range_cache_(range_cache),
+        cache_(get_store_memory_limit() / 4),
+        patcher_(options.apply_patch) {}
 
   // Thread-safe. Returns false if `key` is absent.
   bool read_newest_value(std::string_view key, std::string& value) {
@@ -84,6 +88,8 @@ class Store::Writer {
     batch.visit_keys(
         [&](std::span<const Mutation> mutations) { cache_.apply_mutations(mutations, patcher_); });
     cache_.erase_ranges(batch.get_erased_ranges());
+    range_cache_.apply_writes(batch.get_mutations(), batch.get_erased_ranges(),
+                              database_.GetLatestSequenceNumber(), patcher_);
   }
 
  private:
@@ -136,6 +142,7 @@ class Store::Writer {
   }
 
   rocksdb::DB& database_;
+  RangeCache& range_cache_;
   ValueCache cache_;
   ValuePatcher patcher_;
   std::string value_;
@@ -158,7 +165,9 @@ Store::Store(const StoreOptions& options) {
                "open");
   database_.reset(database);
   set_waiting_for_space(true);
-  writer_ = std::make_unique<Writer>(*database_, options);
+  range_cache_ = std::make_unique<RangeCache>(get_store_memory_limit() / 4,
+                                              database_->GetLatestSequenceNumber());
+  writer_ = std::make_unique<Writer>(*database_, *range_cache_, options);
 }
 
 Store::~Store() = default;

@@ -17,6 +17,7 @@ class Snapshot;
 namespace walshift::storage {
 
 class Batch;
+class RangeCache;
 
 // Appends `value` with `patch` applied to `output`.
 using PatchFunction = void (*)(std::string_view value, std::string_view patch, std::string& output);
@@ -97,6 +98,7 @@ class Store {
   Lsn read_persisted_lsn() const;
 
   std::unique_ptr<rocksdb::DB> database_;
+  std::unique_ptr<RangeCache> range_cache_;
   std::unique_ptr<Writer> writer_;
 };
 

@@ -1,0 +1,245 @@
+#include "storage/range_cache.h"
+
+#include <algorithm>
+
+#include "common/bytes.h"
+#include "storage/rocksdb_adapter.h"
+
+namespace walshift::storage {
+namespace {
+
+// The writer copies a page to change it, so it drops one that is large or that no scan reads.
+constexpr size_t kMaxPageSize = 2 * RangeCache::kPageSize;
+constexpr uint8_t kMaxUnreadWriteCount = 4;
+
+// These two bound the time for which a scan holds the mutex.
+constexpr size_t kMaxLogLength = 1024;
+constexpr size_t kMaxSkippedPageCount = 64;
+
+size_t get_memory_size(const Page& page) {
+  constexpr size_t kOverheadSize = 256;
+  return kOverheadSize + page.range.begin.size() + 2 * page.range.end.size() +
+         page.entries.capacity();
+}
+
+// Returns null if the result is too large to cache.
+PagePtr rewrite_page(const Page& old_page, std::span<const Mutation> mutations, Sequence sequence,
+                     ValuePatcher& patcher) {
+  size_t size = old_page.entries.size();
+  for (const Mutation& mutation : mutations) {
+    size += Page::kMaxEntryHeaderSize + mutation.key.size() + mutation.value.size();
+  }
+  if (size > kMaxPageSize) {
+    return nullptr;
+  }
+  Page page{old_page.range, sequence};
+  page.entries.reserve(size);
+  std::string_view remaining = old_page.entries;
+  std::string value;  // Empty while the key is absent.
+  for (auto mutation = mutations.begin(); mutation != mutations.end();) {
+    const std::string_view key = mutation->key;
+    const size_t offset = find_entry_offset(remaining, key);
+    page.entries += remaining.substr(0, offset);
+    remaining.remove_prefix(offset);
+    value.clear();
+    if (ByteReader reader(remaining); !reader.is_at_end() && reader.read_string() == key) {
+      value = reader.read_string();
+      remaining = reader.get_remaining();
+    }
+    for (; mutation != mutations.end() && mutation->key == key; ++mutation) {
+      if (mutation->type == MutationType::kPatch) {
+        patcher.patch_value(value, {mutation->lsn, mutation->value});
+      } else if (mutation->type == MutationType::kPut) {
+        encode_versioned_value({mutation->lsn, mutation->value}, value);
+      } else {
+        value.clear();
+      }
+    }
+    if (!value.empty()) {
+      page.add_entry(key, decode_versioned_value(value));
+    }
+  }
+  page.entries += remaining;
+  return std::make_shared<const Page>(std::move(page));
+}
+
+}  // namespace
+
+void Page::add_entry(std::string_view key, VersionedValue value) {
+  std::string header;
+  encode_versioned_value({value.lsn, {}}, header);
+  ByteWriter writer(entries);
+  writer.write_string(key);
+  writer.write_varint(header.size() + value.bytes.size());
+  writer.write_bytes(header);
+  writer.write_bytes(value.bytes);
+}
+
+size_t find_entry_offset(std::string_view entries, std::string_view key) {
+  size_t offset = 0;
+  for (ByteReader reader(entries); !reader.is_at_end() && reader.read_string() < key;) {
+    reader.read_string();
+    offset = entries.size() - reader.get_remaining().size();
+  }
+  return offset;
+}
+
+RangeCache::Lookup RangeCache::find_page(std::string_view key, std::string_view end_key,
+                                         Sequence sequence) {
+  const std::lock_guard guard(mutex_);
+  size_t skipped_count = 0;
+  for (auto slot = sequence <= sequence_ ? slots_.upper_bound(key) : slots_.end();
+       slot != slots_.end() && slot->second.page->range.begin < end_key; ++slot) {
+    const PagePtr& page = slot->second.page;
+    if (page->sequence > sequence && ++skipped_count < kMaxSkippedPageCount) {
+      continue;
+    }
+    if (page->range.begin > key) {
+      end_key = page->range.begin;
+      break;
+    }
+    slot->second.is_referenced = true;
+    slot->second.unread_write_count = 0;
+    return {page};
+  }
+  keys_since_miss_ = 0;
+  return {nullptr, std::string(end_key)};
+}
+
+void RangeCache::insert_page(PagePtr page, bool may_evict) {
+  const size_t size = get_memory_size(*page);
+  const std::lock_guard guard(mutex_);
+  keys_since_miss_ = 0;
+  if (page->entries.size() > kMaxPageSize || (!may_evict && size_bytes_ + size > capacity_bytes_) ||
+      page->sequence > sequence_ || is_written_since_read(*page)) {
+    return;
+  }
+  const auto next = slots_.upper_bound(page->range.begin);
+  if (next == slots_.end() || next->second.page->range.begin >= page->range.end) {
+    const std::string& end_key = page->range.end;
+    slots_.try_emplace(next, end_key, Slot{std::move(page)});
+    size_bytes_ += size;
+    evict_pages();
+  }
+}
+
+bool RangeCache::is_written_since_read(const Page& page) const {
+  if (page.sequence < log_start_) {
+    return true;
+  }
+  for (auto entry = log_.rbegin(); entry != log_.rend() && entry->sequence > page.sequence;
+       ++entry) {
+    if (entry->key >= page.range.begin && entry->key < page.range.end) {
+      return true;
+    }
+  }
+  return false;
+}
+
+RangeCache::SlotMap::iterator RangeCache::erase_slot(SlotMap::iterator slot) {
+  size_bytes_ -= get_memory_size(*slot->second.page);
+  return slots_.erase(slot);
+}
+
+// The clock algorithm, in key order.
+void RangeCache::evict_pages() {
+  if (size_bytes_ <= capacity_bytes_) {
+    return;
+  }
+  auto slot = slots_.lower_bound(clock_hand_);
+  for (size_t skipped_count = 0; size_bytes_ > capacity_bytes_;) {
+    if (slot == slots_.end()) {
+      slot = slots_.begin();
+    } else if (std::exchange(slot->second.is_referenced, false) &&
+               ++skipped_count < kMaxSkippedPageCount) {
+      ++slot;
+    } else {
+      slot = erase_slot(slot);
+    }
+  }
+  clock_hand_ = slot == slots_.end() ? "" : slot->first;
+}
+
+// While no scan misses, no key is copied.
+void RangeCache::log_keys(std::span<const Mutation> mutations, bool has_changed_ranges,
+                          Sequence sequence) {
+  keys_since_miss_ += mutations.size();
+  if (keys_since_miss_ > kMaxLogLength || has_changed_ranges) {
+    log_.clear();
+    log_start_ = sequence;
+    return;
+  }
+  for (const Mutation& mutation : mutations) {
+    log_.push_back({sequence, std::string(mutation.key)});
+  }
+  for (; log_.size() > kMaxLogLength; log_.pop_front()) {
+    log_start_ = log_.front().sequence;
+  }
+}
+
+std::vector<RangeCache::PageWrite> RangeCache::list_page_writes(
+    std::span<const Mutation> mutations) {
+  std::vector<PageWrite> writes;
+  while (!mutations.empty()) {
+    const auto slot = slots_.upper_bound(mutations.front().key);
+    if (slot == slots_.end()) {
+      break;
+    }
+    const auto find_mutation = [&](std::string_view key) {
+      return std::ranges::find_if(mutations,
+                                  [&](const Mutation& mutation) { return mutation.key >= key; });
+    };
+    mutations = {find_mutation(slot->second.page->range.begin), mutations.end()};
+    const std::span page_mutations(mutations.begin(), find_mutation(slot->first));
+    mutations = mutations.subspan(page_mutations.size());
+    if (page_mutations.empty()) {
+      continue;
+    }
+    if (++slot->second.unread_write_count > kMaxUnreadWriteCount) {
+      erase_slot(slot);
+    } else {
+      writes.push_back({slot->second.page, page_mutations});
+    }
+  }
+  return writes;
+}
+
+void RangeCache::apply_writes(std::span<const Mutation> mutations,
+                              std::span<const KeyRange> changed_ranges, Sequence sequence,
+                              ValuePatcher& patcher) {
+  std::vector<PageWrite> writes;
+  std::unique_lock lock(mutex_);
+  log_keys(mutations, !changed_ranges.empty(), sequence);
+  for (const KeyRange& range : changed_ranges) {
+    for (auto slot = slots_.upper_bound(range.begin);
+         slot != slots_.end() && slot->second.page->range.begin < range.end;) {
+      slot = erase_slot(slot);
+    }
+  }
+  writes = list_page_writes(mutations);
+  if (!writes.empty()) {
+    // Meanwhile, scans of earlier states use the old pages, and the log rejects other pages with
+    // these keys.
+    lock.unlock();
+    for (PageWrite& write : writes) {
+      write.new_page = rewrite_page(*write.old_page, write.mutations, sequence, patcher);
+    }
+    lock.lock();
+  }
+  for (PageWrite& write : writes) {
+    const auto slot = slots_.find(write.old_page->range.end);
+    if (slot == slots_.end() || slot->second.page != write.old_page) {
+      continue;
+    }
+    if (write.new_page) {
+      size_bytes_ += get_memory_size(*write.new_page) - get_memory_size(*write.old_page);
+      slot->second.page = std::move(write.new_page);
+    } else {
+      erase_slot(slot);
+    }
+  }
+  evict_pages();
+  sequence_ = sequence;
+}
+
+}  // namespace walshift::storage
