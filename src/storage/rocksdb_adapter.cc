@@ -13,6 +13,7 @@
 #include "common/corruption.h"
 #include "common/log.h"
 #include "common/memory_budget.h"
+#include "storage/memtable.h"
 #include "storage/nonblocking_read.h"
 
 namespace walshift::storage {
@@ -84,6 +85,7 @@ rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
   options.table_factory.reset(
       rocksdb::NewBlockBasedTableFactory(make_table_options(budget_bytes / 4)));
   options.write_buffer_size = std::min(budget_bytes / 16, size_t{64} << 20);
+  options.memtable_factory = make_memtable_factory();
   options.max_write_buffer_number = 4;
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;

@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <map>
+#include <random>
 #include <thread>
 
 #include "common/crypto.h"
@@ -207,6 +209,68 @@ TEST_F(StoreTest, ConcurrentReaderNeverCachesAnOutdatedValue) {
     ASSERT_EQ(read_key("key"), "bc");
     write_key(MutationType::kErase, "key");
     ASSERT_EQ(read_key("key"), std::nullopt);
+  }
+}
+
+// Keys share long prefixes, and differ in trailing zeros, which the memtable's prefixes hide.
+TEST_F(StoreTest, MatchesModelInEverySnapshot) {
+  using Model = std::map<std::string, std::string>;
+  std::mt19937 random(1);
+  const auto make_key = [&] {
+    return fmt::format("k{:{}}", random() % 400, random() % 2 * 20 + 1) +
+           std::string(random() % 3, '\0');
+  };
+  Model model;
+  std::vector<std::pair<SnapshotPtr, Model>> snapshots;
+  for (int index = 1; index <= 30000; ++index) {
+    const std::string key = index % 3 == 0   ? fmt::format("ka{:05}", index)
+                            : index % 7 == 0 ? fmt::format("kd{:05}", 30000 - index)
+                                             : make_key();
+    const std::string value = std::to_string(index);
+    const bool is_present = model.contains(key);
+    ASSERT_EQ(read_key(key), is_present ? std::optional(model[key]) : std::nullopt);
+    if (random() % 4 == 0) {
+      write_key(MutationType::kErase, key);
+      model.erase(key);
+    } else {
+      write_key(is_present ? MutationType::kPatch : MutationType::kPut, key, value);
+      model[key] += value;
+    }
+    if (index % 5000 == 0) {
+      snapshots.emplace_back(store->create_snapshot(), model);
+    } else if (index == 12000) {
+      store->flush();
+    }
+  }
+  for (const auto& [snapshot, expected] : snapshots) {
+    for (const Direction direction : {Direction::kForward, Direction::kBackward}) {
+      std::vector<std::pair<std::string, std::string>> entries;
+      for (auto iterator = store->create_iterator(snapshot, make_prefix_range("k"), direction);
+           iterator->is_valid(); iterator->advance()) {
+        entries.emplace_back(iterator->get_key(), iterator->get_value().bytes);
+        ASSERT_EQ(read_key(entries.back().first, snapshot), entries.back().second);
+      }
+      if (direction == Direction::kBackward) {
+        std::ranges::reverse(entries);
+      }
+      EXPECT_EQ(entries, decltype(entries)(expected.begin(), expected.end()));
+    }
+  }
+}
+
+TEST_F(StoreTest, ReaderSeesWholeSnapshotDuringInserts) {
+  std::atomic<size_t> written_count = 0;
+  const std::jthread reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      for (const Direction direction : {Direction::kForward, Direction::kBackward}) {
+        const size_t minimum_count = written_count;
+        ASSERT_GE(scan_values(make_prefix_range("k"), direction).size(), minimum_count);
+      }
+    }
+  });
+  for (uint32_t index = 0; index < 20000; ++index) {
+    write_key(MutationType::kPut, fmt::format("k{}", index * 2654435761U));
+    ++written_count;
   }
 }
 
