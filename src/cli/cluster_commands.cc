@@ -4,6 +4,7 @@
 
 #include "cli/cluster_status.h"
 #include "cli/node_process.h"
+#include "common/memory_budget.h"
 #include "replication/vote_file.h"
 #include "server/http_server.h"
 
@@ -16,14 +17,23 @@ constexpr Duration kProgressInterval = 5s;
 // For a node that does not answer. Recovery and reseeding take as long as the data requires.
 constexpr Duration kAnswerTimeout = 60s;
 
-// Returns whether the cluster has a primary, or enough running nodes to elect one.
+// How long `up --host` waits for members that other hosts may be starting at the same time.
+constexpr Duration kOtherHostsTimeout = 2s;
+
+// Returns whether the cluster has a primary, or enough running nodes to elect one. The first
+// election needs all of them.
 bool can_have_primary(const Json& cluster) {
   const Json& nodes = cluster["nodes"];
-  const size_t running_count = std::count_if(
-      nodes.begin(), nodes.end(), [](const Json& node) { return !node["pid"].is_null(); });
-  return running_count > nodes.size() / 2 ||
-         std::any_of(nodes.begin(), nodes.end(),
-                     [](const Json& node) { return node["role"] == "primary"; });
+  size_t running_count = 0;
+  bool is_new = true;
+  for (const Json& node : nodes) {
+    if (node["role"] == "primary") {
+      return true;
+    }
+    running_count += node["pid"].is_null() ? 0 : 1;
+    is_new &= node.value("term", Term{0}) == 0;
+  }
+  return is_new ? running_count == nodes.size() : running_count > nodes.size() / 2;
 }
 
 const Json& find_by_name(const Json& entries, const std::string& name) {
@@ -33,7 +43,7 @@ const Json& find_by_name(const Json& entries, const std::string& name) {
 
 // Returns the first of `nodes` that is not ready and can become so, or nullptr.
 const NodeLayout* find_pending_node(const Json& status, const std::vector<NodeLayout>& nodes,
-                                    TimePoint answer_deadline) {
+                                    TimePoint answer_deadline, TimePoint quorum_deadline) {
   for (const NodeLayout& node : nodes) {
     const Json& cluster = find_by_name(status["clusters"], node.configuration.cluster_name);
     const Json& role = find_by_name(cluster["nodes"], node.configuration.node_name)["role"];
@@ -42,7 +52,8 @@ const NodeLayout* find_pending_node(const Json& status, const std::vector<NodeLa
                   node.get_qualified_name(), kAnswerTimeout / 1s)
           .with_hint(fmt::format("See {}.", node.get_log_path().native()));
     }
-    if (role == "down" || (role == "recovering" && can_have_primary(cluster))) {
+    if (role == "down" || (role == "recovering" &&
+                           (can_have_primary(cluster) || get_monotonic_time() < quorum_deadline))) {
       return &node;
     }
   }
@@ -53,7 +64,7 @@ void print_startup_summary(const Json& status) {
   print_status_table(status);
   for (const Json& cluster : status["clusters"]) {
     if (!can_have_primary(cluster)) {
-      fmt::print("\n{} has no primary until a majority of its nodes is running.\n",
+      fmt::print("{} has no primary until more of its nodes are running.\n",
                  cluster["name"].get<std::string>());
     }
   }
@@ -106,17 +117,70 @@ void check_forced_primary(const Json& nodes, const Json& target) {
   }
 }
 
+bool are_on_same_machine(const NodeLayout& left, const NodeLayout& right) {
+  return left.get_host() == right.get_host() || (runtime::is_loopback_host(left.get_host()) &&
+                                                 runtime::is_loopback_host(right.get_host()));
+}
+
+void check_single_machine(const std::vector<NodeLayout>& nodes) {
+  if (!std::ranges::all_of(nodes, std::bind_front(are_on_same_machine, nodes.front()))) {
+    throw Error(sql_state::kAmbiguousParameter, "the nodes are on several hosts")
+        .with_hint(fmt::format("Run the command on each host, as in --host {}.",
+                               nodes.front().get_host()));
+  }
+}
+
+// Returns the memory_budget with which the nodes on the machine of `local_node` use half of its
+// memory together, and at most a quarter each.
+std::string divide_memory(const std::vector<NodeLayout>& all_nodes, const NodeLayout& local_node) {
+  constexpr uint64_t kMinBudgetMegabytes = 16;
+  const uint64_t node_count =
+      std::ranges::count_if(all_nodes, std::bind_front(are_on_same_machine, local_node));
+  const uint64_t size = get_machine_memory_size() / std::max<uint64_t>(4, 2 * node_count);
+  return fmt::format("{}MB", std::max(kMinBudgetMegabytes, size >> 20));
+}
+
 }  // namespace
 
-void start_cluster(const Path& data_directory, const ClusterOptions& options,
-                   std::string_view node_name) {
+void initialize_fleet(const Path& data_directory, const ClusterOptions& options) {
+  if (!list_cluster_directories(data_directory).empty()) {
+    throw Error(sql_state::kDuplicateObject, "\"{}\" already has clusters", data_directory.native())
+        .with_hint("Use another --data-directory.");
+  }
   create_missing_clusters(data_directory, options);
-  const std::vector<NodeLayout> all_nodes = load_nodes(data_directory);
-  const std::vector<NodeLayout> nodes = select_nodes(all_nodes, node_name);
+  if (std::cmp_less(options.hosts.size(), options.node_count)) {
+    fmt::print(stderr,
+               "walshift: warning: --nodes {} exceeds the number of hosts ({}), so the loss of one "
+               "host can stop a cluster or lose its data\n",
+               options.node_count, options.hosts.size());
+  }
+  const size_t node_count = static_cast<size_t>(options.cluster_count) * options.node_count;
+  fmt::print(
+      "Configured {} cluster(s) with {} node(s) on the first {} host(s).\n"
+      "Copy \"{}\" to each of them, with its file modes, and run there:\n"
+      "  walshift cluster up --data-directory DIRECTORY --host HOST\n",
+      options.cluster_count, node_count, std::min(node_count, options.hosts.size()),
+      data_directory.native());
+}
+
+void start_cluster(const Path& data_directory, const ClusterOptions& options,
+                   std::string_view node_name, std::string_view host) {
+  if (host.empty()) {
+    create_missing_clusters(data_directory, options);
+  }
+  std::vector<NodeLayout> all_nodes = load_nodes(data_directory);
+  const std::vector<NodeLayout> nodes = select_nodes(select_host_nodes(all_nodes, host), node_name);
+  check_single_machine(nodes);
+  const std::string memory_budget = divide_memory(all_nodes, nodes.front());
+  all_nodes = select_cluster_members(std::move(all_nodes), nodes);
 
   std::map<pid_t, const NodeLayout*> children;
   for (const NodeLayout& node : nodes) {
-    const bool has_new_settings = update_settings(node, options.settings);
+    std::map<std::string, std::string> settings = options.settings;
+    if (!node.configuration.settings.contains("memory_budget")) {
+      settings.emplace("memory_budget", memory_budget);
+    }
+    const bool has_new_settings = update_settings(node, settings);
     if (!find_node_process(node)) {
       children[start_node_process(node)] = &node;
     } else if (has_new_settings) {
@@ -126,9 +190,11 @@ void start_cluster(const Path& data_directory, const ClusterOptions& options,
   }
 
   const TimePoint answer_deadline = make_deadline(kAnswerTimeout);
+  const TimePoint quorum_deadline = make_deadline(host.empty() ? 0s : kOtherHostsTimeout);
   TimePoint progress_time = make_deadline(kProgressInterval);
   Json status = fetch_status(all_nodes);
-  while (const NodeLayout* pending_node = find_pending_node(status, nodes, answer_deadline)) {
+  while (const NodeLayout* pending_node =
+             find_pending_node(status, nodes, answer_deadline, quorum_deadline)) {
     for (const auto& [pid, node] : children) {
       check_node_process(*node, pid);
     }
@@ -183,11 +249,7 @@ void switch_primary(const Path& data_directory, std::string_view node_name) {
 void force_primary(const Path& data_directory, std::string_view node_name, bool accepts_data_loss) {
   const NodeLayout node = select_one_node(data_directory, node_name);
   const server::Configuration& configuration = node.configuration;
-  std::vector<NodeLayout> members = load_nodes(data_directory);
-  std::erase_if(members, [&](const NodeLayout& member) {
-    return member.configuration.cluster_name != configuration.cluster_name;
-  });
-  const Json status = fetch_status(members);
+  const Json status = fetch_status(select_cluster_members(load_nodes(data_directory), {node}));
   const Json& nodes = status["clusters"][0]["nodes"];
   const Json& target = find_by_name(nodes, configuration.node_name);
   print_status_table(status);
@@ -211,13 +273,13 @@ void force_primary(const Path& data_directory, std::string_view node_name, bool 
   replication::force_primary_at_next_start(
       configuration.data_directory, server::get_member(configuration, configuration.node_name).id,
       highest_term);
-  start_cluster(data_directory, {}, node.get_qualified_name());
+  start_cluster(data_directory, {}, node.get_qualified_name(), node.get_host());
   fmt::print("\n{} is forced. Start any missing members with empty data directories.\n",
              node.get_qualified_name());
 }
 
-void stop_cluster(const Path& data_directory, std::string_view node_name) {
-  stop_node_processes(select_nodes(load_nodes(data_directory), node_name));
+void stop_cluster(const Path& data_directory, std::string_view node_name, std::string_view host) {
+  stop_node_processes(select_nodes(select_host_nodes(load_nodes(data_directory), host), node_name));
 }
 
 }  // namespace walshift::cli

@@ -4,6 +4,8 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
+#include <numeric>
+#include <set>
 
 #include "common/bytes.h"
 #include "common/crypto.h"
@@ -21,14 +23,28 @@ enum class PortKind { kClient, kPeer, kHttp };
 
 std::string format_node_name(int index) { return fmt::format("node{}", index + 1); }
 
-std::string format_loopback_address(int base_port, PortKind kind, int index) {
-  return fmt::format("127.0.0.1:{}", base_port + static_cast<int>(kind) * kMaxNodeCount + index);
+// Assigns nodes to hosts round-robin. Whenever a cluster ends on the last host, the sequence
+// shifts by one, so that the first primaries are spread evenly too.
+std::string choose_host(const ClusterOptions& options, int cluster_index, int node_index) {
+  if (options.hosts.empty()) {
+    return "127.0.0.1";
+  }
+  const int host_count = static_cast<int>(options.hosts.size());
+  const int first_index = cluster_index * options.node_count;
+  const int shift = first_index / std::lcm(options.node_count, host_count);
+  return options.hosts[(first_index + shift + node_index) % host_count];
 }
 
 std::string generate_secret() { return absl::BytesToHexString(generate_random_bytes(24)); }
 
-void write_cluster_files(const Path& directory, const std::string& name, int base_port,
+void write_cluster_files(const Path& directory, const std::string& name, int cluster_index,
                          const ClusterOptions& options) {
+  const auto format_address = [&](PortKind kind, int index) {
+    const int port = options.base_port + cluster_index * kPortsPerCluster +
+                     static_cast<int>(kind) * kMaxNodeCount + index;
+    return runtime::format_address(
+        {choose_host(options, cluster_index, index), static_cast<uint16_t>(port)});
+  };
   server::Configuration configuration{
       .cluster_name = name,
       // Clients read it as a bigint.
@@ -44,7 +60,7 @@ void write_cluster_files(const Path& directory, const std::string& name, int bas
 
   for (int index = 0; index < options.node_count; ++index) {
     configuration.members.push_back({static_cast<NodeId>(index + 1), format_node_name(index),
-                                     format_loopback_address(base_port, PortKind::kPeer, index)});
+                                     format_address(PortKind::kPeer, index)});
   }
   if (options.node_count >= kMinCascadingNodeCount) {
     configuration.members.back().upstream = format_node_name(options.node_count - 2);
@@ -52,8 +68,8 @@ void write_cluster_files(const Path& directory, const std::string& name, int bas
   for (int index = 0; index < options.node_count; ++index) {
     configuration.node_name = format_node_name(index);
     configuration.data_directory = configuration.node_name;
-    configuration.listen_address = format_loopback_address(base_port, PortKind::kClient, index);
-    configuration.http_address = format_loopback_address(base_port, PortKind::kHttp, index);
+    configuration.listen_address = format_address(PortKind::kClient, index);
+    configuration.http_address = format_address(PortKind::kHttp, index);
     write_file_atomically(directory / (configuration.node_name + ".toml"),
                           server::format_configuration(configuration));
   }
@@ -63,6 +79,10 @@ void write_cluster_files(const Path& directory, const std::string& name, int bas
 
 std::string NodeLayout::get_qualified_name() const {
   return fmt::format("{}/{}", configuration.cluster_name, configuration.node_name);
+}
+
+std::string NodeLayout::get_host() const {
+  return runtime::parse_address(configuration.listen_address).host;
 }
 
 std::string NodeLayout::format_dsn() const {
@@ -90,21 +110,28 @@ void create_missing_clusters(const Path& data_directory, const ClusterOptions& o
     fs::remove_all(temporary_directory);
     fs::create_directories(temporary_directory);
     fs::permissions(temporary_directory, fs::perms::owner_all);
-    write_cluster_files(temporary_directory, name, options.base_port + index * kPortsPerCluster,
-                        options);
+    write_cluster_files(temporary_directory, name, index, options);
     fs::rename(temporary_directory, data_directory / name);
     sync_directory(data_directory);
   }
 }
 
+std::vector<Path> list_cluster_directories(const Path& data_directory) {
+  std::vector<Path> directories;
+  if (fs::exists(data_directory)) {
+    for (const auto& entry : fs::directory_iterator(fs::absolute(data_directory))) {
+      const std::string name = entry.path().filename();
+      if (entry.is_directory() && name.starts_with("cluster") && !name.ends_with(".tmp")) {
+        directories.push_back(entry.path());
+      }
+    }
+  }
+  return directories;
+}
+
 std::vector<NodeLayout> load_nodes(const Path& data_directory) {
   std::vector<NodeLayout> nodes;
-  std::error_code error;
-  for (const auto& cluster : fs::directory_iterator(fs::absolute(data_directory), error)) {
-    const std::string name = cluster.path().filename();
-    if (!cluster.is_directory() || !name.starts_with("cluster") || name.ends_with(".tmp")) {
-      continue;
-    }
+  for (const Path& cluster : list_cluster_directories(data_directory)) {
     for (const auto& file : fs::directory_iterator(cluster)) {
       if (file.path().extension() == ".toml") {
         const Path path = file.path().lexically_normal();
@@ -113,8 +140,7 @@ std::vector<NodeLayout> load_nodes(const Path& data_directory) {
     }
   }
   if (nodes.empty()) {
-    throw Error(sql_state::kUndefinedFile, "no cluster found in \"{}\"{}", data_directory.native(),
-                error ? ": " + error.message() : "")
+    throw Error(sql_state::kUndefinedFile, "no cluster found in \"{}\"", data_directory.native())
         .with_hint("Create one with: walshift cluster up --data-directory DIRECTORY");
   }
   // Shorter names first puts cluster2 before cluster10.
@@ -133,6 +159,28 @@ std::vector<NodeLayout> select_nodes(std::vector<NodeLayout> nodes, std::string_
     throw Error(sql_state::kUndefinedObject, "node \"{}\" does not exist", name)
         .with_hint("walshift cluster status lists the nodes.");
   }
+  return nodes;
+}
+
+std::vector<NodeLayout> select_host_nodes(std::vector<NodeLayout> nodes, std::string_view host) {
+  std::erase_if(nodes,
+                [&](const NodeLayout& node) { return !host.empty() && node.get_host() != host; });
+  if (nodes.empty()) {
+    throw Error(sql_state::kUndefinedObject, "no node is on host \"{}\"", host)
+        .with_hint("Write --host as in the ADDRESS column of walshift cluster status.");
+  }
+  return nodes;
+}
+
+std::vector<NodeLayout> select_cluster_members(std::vector<NodeLayout> nodes,
+                                               const std::vector<NodeLayout>& selected_nodes) {
+  std::set<std::string> cluster_names;
+  for (const NodeLayout& node : selected_nodes) {
+    cluster_names.insert(node.configuration.cluster_name);
+  }
+  std::erase_if(nodes, [&](const NodeLayout& node) {
+    return !cluster_names.contains(node.configuration.cluster_name);
+  });
   return nodes;
 }
 

@@ -19,6 +19,7 @@ struct ClusterOptions {
   int node_count = 4;
   int cluster_count = 1;
   std::map<std::string, std::string> settings;
+  std::vector<std::string> hosts;  // Empty for clusters on loopback.
 };
 
 struct NodeLayout {
@@ -30,6 +31,8 @@ struct NodeLayout {
   // Returns "CLUSTER/NODE".
   std::string get_qualified_name() const;
 
+  std::string get_host() const;
+
   // Returns a libpq keyword string for the superuser.
   std::string format_dsn() const;
 };
@@ -37,12 +40,22 @@ struct NodeLayout {
 // Creates the clusters that do not exist, each atomically.
 void create_missing_clusters(const Path& data_directory, const ClusterOptions& options);
 
+// Returns the directories of the clusters in `data_directory`, which need not exist.
+std::vector<Path> list_cluster_directories(const Path& data_directory);
+
 // Returns the nodes, ordered by cluster and name. Throws if there is none.
 std::vector<NodeLayout> load_nodes(const Path& data_directory);
 
 // Returns the nodes whose name or qualified name is `name`, or all if it is empty. Throws if there
 // is none.
 std::vector<NodeLayout> select_nodes(std::vector<NodeLayout> nodes, std::string_view name);
+
+// Returns the nodes on `host`, or all if it is empty. Throws if there is none.
+std::vector<NodeLayout> select_host_nodes(std::vector<NodeLayout> nodes, std::string_view host);
+
+// Returns those of `nodes` that are in the same cluster as one of `selected_nodes`.
+std::vector<NodeLayout> select_cluster_members(std::vector<NodeLayout> nodes,
+                                               const std::vector<NodeLayout>& selected_nodes);
 
 // Writes `settings` into the node's file. Returns false if it had them already.
 bool update_settings(const NodeLayout& node, const std::map<std::string, std::string>& settings);

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/cluster_commands.h"
+#include "cli/hosts_file.h"
 #include "cli/wal_commands.h"
 #include "common/error.h"
 #include "server/run_server.h"
@@ -15,6 +16,7 @@ constexpr int kUsageExitCode = 2;
 struct Arguments {
   std::string path;
   std::string node_name;
+  std::string host;
   ClusterOptions cluster;
   bool as_json = false;
   bool accepts_data_loss = false;
@@ -39,6 +41,29 @@ void add_setting(ClusterOptions& options, const std::string& assignment) {
   options.settings[std::string(server::get_definition(server::resolve_setting(name)).name)] = value;
 }
 
+void add_creation_options(CLI::App& command, ClusterOptions& options) {
+  command.add_option("--base-port", options.base_port, "The first port; each new cluster takes 20")
+      ->check(CLI::Range(1, 65535))
+      ->capture_default_str();
+  command.add_option("--nodes", options.node_count, "The number of nodes in each new cluster")
+      ->check(CLI::Range(1, kMaxNodeCount))
+      ->capture_default_str();
+  command.add_option("--clusters", options.cluster_count, "The number of clusters")
+      ->check(CLI::Range(1, 1000))
+      ->capture_default_str();
+  command.add_option("--set", "Write a setting into the nodes' configuration files")
+      ->type_name("NAME=VALUE")
+      ->take_all()
+      ->each([&](const std::string& assignment) { add_setting(options, assignment); });
+}
+
+void add_selection_options(CLI::App& command, Arguments& arguments) {
+  command.add_option("--node", arguments.node_name, "Only this node")->type_name("[CLUSTER/]NAME");
+  command.add_option("--host", "Only the nodes of this machine, named as in the hosts file")
+      ->type_name("HOST")
+      ->each([&](const std::string& host) { arguments.host = parse_host(host); });
+}
+
 void add_cluster_commands(CLI::App& app, Arguments& arguments) {
   CLI::App* cluster = app.add_subcommand("cluster", "Manage clusters")->require_subcommand(1);
   const auto add_command = [&](const char* name, const char* description) {
@@ -50,24 +75,20 @@ void add_cluster_commands(CLI::App& app, Arguments& arguments) {
   };
 
   ClusterOptions& options = arguments.cluster;
+  CLI::App* init = add_command("init", "Write the configuration of clusters on several hosts");
+  init->add_option("--hosts", "A file with one host name or IP address per line")
+      ->required()
+      ->type_name("FILE")
+      ->each([&](const std::string& path) { options.hosts = read_hosts_file(path); });
+  add_creation_options(*init, options);
+  init->callback([&] { initialize_fleet(arguments.path, options); });
+
   CLI::App* up = add_command(
       "up", "Create what is missing, start the nodes that are down, and wait until they are ready");
-  up->add_option("--base-port", options.base_port, "The first port; each new cluster takes 20")
-      ->check(CLI::Range(1, 65535))
-      ->capture_default_str();
-  up->add_option("--nodes", options.node_count, "The number of nodes in each new cluster")
-      ->check(CLI::Range(1, kMaxNodeCount))
-      ->capture_default_str();
-  up->add_option("--clusters", options.cluster_count, "The number of clusters")
-      ->check(CLI::Range(1, 1000))
-      ->capture_default_str();
-  up->add_option("--node", arguments.node_name, "Start only this node")
-      ->type_name("[CLUSTER/]NAME");
-  up->add_option("--set", "Write a setting into the nodes' configuration files")
-      ->type_name("NAME=VALUE")
-      ->take_all()
-      ->each([&](const std::string& assignment) { add_setting(options, assignment); });
-  up->callback([&] { start_cluster(arguments.path, options, arguments.node_name); });
+  add_creation_options(*up, options);
+  add_selection_options(*up, arguments);
+  up->callback(
+      [&] { start_cluster(arguments.path, options, arguments.node_name, arguments.host); });
 
   CLI::App* status = add_command("status", "Show each node's role, upstream and WAL level");
   status->add_flag("--json", arguments.as_json, "Print JSON");
@@ -90,9 +111,8 @@ void add_cluster_commands(CLI::App& app, Arguments& arguments) {
       [&] { force_primary(arguments.path, arguments.node_name, arguments.accepts_data_loss); });
 
   CLI::App* down = add_command("down", "Stop the nodes and keep their data");
-  down->add_option("--node", arguments.node_name, "Stop only this node")
-      ->type_name("[CLUSTER/]NAME");
-  down->callback([&] { stop_cluster(arguments.path, arguments.node_name); });
+  add_selection_options(*down, arguments);
+  down->callback([&] { stop_cluster(arguments.path, arguments.node_name, arguments.host); });
 }
 
 void add_wal_commands(CLI::App& app, Arguments& arguments) {

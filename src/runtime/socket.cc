@@ -103,6 +103,11 @@ std::string format_address(const Address& address) {
              : fmt::format("[{}]:{}", address.host, address.port);
 }
 
+bool is_loopback_host(const std::string& host) {
+  error_code ignored;
+  return host == "localhost" || asio::ip::make_address(host, ignored).is_loopback();
+}
+
 struct Socket::State {
   explicit State(EventLoop& loop) : socket(loop.get_io_context()) {}
 

@@ -20,6 +20,9 @@ struct Address {
 Address parse_address(std::string_view text);
 std::string format_address(const Address& address);
 
+// Returns whether `host` is "localhost" or a loopback IP address. Resolves no names.
+bool is_loopback_host(const std::string& host);
+
 // A TCP connection with TCP_NODELAY and keepalives, for the coroutines of one EventLoop: at most
 // one reader and one writer at a time. Destroy it before the loop. A failure or a missed deadline
 // throws a fatal 08006.

@@ -1,0 +1,104 @@
+#include "cli/hosts_file.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <arpa/inet.h>
+#include <re2/re2.h>
+
+#include <map>
+
+#include "common/error.h"
+
+namespace walshift::cli {
+namespace {
+
+using sql_state::kConfigFileError;
+
+void strip_delimiters(std::string& text, char opening, char closing) {
+  if (text.size() >= 2 && text.front() == opening && text.back() == closing) {
+    text = text.substr(1, text.size() - 2);
+  }
+}
+
+bool is_ip_address(const std::string& text) {
+  in6_addr address{};
+  return inet_pton(AF_INET, text.c_str(), &address) == 1 ||
+         inet_pton(AF_INET6, text.c_str(), &address) == 1;
+}
+
+// Returns an empty string if `host` is valid.
+std::string_view find_host_defect(const std::string& host) {
+  static const RE2 kNamePattern(R"((\w[\w-]{0,62}\.)*\w[\w-]{0,62}\.?)");
+  if (host == "0.0.0.0" || host == "::") {
+    return "other hosts cannot connect to a wildcard address";
+  }
+  if (is_ip_address(host)) {
+    return "";
+  }
+  if (host.find_first_of(" \t,;") != std::string::npos) {
+    return "expected one host, without spaces, commas or semicolons";
+  }
+  if (host.find(':') != std::string::npos) {
+    return "expected a host without a port; --base-port sets the ports";
+  }
+  const bool is_numeric = host.find_first_not_of("0123456789.") == std::string::npos;
+  return is_numeric || !RE2::FullMatch(host, kNamePattern) ? "expected a host name or an IP address"
+                                                           : "";
+}
+
+}  // namespace
+
+std::string parse_host(std::string_view text) {
+  std::string host(text);
+  absl::AsciiStrToLower(&host);
+  strip_delimiters(host, '[', ']');
+  if (const std::string_view defect = find_host_defect(host); !defect.empty()) {
+    throw Error(sql_state::kInvalidParameterValue, "invalid host \"{:.300}\": {}",
+                absl::CHexEscape(std::string(text)), defect);
+  }
+  return host;
+}
+
+std::vector<std::string> read_hosts_file(const Path& path) {
+  std::string text = read_file(path);
+  if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF")) {
+    throw Error(kConfigFileError, "hosts file \"{}\" is encoded as UTF-16", path.native())
+        .with_hint("Save it as UTF-8.");
+  }
+  absl::StrReplaceAll({{"\xEF\xBB\xBF", ""}, {"\xC2\xA0", " "}, {"\r\n", "\n"}, {"\r", "\n"}},
+                      &text);
+
+  std::vector<std::string> hosts;
+  std::map<std::string, size_t> line_numbers;
+  size_t line_number = 0;
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+    ++line_number;
+    std::string entry(absl::StripAsciiWhitespace(line.substr(0, line.find('#'))));
+    if (entry.empty()) {
+      continue;
+    }
+    strip_delimiters(entry, '"', '"');
+    strip_delimiters(entry, '\'', '\'');
+    try {
+      const std::string& host = hosts.emplace_back(parse_host(entry));
+      if (const auto [first, is_new] = line_numbers.emplace(host, line_number); !is_new) {
+        throw Error(kConfigFileError, "host \"{}\" is already on line {}", host, first->second);
+      }
+      if (hosts.size() > kMaxHostCount) {
+        throw Error(kConfigFileError, "a fleet has at most {} hosts", kMaxHostCount);
+      }
+    } catch (const Error& error) {
+      throw Error(kConfigFileError, "hosts file \"{}\", line {}: {}", path.native(), line_number,
+                  error.get_message());
+    }
+  }
+  if (hosts.empty()) {
+    throw Error(kConfigFileError, "hosts file \"{}\" has no host", path.native())
+        .with_hint("Write one host name or IP address per line.");
+  }
+  return hosts;
+}
+
+}  // namespace walshift::cli
