@@ -69,9 +69,15 @@ void Catalog::apply_change(const Change& change) {
     accesses_.set_value(change.oid, *access);
     return;
   }
+  if (const auto* comments = std::get_if<ObjectCommentsPtr>(&change.object)) {
+    comments_.set_value(change.oid, *comments);
+    return;
+  }
   if (std::holds_alternative<std::monostate>(change.object)) {
+    comments_.erase_key(change.oid);
     accesses_.erase_key(change.oid);
   }
+  update_shared_map(enums_, change);
   update_shared_map(roles_, change);
   update_shared_map(schemas_, change);
   update_shared_map(publications_, change);
@@ -160,6 +166,11 @@ const ObjectAccess* Catalog::find_access(Oid object_oid) const {
   return access == nullptr ? nullptr : access->get();
 }
 
+const ObjectComments* Catalog::find_comments(Oid object_oid) const {
+  const ObjectCommentsPtr* comments = comments_.find_value(object_oid);
+  return comments == nullptr ? nullptr : comments->get();
+}
+
 Relation Catalog::find_relation(Oid oid) const { return find_relation_in(relations_by_oid_, oid); }
 
 Relation Catalog::find_relation(Oid schema_oid, std::string_view name) const {
@@ -224,7 +235,9 @@ void Catalog::encode_objects(ByteWriter& writer) const {
   append_objects(list_sequences());
   append_objects(get_publications());
   append_objects(get_roles());
+  append_objects(get_enums());
   append_objects(list_accesses());
+  append_objects(list_comments());
   writer.write_varint(version_);
   encode_changes(changes, writer);
 }

@@ -9,6 +9,7 @@
 #include "catalog/change.h"
 #include "catalog/objects.h"
 #include "catalog/persistent_map.h"
+#include "types/format.h"
 
 namespace walshift::catalog {
 
@@ -28,7 +29,7 @@ struct Relation {
 
 // One version of all schema objects. Immutable and thread-safe. The find functions return nullptr
 // (or an empty Relation) if there is no match; their results live as long as the catalog.
-class Catalog {
+class Catalog final : public types::EnumResolver {
  public:
   // Returns the catalog of a new database: version 0, with the built-in schemas only.
   static CatalogPtr create_initial();
@@ -51,12 +52,27 @@ class Catalog {
   const Publication* find_publication(std::string_view name) const;
   const Role* find_role(std::string_view name) const;
   const ObjectAccess* find_access(Oid object_oid) const;
+  const ObjectComments* find_comments(Oid object_oid) const;
+  const Enum* find_enum(Oid oid) const;
+  const Enum* find_enum(Oid schema_oid, std::string_view name) const;
   Relation find_relation(Oid oid) const;
   Relation find_relation(Oid schema_oid, std::string_view name) const;
 
   // Looks in `schema_name`, or if that is empty, in each schema of `search_path`.
   Relation resolve_relation(std::string_view schema_name, std::string_view name,
                             std::span<const std::string> search_path) const;
+
+  // Like resolve_relation, for an enum or its array type `_name`. Returns kInvalidOid if there is
+  // no match.
+  Oid resolve_user_type(std::string_view schema_name, std::string_view name,
+                        std::span<const std::string> search_path) const;
+
+  // Like their namesakes in types/type.h, with the names of user-defined types. format_type
+  // qualifies a name that `search_path` does not find.
+  types::TypeInfo get_type_info(Oid oid) const;
+  std::string format_type(types::Type type, std::span<const std::string> search_path = {}) const;
+
+  types::Value resolve_enum_label(Oid type, std::string_view label) const override;
 
   // Returns "schema.name" with the quotes that SQL needs. The schema must exist.
   std::string format_qualified_name(Oid schema_oid, std::string_view name) const;
@@ -81,6 +97,10 @@ class Catalog {
   std::vector<std::pair<Oid, ObjectAccessPtr>> list_accesses() const {
     return accesses_.list_entries();
   }
+  const std::map<Oid, EnumPtr>& get_enums() const { return *enums_; }
+  std::vector<std::pair<Oid, ObjectCommentsPtr>> list_comments() const {
+    return comments_.list_entries();
+  }
   std::vector<std::pair<Oid, TablePtr>> list_tables() const { return tables_.list_entries(); }
   std::vector<std::pair<Oid, SequencePtr>> list_sequences() const {
     return sequences_.list_entries();
@@ -93,6 +113,7 @@ class Catalog {
  private:
   using RelationName = std::pair<Oid, std::string_view>;
   using Schemas = std::map<Oid, SchemaPtr>;
+  using Enums = std::map<Oid, EnumPtr>;
   using Roles = std::map<Oid, RolePtr>;
   using Publications = std::map<Oid, PublicationPtr>;
 
@@ -107,6 +128,8 @@ class Catalog {
   std::shared_ptr<const Publications> publications_ = std::make_shared<Publications>();
   std::shared_ptr<const Roles> roles_ = std::make_shared<Roles>();
   PersistentMap<Oid, ObjectAccessPtr> accesses_;
+  std::shared_ptr<const Enums> enums_ = std::make_shared<Enums>();
+  PersistentMap<Oid, ObjectCommentsPtr> comments_;
   PersistentMap<Oid, TablePtr> tables_;
   PersistentMap<Oid, SequencePtr> sequences_;
 

@@ -20,7 +20,20 @@ auto tie_fields(T& object) {
                     object.identity, object.default_expression);
   } else if constexpr (std::same_as<Object, Index>) {
     return std::tie(object.oid, object.name, object.storage_id, object.columns, object.is_unique,
-                    object.constraint_oid);
+                    object.constraint_oid, object.elements, object.predicate,
+                    object.expression_columns, object.included_columns, object.are_nulls_distinct,
+                    object.is_valid);
+  } else if constexpr (std::same_as<Object, IndexElement>) {
+    return std::tie(object.expression, object.type, object.order.is_descending,
+                    object.order.are_nulls_first);
+  } else if constexpr (std::same_as<Object, EnumLabel>) {
+    return std::tie(object.oid, object.name, object.sort_key);
+  } else if constexpr (std::same_as<Object, Enum>) {
+    return std::tie(object.oid, object.schema_oid, object.name, object.labels);
+  } else if constexpr (std::same_as<Object, Comment>) {
+    return std::tie(object.object_oid, object.column, object.text);
+  } else if constexpr (std::same_as<Object, ObjectComments>) {
+    return std::tie(object.oid, object.entries);
   } else if constexpr (std::same_as<Object, CheckConstraint>) {
     return std::tie(object.oid, object.name, object.expression, object.columns);
   } else if constexpr (std::same_as<Object, ForeignKey>) {
@@ -111,7 +124,8 @@ struct FieldDecoder {
 
   void read(ObjectVariant& object) {
     const ObjectVariant alternatives[] = {
-        {}, SchemaPtr(), TablePtr(), SequencePtr(), PublicationPtr(), RolePtr(), ObjectAccessPtr()};
+        {},        SchemaPtr(),       TablePtr(), SequencePtr(),      PublicationPtr(),
+        RolePtr(), ObjectAccessPtr(), EnumPtr(),  ObjectCommentsPtr()};
     const uint64_t kind = reader.read_varint();
     if (kind >= std::size(alternatives)) {
       throw Error(sql_state::kDataCorrupted, "unknown catalog object kind {}", kind);

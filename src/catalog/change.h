@@ -15,15 +15,18 @@ using SchemaPtr = std::shared_ptr<const Schema>;
 using TablePtr = std::shared_ptr<const Table>;
 using SequencePtr = std::shared_ptr<const Sequence>;
 using PublicationPtr = std::shared_ptr<const Publication>;
+using EnumPtr = std::shared_ptr<const Enum>;
+using ObjectCommentsPtr = std::shared_ptr<const ObjectComments>;
 using RolePtr = std::shared_ptr<const Role>;
 using ObjectAccessPtr = std::shared_ptr<const ObjectAccess>;
 
 // Creates or replaces the object `oid`, or drops it if `object` is std::monostate. An
-// ObjectAccessPtr replaces only the owner and the grants of the object.
+// ObjectAccessPtr replaces only the owner and the grants of the object, and an ObjectCommentsPtr
+// only its comments.
 struct Change {
   Oid oid = kInvalidOid;
   std::variant<std::monostate, SchemaPtr, TablePtr, SequencePtr, PublicationPtr, RolePtr,
-               ObjectAccessPtr>
+               ObjectAccessPtr, EnumPtr, ObjectCommentsPtr>
       object;
 };
 

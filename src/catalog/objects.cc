@@ -20,6 +20,10 @@ const Index* find_index_by(const Table& table, const Key& key, Member member) {
 
 }  // namespace
 
+bool Index::has_expressions() const {
+  return !elements.empty() && (!predicate.empty() || absl::c_linear_search(columns, 0));
+}
+
 void Table::decode_row(std::string_view encoded_row, types::Row& values,
                        types::ColumnMask skipped_columns) const {
   values.clear();
@@ -92,6 +96,11 @@ bool Table::has_constraint(std::string_view constraint_name) const {
   return (index != nullptr && index->constraint_oid != kInvalidOid) ||
          std::ranges::find(checks, constraint_name, &CheckConstraint::name) != checks.end() ||
          std::ranges::find(foreign_keys, constraint_name, &ForeignKey::name) != foreign_keys.end();
+}
+
+const EnumLabel* Enum::find_label(std::string_view label_name) const {
+  const auto match = std::ranges::find(labels, label_name, &EnumLabel::name);
+  return match == labels.end() ? nullptr : &*match;
 }
 
 bool PublishedActions::add_action(std::string_view name) {

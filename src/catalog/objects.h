@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/identifiers.h"
+#include "types/key_codec.h"
 #include "types/row_codec.h"
 #include "types/type.h"
 #include "types/value.h"
@@ -48,16 +49,33 @@ struct Column {
   std::string default_expression;
 };
 
-// An index over plain columns, in ascending order with nulls last.
+struct IndexElement {
+  std::string expression;  // Empty for a column.
+  types::Type type;        // Of `expression`.
+  types::KeyOrder order;
+};
+
 struct Index {
   Oid oid = kInvalidOid;
   std::string name;
-  StorageId storage_id = 0;  // 0 for a primary key, which is the table's own storage.
-  std::vector<AttributeNumber> columns;
+  StorageId storage_id = 0;              // 0 for a primary key, which is the table's own storage.
+  std::vector<AttributeNumber> columns;  // 0 stands for an expression.
   bool is_unique = false;
   Oid constraint_oid = kInvalidOid;  // Set for a PRIMARY KEY or UNIQUE constraint of this name.
+  // Parallel to `columns`, or empty for plain columns in ascending order with nulls last.
+  std::vector<IndexElement> elements;
+  std::string predicate;                            // Empty unless the index is partial.
+  std::vector<AttributeNumber> expression_columns;  // Those that `elements` and `predicate` read.
+  std::vector<AttributeNumber> included_columns;    // Of INCLUDE. Entries do not store them.
+  bool are_nulls_distinct = true;
+  bool is_valid = true;  // False until a concurrent build is complete.
 
   bool is_primary_key() const { return storage_id == 0; }
+  // True for a partial index or an index on an expression.
+  bool has_expressions() const;
+  types::KeyOrder get_order(size_t position) const {
+    return elements.empty() ? types::KeyOrder() : elements[position].order;
+  }
 };
 
 struct CheckConstraint {
@@ -134,6 +152,10 @@ struct Table {
 
   const Column& get_column(AttributeNumber number) const { return columns[number - 1]; }
   std::vector<std::string> get_column_names(const std::vector<AttributeNumber>& numbers) const;
+  types::Type get_key_type(const Index& index, size_t position) const {
+    const AttributeNumber number = index.columns[position];
+    return number != 0 ? get_column(number).type : index.elements[position].type;
+  }
 
   // The find functions return nullptr if there is no match. They skip dropped columns, and count
   // the primary key as an index.
@@ -166,6 +188,35 @@ struct Sequence {
   int64_t maximum_value = INT64_MAX;
   Oid owner_table_oid = kInvalidOid;  // The sequence is dropped with its owner.
   AttributeNumber owner_column = 0;
+};
+
+struct EnumLabel {
+  Oid oid = kInvalidOid;
+  std::string name;
+  std::string sort_key;  // See types/enum.h. It never changes.
+};
+
+// An enum type. Its array type is implied (types/type.h).
+struct Enum {
+  Oid oid = kInvalidOid;
+  Oid schema_oid = kInvalidOid;
+  std::string name;
+  std::vector<EnumLabel> labels;  // In sort order.
+
+  const EnumLabel* find_label(std::string_view label_name) const;
+};
+
+struct Comment {
+  Oid object_oid = kInvalidOid;
+  AttributeNumber column = 0;
+  std::string text;
+};
+
+// The comments on the object `oid`, and for a table also on its columns, indexes and constraints.
+// An entry can outlive the part that it describes.
+struct ObjectComments {
+  Oid oid = kInvalidOid;
+  std::vector<Comment> entries;
 };
 
 struct PublishedActions {

@@ -9,6 +9,8 @@ namespace walshift::server {
 
 // Adds pg_promote, the WAL position functions and the functions that signal sessions.
 void register_administration_functions(sql::FunctionRegistry& functions);
+// The part of register_administration_functions that adds pg_advisory_lock and its variants.
+void register_advisory_lock_functions(sql::FunctionRegistry& functions);
 
 // Adds pg_settings, pg_stat_activity and pg_stat_replication.
 void register_statistics_views(sql::VirtualTableRegistry& tables);

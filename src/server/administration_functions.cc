@@ -193,10 +193,7 @@ void register_administration_functions(sql::FunctionRegistry& functions) {
       sql::Volatility::kStable);
   functions.add_scalar("pg_reload_conf", {}, types::kBool, reload_configuration, kVolatile);
   functions.add_scalar("pg_export_snapshot", {}, types::kText, export_snapshot, kVolatile);
-  // Connection pools call this to reset a session. No function takes an advisory lock.
-  functions.add_scalar(
-      "pg_advisory_unlock_all", {}, types::kVoid,
-      [](const FunctionCall&) { return Value::from_text(""); }, kVolatile);
+  register_advisory_lock_functions(functions);
 }
 
 }  // namespace walshift::server

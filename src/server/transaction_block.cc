@@ -4,6 +4,7 @@
 
 #include "node/node.h"
 #include "server/session.h"
+#include "sql/executor/index_evaluator.h"
 #include "transaction/database.h"
 
 namespace walshift::server {
@@ -25,6 +26,9 @@ void check_serializable_mode(bool is_serializable, bool is_read_only) {
 
 }  // namespace
 
+TransactionBlock::TransactionBlock(Session& session)
+    : session_(session), index_evaluator_(sql::make_index_evaluator(session)) {}
+
 void TransactionBlock::check_not_failed() const {
   if (state_ == State::kFailed) {
     throw Error(sql_state::kInFailedSqlTransaction,
@@ -41,7 +45,9 @@ transaction::TransactionOptions TransactionBlock::get_options() const {
           .isolation_level =
               parse_isolation_level(settings.get_text(Setting::kDefaultTransactionIsolation)),
           .is_read_only = settings.get_number(Setting::kDefaultTransactionReadOnly) != 0,
-          .is_waiting_for_lock = &session_.get_status().is_waiting_for_lock};
+          .is_waiting_for_lock = &session_.get_status().is_waiting_for_lock,
+          .lock_owner = advisory_locks_.get_owner(),
+          .index_evaluator = index_evaluator_.get()};
 }
 
 transaction::Transaction& TransactionBlock::get_transaction() {

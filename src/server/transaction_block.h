@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "server/settings.h"
+#include "transaction/advisory_locks.h"
 #include "transaction/transaction.h"
 
 namespace walshift::server {
@@ -17,7 +18,9 @@ class TransactionBlock {
  public:
   enum class State { kIdle, kImplicit, kExplicit, kFailed };
 
-  explicit TransactionBlock(Session& session) : session_(session) {}
+  explicit TransactionBlock(Session& session);
+
+  transaction::AdvisoryLocks& get_advisory_locks() { return advisory_locks_; }
 
   State get_state() const { return state_; }
   bool is_explicit() const { return state_ == State::kExplicit || state_ == State::kFailed; }
@@ -79,6 +82,8 @@ class TransactionBlock {
   void end_transaction(bool is_committed);
 
   Session& session_;
+  transaction::AdvisoryLocks advisory_locks_;
+  const std::unique_ptr<transaction::IndexEvaluator> index_evaluator_;
   State state_ = State::kIdle;
   std::unique_ptr<transaction::Transaction> transaction_;
   bool has_multiple_statements_ = false;

@@ -116,7 +116,13 @@ void StatementPlan::plan_body(const Insert& insert, Planner& planner) {
 template <typename UpdateOrDelete>
 void StatementPlan::plan_body(const UpdateOrDelete& body, Planner& planner) {
   target_ = &body.target;
-  target_item_ = {.variables = target_->old_row, .table = target_->table, .locks_rows = true};
+  target_item_ = {.variables = target_->old_row,
+                  .table = target_->table,
+                  .locks_rows = true,
+                  .lock_mode = std::is_same_v<UpdateOrDelete, Delete>
+                                   ? transaction::RowLockMode::kUpdate
+                                   : transaction::RowLockMode::kNoKeyUpdate,
+                  .indexes = target_->indexes};
   Planner::FromItems items{&target_item_};
   if (body.from) {
     items.push_back(&*body.from);

@@ -19,9 +19,31 @@ std::string make_index_prefix(const catalog::Table& table, const catalog::Index&
   std::string key =
       make_storage_prefix(is_primary_key(index) ? table.storage_id : index.storage_id);
   for (size_t i = 0; i < key_values.size(); ++i) {
-    types::append_key(key, key_values[i], table.get_column(index.columns[i]).type.oid);
+    types::append_key(key, key_values[i], table.get_key_type(index, i).oid, index.get_order(i));
   }
   return key;
+}
+
+struct IndexKey {
+  std::string bytes;  // Empty if the index excludes the row.
+  bool is_unique = false;
+};
+
+IndexKey evaluate_index_key(const catalog::Table& table, const catalog::Index& index,
+                            const RowValues& values, IndexEvaluator* evaluator) {
+  const auto is_unique = [&](const auto& elements, const auto& is_null) {
+    return index.is_unique && !(index.are_nulls_distinct && std::ranges::any_of(elements, is_null));
+  };
+  if (!index.has_expressions()) {
+    return {make_index_key(table, index, values),
+            is_unique(index.columns, [&](auto number) { return values[number - 1].is_null(); })};
+  }
+  const std::optional<RowValues> key_values = evaluator->evaluate_key(table, index, values);
+  if (!key_values) {
+    return {};
+  }
+  return {make_index_prefix(table, index, *key_values),
+          is_unique(*key_values, &types::Value::is_null)};
 }
 
 }  // namespace
@@ -51,8 +73,9 @@ std::string make_row_key(const catalog::Table& table, std::span<const types::Val
 std::string make_index_key(const catalog::Table& table, const catalog::Index& index,
                            const RowValues& values) {
   std::string key = make_index_prefix(table, index, {});
-  for (const catalog::AttributeNumber number : index.columns) {
-    types::append_key(key, values[number - 1], table.get_column(number).type.oid);
+  for (size_t i = 0; const catalog::AttributeNumber number : index.columns) {
+    types::append_key(key, values[number - 1], table.get_column(number).type.oid,
+                      index.get_order(i++));
   }
   return key;
 }
@@ -63,17 +86,21 @@ std::string make_row_id_key(const catalog::Table& table, int64_t row_id) {
   return key;
 }
 
-bool has_null_column(const catalog::Index& index, const RowValues& values) {
-  return std::ranges::any_of(index.columns,
-                             [&](auto number) { return values[number - 1].is_null(); });
+IndexEntry make_index_entry(const catalog::Table& table, const catalog::Index& index,
+                            const RowValues& values, std::string_view row_key,
+                            IndexEvaluator* evaluator) {
+  IndexKey key = evaluate_index_key(table, index, values, evaluator);
+  IndexEntry entry{std::move(key.bytes), {}};
+  if (!entry.key.empty()) {
+    (key.is_unique ? entry.value : entry.key).append(remove_storage_prefix(row_key));
+  }
+  return entry;
 }
 
-IndexEntry make_index_entry(const catalog::Table& table, const catalog::Index& index,
-                            const RowValues& values, std::string_view row_key) {
-  IndexEntry entry{make_index_key(table, index, values), {}};
-  const bool is_unique = index.is_unique && !has_null_column(index, values);
-  (is_unique ? entry.value : entry.key).append(remove_storage_prefix(row_key));
-  return entry;
+std::optional<std::string> make_unique_key(const catalog::Table& table, const catalog::Index& index,
+                                           const RowValues& values, IndexEvaluator* evaluator) {
+  IndexKey key = evaluate_index_key(table, index, values, evaluator);
+  return key.is_unique ? std::optional(std::move(key.bytes)) : std::nullopt;
 }
 
 std::string get_indexed_row_key(const catalog::Table& table, const catalog::Index& index,
@@ -82,7 +109,7 @@ std::string get_indexed_row_key(const catalog::Table& table, const catalog::Inde
   if (suffix.empty()) {
     suffix = remove_storage_prefix(entry_key);
     for (size_t i = 0; i < index.columns.size(); ++i) {
-      suffix.remove_prefix(types::get_key_value_size(suffix));
+      suffix.remove_prefix(types::get_key_value_size(suffix, index.get_order(i)));
     }
   }
   return make_storage_prefix(table.storage_id).append(suffix);
@@ -97,16 +124,20 @@ storage::KeyRange make_key_range(const catalog::Table& table, const ScanRange& r
   if (!range.lower_bound && !range.upper_bound) {
     return storage::make_prefix_range(prefix);
   }
+  const size_t position = range.equal_values.size();
+  const types::KeyOrder order = index.get_order(position);
   const auto make_bound = [&](const types::Value& value, bool is_after_value) {
     std::string key = prefix;
-    types::append_key(key, value,
-                      table.get_column(index.columns[range.equal_values.size()]).type.oid);
+    types::append_key(key, value, table.get_key_type(index, position).oid, order);
     return is_after_value ? storage::get_prefix_end(key) : key;
   };
-  const ScanBound upper_bound = range.upper_bound.value_or(ScanBound{types::Value(), false});
-  return {range.lower_bound ? make_bound(range.lower_bound->value, !range.lower_bound->is_inclusive)
-                            : prefix,
-          make_bound(upper_bound.value, upper_bound.is_inclusive)};
+  std::optional<ScanBound> first = order.is_descending ? range.upper_bound : range.lower_bound;
+  std::optional<ScanBound> last = order.is_descending ? range.lower_bound : range.upper_bound;
+  if (std::optional<ScanBound>& null_side = order.are_nulls_first ? first : last; !null_side) {
+    null_side = ScanBound{types::Value(), false};
+  }
+  return {first ? make_bound(first->value, !first->is_inclusive) : prefix,
+          last ? make_bound(last->value, last->is_inclusive) : storage::get_prefix_end(prefix)};
 }
 
 }  // namespace walshift::transaction

@@ -18,22 +18,22 @@ enum class SystemKey : char {
   kCatalogChanges = 'c',  // By commit LSN: the changes that followed kCatalogHistory.
   kCounter = 's',         // By counter id: the end of the reserved range.
   kObjectLock = 'l',      // By object id. Only in the lock table.
-  kReferenceLock = 'r',   // Followed by a unique key. Only in the lock table.
+  kAdvisoryLock = 'a',    // By AdvisoryKey. Only in the lock table.
 };
 
 std::string make_system_key(SystemKey kind, uint64_t number = 0);
 std::string make_storage_prefix(catalog::StorageId storage_id);
 catalog::StorageId get_storage_id(std::string_view key);
 
-// `values` is a whole row. For the primary key, the result is the row's key.
+// `values` is a whole row, and `index` has no expressions. For the primary key, the result is the
+// row's key.
 std::string make_index_key(const catalog::Table& table, const catalog::Index& index,
                            const RowValues& values);
 std::string make_row_id_key(const catalog::Table& table, int64_t row_id);
 
 inline bool is_primary_key(const catalog::Index& index) { return index.storage_id == 0; }
-bool has_null_column(const catalog::Index& index, const RowValues& values);
 
-// An entry of a secondary index.
+// An entry of a secondary index. The key is empty for a row that a partial index excludes.
 struct IndexEntry {
   std::string key;
   std::string value;
@@ -43,7 +43,14 @@ struct IndexEntry {
 };
 
 IndexEntry make_index_entry(const catalog::Table& table, const catalog::Index& index,
-                            const RowValues& values, std::string_view row_key);
+                            const RowValues& values, std::string_view row_key,
+                            IndexEvaluator* evaluator);
+
+// Returns the key that `values` occupies in the unique `index`, or nullopt if the row can conflict
+// with no other.
+std::optional<std::string> make_unique_key(const catalog::Table& table, const catalog::Index& index,
+                                           const RowValues& values, IndexEvaluator* evaluator);
+
 std::string get_indexed_row_key(const catalog::Table& table, const catalog::Index& index,
                                 std::string_view entry_key, std::string_view entry_value);
 

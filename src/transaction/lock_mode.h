@@ -16,6 +16,9 @@ enum class LockMode : uint8_t {
   kAccessExclusive,
 };
 
+// PostgreSQL's row lock modes. Each conflicts like the table lock mode with the same value.
+enum class RowLockMode : uint8_t { kKeyShare = 1, kShare = 2, kNoKeyUpdate = 7, kUpdate = 8 };
+
 // What to do when a lock is taken: wait, throw 55P03 (NOWAIT) or skip the row (SKIP LOCKED).
 enum class WaitPolicy : uint8_t { kWait, kError, kSkip };
 

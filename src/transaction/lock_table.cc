@@ -202,7 +202,9 @@ LockTable::AcquireResult LockTable::acquire_lock(std::string_view key, LockReque
   LockEntry& entry = shard.find_or_add_entry(key);
   bool is_blocked = false;
   bool is_upgrade = false;
-  if ((entry.granted_mask & get_conflict_mask(request)) != 0 || !entry.waiting.empty()) {
+  // Callers remember their table locks, but not the shared row locks that they hold.
+  if ((entry.granted_mask & get_conflict_mask(request)) != 0 || !entry.waiting.empty() ||
+      options.value_buffer != nullptr) {
     for (const LockRequest* holder : entry.granted) {
       if (holder->owner == request.owner && holder->mode == request.mode) {
         return {Outcome::kAlreadyHeld, entry.copy_pending_version(options.value_buffer)};

@@ -21,7 +21,7 @@ struct PendingVersion {
   std::optional<std::string_view> value;  // nullopt if the commit deleted the key.
 };
 
-// One transaction, as a node of the wait-for graph. Its fields belong to LockTable.
+// One session, as a node of the wait-for graph. Its fields belong to LockTable.
 struct LockOwner {
   const LockRequest* waiting_request = nullptr;
   std::shared_ptr<runtime::Task> waiting_task;

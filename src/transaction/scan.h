@@ -25,8 +25,9 @@ struct ScanBound {
 };
 
 // Selects the rows whose first columns in `index` equal `equal_values`, and whose next column is
-// within the bounds. Values have exactly the columns' types. A null in `equal_values` matches
-// nulls; a bound is not null and excludes them. The default selects the whole table.
+// within the bounds, which do not depend on its order. Values have exactly the columns' types. A
+// null in `equal_values` matches nulls; a bound is not null and excludes them. The default selects
+// the whole table.
 struct ScanRange {
   const catalog::Index* index = nullptr;  // Null is the same as the primary key.
   std::vector<types::Value> equal_values;
@@ -44,6 +45,17 @@ class Scan {
 
   // Overwrites `row`, reusing its memory. Returns false at the end. Calls yield_if_due.
   virtual bool read_row(TableRow& row) = 0;
+};
+
+// Evaluates the SQL expressions of indexes.
+class IndexEvaluator {
+ public:
+  virtual ~IndexEvaluator() = default;
+
+  // Returns a value for each column of `index`, or nullopt if its predicate excludes `row`.
+  virtual std::optional<RowValues> evaluate_key(const catalog::Table& table,
+                                                const catalog::Index& index,
+                                                const RowValues& row) = 0;
 };
 
 // Returns the key of the row whose primary key columns, in index order, are `key_values`.

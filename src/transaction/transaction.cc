@@ -37,8 +37,9 @@ PrimaryState& Transaction::get_primary_state() {
 
 Workspace& Transaction::get_workspace() {
   if (workspace_ == nullptr) {
-    workspace_ = std::make_unique<Workspace>(get_primary_state().get_lock_table(),
-                                             options_.is_waiting_for_lock);
+    workspace_ = std::make_unique<Workspace>(
+        get_primary_state().get_lock_table(), options_.is_waiting_for_lock,
+        options_.lock_owner ? options_.lock_owner : std::make_shared<LockOwner>());
   }
   return *workspace_;
 }

@@ -18,6 +18,7 @@ class Database;
 class PrimaryState;
 struct ExportedSnapshot;
 struct IndexEntry;
+struct LockOwner;
 struct LockRequest;
 class Workspace;
 
@@ -30,6 +31,10 @@ struct TransactionOptions {
   bool is_read_only = false;  // Writes throw 25006.
   // If not null, is true during each lock wait. Must outlive the transaction.
   std::atomic<bool>* is_waiting_for_lock = nullptr;
+  // From the session's AdvisoryLocks, if it has any. One transaction at a time may use it.
+  std::shared_ptr<LockOwner> lock_owner;
+  // Needed to write a table that has an index with expressions. Must outlive the transaction.
+  IndexEvaluator* index_evaluator = nullptr;
 };
 
 // The newest version of a row, locked by the transaction.
@@ -126,27 +131,29 @@ class Transaction {
   bool has_latest_key(const catalog::Table& table, const catalog::Index& index,
                       const RowValues& values);
 
-  // Takes the reference lock of a key, which is independent of the row's lock and is held until the
-  // commit is visible: kShare to add a reference to the key, kExclusive after removing the key.
-  // Returns true if the key exists. Under REPEATABLE READ, it must also be in the snapshot, and a
-  // concurrent removal throws 40001.
+  // Locks the row that has the key of `values` in kKeyShare mode, or returns false if there is
+  // none. Under REPEATABLE READ, the key must also be in the snapshot, and a concurrent removal
+  // throws 40001.
   bool lock_referenced_key(const catalog::Table& table, const catalog::Index& index,
-                           const RowValues& values, LockMode mode);
+                           const RowValues& values);
 
   // Locks up to `max_row_count` of the newest rows in `range` for which `is_match` is true, at any
-  // isolation level. The caller's kExclusive reference lock must prevent new matches.
+  // isolation level. The caller's kUpdate lock of the referenced row must prevent new matches.
   std::vector<LockedRow> lock_referencing_rows(
       const catalog::Table& table, const ScanRange& range,
-      const std::function<bool(const RowValues&)>& is_match, size_t max_row_count);
+      const std::function<bool(const RowValues&)>& is_match, size_t max_row_count,
+      RowLockMode mode);
 
   // Returns nullopt, and keeps no lock, if the row does not exist or is skipped. Needs no earlier
   // read. Under REPEATABLE READ, throws 40001 if the snapshot's version is not the newest.
   std::optional<LockedRow> lock_row(const catalog::Table& table, std::string_view key,
-                                    WaitPolicy policy = WaitPolicy::kWait);
+                                    WaitPolicy policy = WaitPolicy::kWait,
+                                    RowLockMode mode = RowLockMode::kNoKeyUpdate);
 
   // Like lock_row, for a key that a scan returned. Follows concurrent updates of the primary key.
   std::optional<LockedRow> lock_scanned_row(const catalog::Table& table, std::string_view key,
-                                            WaitPolicy policy = WaitPolicy::kWait);
+                                            WaitPolicy policy = WaitPolicy::kWait,
+                                            RowLockMode mode = RowLockMode::kNoKeyUpdate);
 
   // Undoes lock_row for a row that was not written, because it fails the statement's condition.
   void unlock_row(const LockedRow& row);
@@ -159,7 +166,8 @@ class Transaction {
                                                 const catalog::Index& index,
                                                 const RowValues& values);
 
-  // These maintain all indexes and throw 23505. The caller checks the other constraints.
+  // These maintain all indexes and throw 23505. The caller checks the other constraints. delete_row
+  // needs a kUpdate lock. update_row needs kNoKeyUpdate, which it upgrades if a key changes.
   void insert_row(const catalog::Table& table, const RowValues& values);
   void update_row(const catalog::Table& table, const LockedRow& row, const RowValues& new_values);
   void delete_row(const catalog::Table& table, const LockedRow& row);
@@ -210,6 +218,8 @@ class Transaction {
   void rollback();
 
  private:
+  friend class AdvisoryLocks;
+
   // The newest version of a locked row key or unique key.
   struct LockedKey {
     std::string_view key;
@@ -237,7 +247,9 @@ class Transaction {
   void wait_for_commit(Lsn end_lsn);
 
   // transaction_rows.cc
-  std::optional<LockedKey> try_lock_key(std::string_view key, bool should_wait);
+  std::optional<LockedKey> try_lock_key(std::string_view key, bool should_wait,
+                                        RowLockMode mode = RowLockMode::kNoKeyUpdate);
+  void upgrade_row_lock(std::string_view key);
   LockedKey lock_key(std::string_view key) { return *try_lock_key(key, true); }
   void release_lock(LockRequest* lock);
   bool is_in_snapshot(std::string_view key);

@@ -16,32 +16,51 @@ bool Transaction::has_latest_key(const catalog::Table& table, const catalog::Ind
 }
 
 bool Transaction::lock_referenced_key(const catalog::Table& table, const catalog::Index& index,
-                                      const RowValues& values, LockMode mode) {
+                                      const RowValues& values) {
   use_snapshot();
   const std::string key = make_index_key(table, index, values);
-  Workspace& workspace = get_workspace();
-  workspace.lock_reference(key, mode, get_lock_deadline());
-  if (is_repeatable_read() && workspace.get_write_set().find_write(key) == nullptr) {
-    if (!is_in_snapshot(key)) {
+  if (const Write* write = get_workspace().get_write_set().find_write(key)) {
+    return write->value.has_value();
+  }
+  if (is_repeatable_read() && !is_in_snapshot(key)) {
+    return false;
+  }
+  const auto lock_if_match = [&](std::string_view row_key) {
+    const LockedKey locked = *try_lock_key(row_key, true, RowLockMode::kKeyShare);
+    const bool is_match =
+        locked.value &&
+        (is_primary_key(index) ||
+         make_index_key(table, index, make_locked_row(table, locked).values) == key);
+    if (!is_match) {
+      release_lock(locked.new_lock);
+    }
+    return is_match;
+  };
+  if (is_primary_key(index)) {
+    return lock_if_match(key);
+  }
+  // The entry is read without a lock, so it can lack a commit that this transaction has seen.
+  std::string entry;
+  for (bool has_waited = false;; has_waited = true) {
+    const bool has_entry = database_.store_.read_value(nullptr, key, entry).has_value();
+    if (has_entry && lock_if_match(get_indexed_row_key(table, index, key, entry))) {
+      return true;
+    }
+    if (is_repeatable_read()) {
+      throw_concurrent_write("update");
+    }
+    if (!has_entry && has_waited) {
       return false;
     }
-    if (!has_latest_key(table, index, values)) {
-      throw_concurrent_write("delete");
-    }
-    return true;
+    prepare_read();
+    wait_for_dependencies();
+    runtime::yield_if_due();
   }
-  // The lock excludes a pending removal, but not a pending insert that this transaction has seen.
-  if (has_latest_key(table, index, values)) {
-    return true;
-  }
-  prepare_read();
-  wait_for_dependencies();
-  return has_latest_key(table, index, values);
 }
 
 std::vector<LockedRow> Transaction::lock_referencing_rows(
     const catalog::Table& table, const ScanRange& range,
-    const std::function<bool(const RowValues&)>& is_match, size_t max_row_count) {
+    const std::function<bool(const RowValues&)>& is_match, size_t max_row_count, RowLockMode mode) {
   std::vector<LockedRow> rows;
   // A row that no longer matches can have a new primary key, which only a later snapshot shows.
   for (bool needs_scan = true; needs_scan;) {
@@ -53,7 +72,7 @@ std::vector<LockedRow> Transaction::lock_referencing_rows(
       if (!is_match(scanned.values)) {
         continue;
       }
-      const LockedKey locked = lock_key(scanned.key);
+      const LockedKey locked = *try_lock_key(scanned.key, true, mode);
       if (locked.value) {
         if (LockedRow row = make_locked_row(table, locked); is_match(row.values)) {
           rows.push_back(std::move(row));

@@ -9,16 +9,37 @@
 namespace walshift::transaction {
 namespace {
 
-[[noreturn]] void throw_unique_violation(const catalog::Catalog& catalog,
-                                         const catalog::Table& table, const catalog::Index& index,
-                                         const RowValues& values, bool is_index_build = false) {
-  const catalog::Schema* schema = catalog.find_schema(table.schema_oid);
+std::string format_key_value(const types::Value& value, types::Type type) {
+  return value.is_null() ? "null" : types::format_text(value, type.oid);
+}
+
+std::string format_index_key(const catalog::Table& table, const catalog::Index& index,
+                             const RowValues& values, IndexEvaluator* evaluator) {
+  if (!index.has_expressions()) {
+    return format_key(table, index.columns, values);
+  }
+  std::vector<std::string> names;
+  std::vector<std::string> texts;
+  const RowValues key_values = evaluator->evaluate_key(table, index, values).value();
+  for (size_t i = 0; i < key_values.size(); ++i) {
+    names.push_back(index.columns[i] != 0 ? table.get_column(index.columns[i]).name
+                                          : index.elements[i].expression);
+    texts.push_back(format_key_value(key_values[i], table.get_key_type(index, i)));
+  }
+  return fmt::format("Key ({})=({})", fmt::join(names, ", "), fmt::join(texts, ", "));
+}
+
+[[noreturn]] void throw_unique_violation(Transaction& transaction, const catalog::Table& table,
+                                         const catalog::Index& index, const RowValues& values,
+                                         bool is_index_build = false) {
+  const catalog::Schema* schema = transaction.get_catalog()->find_schema(table.schema_oid);
   throw Error(sql_state::kUniqueViolation, "{} \"{}\"",
               is_index_build ? "could not create unique index"
                              : "duplicate key value violates unique constraint",
               index.name)
-      .with_detail(format_key(table, index.columns, values) +
-                   (is_index_build ? " is duplicated." : " already exists."))
+      .with_detail(
+          format_index_key(table, index, values, transaction.get_options().index_evaluator) +
+          (is_index_build ? " is duplicated." : " already exists."))
       .with_field(ErrorField::kSchema, schema != nullptr ? schema->name : "")
       .with_field(ErrorField::kTable, table.name)
       .with_field(ErrorField::kConstraint, index.name);
@@ -30,6 +51,18 @@ std::nullopt_t handle_unavailable_row(const catalog::Table& table, WaitPolicy po
                 table.name);
   }
   return std::nullopt;
+}
+
+// True if a foreign key can reference `index`.
+bool is_referenceable(const catalog::Index& index) {
+  return index.is_unique && !index.has_expressions();
+}
+
+bool have_equal_keys(const catalog::Table& table, const RowValues& left, const RowValues& right) {
+  return std::ranges::all_of(table.list_indexes(), [&](const catalog::Index* index) {
+    return !is_referenceable(*index) ||
+           make_index_key(table, *index, left) == make_index_key(table, *index, right);
+  });
 }
 
 std::string_view encode_row(Workspace& workspace, const RowValues& values) {
@@ -50,7 +83,7 @@ std::string format_key(const catalog::Table& table,
     const catalog::Column& column = table.get_column(number);
     const char* separator = names.empty() ? "" : ", ";
     names += separator + column.name;
-    texts += separator + types::format_text(values[number - 1], column.type.oid);
+    texts += separator + format_key_value(values[number - 1], column.type);
   }
   return fmt::format("Key ({})=({})", names, texts);
 }
@@ -61,11 +94,17 @@ void throw_concurrent_write(std::string_view operation) {
 }
 
 std::optional<Transaction::LockedKey> Transaction::try_lock_key(std::string_view key,
-                                                                bool should_wait) {
+                                                                bool should_wait,
+                                                                RowLockMode mode) {
   use_snapshot();
   Workspace& workspace = get_workspace();
   const WriteSet& write_set = workspace.get_write_set();
   if (const Write* write = write_set.find_write(key)) {
+    // A write implies every weaker mode.
+    if (mode == RowLockMode::kUpdate &&
+        !workspace.lock_key(key, should_wait, get_lock_deadline(), mode)) {
+      return std::nullopt;
+    }
     return LockedKey{
         .key = write->key,
         .value = write->value,
@@ -75,7 +114,7 @@ std::optional<Transaction::LockedKey> Transaction::try_lock_key(std::string_view
   if (!committed_catalog_->find_storage_owner(get_storage_id(key))) {
     return LockedKey{workspace.copy_bytes(key)};
   }
-  const auto lock = workspace.lock_key(key, should_wait, get_lock_deadline());
+  const auto lock = workspace.lock_key(key, should_wait, get_lock_deadline(), mode);
   if (!lock) {
     return std::nullopt;
   }
@@ -96,6 +135,10 @@ std::optional<Transaction::LockedKey> Transaction::try_lock_key(std::string_view
                    .value = version.value,
                    .lsn = version.lsn,
                    .new_lock = lock->new_lock};
+}
+
+void Transaction::upgrade_row_lock(std::string_view key) {
+  try_lock_key(key, true, RowLockMode::kUpdate);
 }
 
 void Transaction::release_lock(LockRequest* lock) {
@@ -122,9 +165,9 @@ bool Transaction::is_uncommitted_insert(std::string_view key) {
 }
 
 std::optional<LockedRow> Transaction::lock_row(const catalog::Table& table, std::string_view key,
-                                               WaitPolicy policy) {
+                                               WaitPolicy policy, RowLockMode mode) {
   check_writable("a command that locks rows");
-  std::optional<LockedKey> locked = try_lock_key(key, false);
+  std::optional<LockedKey> locked = try_lock_key(key, false, mode);
   if (!locked) {
     if (is_uncommitted_insert(key)) {
       return std::nullopt;
@@ -132,7 +175,15 @@ std::optional<LockedRow> Transaction::lock_row(const catalog::Table& table, std:
     if (policy != WaitPolicy::kWait) {
       return handle_unavailable_row(table, policy);
     }
-    locked = lock_key(key);
+    locked = try_lock_key(key, true, mode);
+  }
+  // An update that keeps the keys does not conflict with kKeyShare, so the snapshot's row stands.
+  if (mode == RowLockMode::kKeyShare && locked->value && locked->lsn > view_.snapshot->lsn) {
+    LockedRow row{.key = locked->key, .new_lock = locked->new_lock};
+    if (read_row(table, key, row.values) &&
+        have_equal_keys(table, row.values, make_locked_row(table, *locked).values)) {
+      return row;
+    }
   }
   if (locked->value && !(is_repeatable_read() && locked->lsn > view_.snapshot->lsn)) {
     return make_locked_row(table, *locked);
@@ -156,8 +207,9 @@ LockedRow Transaction::make_locked_row(const catalog::Table& table, const Locked
 }
 
 std::optional<LockedRow> Transaction::lock_scanned_row(const catalog::Table& table,
-                                                       std::string_view key, WaitPolicy policy) {
-  std::optional<LockedRow> row = lock_row(table, key, policy);
+                                                       std::string_view key, WaitPolicy policy,
+                                                       RowLockMode mode) {
+  std::optional<LockedRow> row = lock_row(table, key, policy, mode);
   const bool is_scanned_version =
       row && !row->is_newer_than_snapshot && !row->is_written_by_statement;
   if (is_scanned_version ||
@@ -170,7 +222,7 @@ std::optional<LockedRow> Transaction::lock_scanned_row(const catalog::Table& tab
       unlock_row(*row);
     }
     location = std::move(*next_location);
-    const auto locked = try_lock_key(location.key, policy == WaitPolicy::kWait);
+    const auto locked = try_lock_key(location.key, policy == WaitPolicy::kWait, mode);
     if (!locked) {
       return handle_unavailable_row(table, policy);
     }
@@ -190,10 +242,11 @@ std::optional<Transaction::LockedKey> Transaction::lock_conflicting_key(const ca
                                                                         const catalog::Index& index,
                                                                         const RowValues& values) {
   check_writable("INSERT");
-  if (has_null_column(index, values)) {
+  const auto key = make_unique_key(table, index, values, options_.index_evaluator);
+  if (!key) {
     return std::nullopt;
   }
-  const LockedKey locked = lock_key(make_index_key(table, index, values));
+  const LockedKey locked = lock_key(*key);
   if (!locked.value) {
     return std::nullopt;
   }
@@ -224,7 +277,7 @@ std::optional<LockedRow> Transaction::lock_conflicting_row(const catalog::Table&
     const LockedKey locked = lock_key(get_indexed_row_key(table, index, entry->key, *entry->value));
     if (locked.value) {
       LockedRow row = make_locked_row(table, locked);
-      if (make_index_key(table, index, row.values) == entry->key) {
+      if (make_unique_key(table, index, row.values, options_.index_evaluator) == entry->key) {
         if (is_repeatable_read() && row.is_newer_than_snapshot) {
           throw_concurrent_write("update");
         }
@@ -239,6 +292,9 @@ std::optional<LockedRow> Transaction::lock_conflicting_row(const catalog::Table&
 
 // Returns false for a duplicate. Only a unique key needs a lock; the row's lock covers the others.
 bool Transaction::add_index_entry(const IndexEntry& entry) {
+  if (entry.key.empty()) {
+    return true;
+  }
   Workspace& workspace = get_workspace();
   const LockedKey locked =
       entry.is_unique() ? lock_key(entry.key) : LockedKey{workspace.copy_bytes(entry.key)};
@@ -251,6 +307,9 @@ bool Transaction::add_index_entry(const IndexEntry& entry) {
 }
 
 void Transaction::remove_index_entry(const IndexEntry& entry) {
+  if (entry.key.empty()) {
+    return;
+  }
   const LockedKey locked =
       entry.is_unique() ? lock_key(entry.key) : LockedKey{workspace_->copy_bytes(entry.key), ""};
   workspace_->get_write_set().add_write(
@@ -273,13 +332,14 @@ void Transaction::add_row(const catalog::Table& table, const RowValues& values, 
                                ? lock_key(make_index_key(table, *table.primary_key, values))
                                : allocate_row_id_key(table);
   if (locked.value) {
-    throw_unique_violation(*get_catalog(), table, table.primary_key.value(), values, is_rewrite);
+    throw_unique_violation(*this, table, table.primary_key.value(), values, is_rewrite);
   }
   workspace_->get_write_set().add_write(
       {type, table.oid, locked.key, encode_row(*workspace_, values)});
   for (const catalog::Index& index : table.indexes) {
-    if (!add_index_entry(make_index_entry(table, index, values, locked.key))) {
-      throw_unique_violation(*get_catalog(), table, index, values, is_rewrite);
+    if (!add_index_entry(
+            make_index_entry(table, index, values, locked.key, options_.index_evaluator))) {
+      throw_unique_violation(*this, table, index, values, is_rewrite);
     }
   }
 }
@@ -299,22 +359,28 @@ void Transaction::update_row(const catalog::Table& table, const LockedRow& row,
   if (new_key == row.key) {
     write_set.add_write({EntryType::kUpdate, table.oid, row.key, new_row, row.encoded_row});
   } else {
+    upgrade_row_lock(row.key);
     const LockedKey locked = lock_key(new_key);
     if (locked.value) {
-      throw_unique_violation(*get_catalog(), table, *table.primary_key, new_values);
+      throw_unique_violation(*this, table, *table.primary_key, new_values);
     }
     write_set.add_write({.type = EntryType::kErase, .key = row.key, .old_value = row.encoded_row});
     write_set.add_write({EntryType::kKeyUpdate, table.oid, locked.key, new_row});
   }
   for (const catalog::Index& index : table.indexes) {
-    const IndexEntry old_entry = make_index_entry(table, index, row.values, row.key);
-    const IndexEntry new_entry = make_index_entry(table, index, new_values, new_key);
+    const IndexEntry old_entry =
+        make_index_entry(table, index, row.values, row.key, options_.index_evaluator);
+    const IndexEntry new_entry =
+        make_index_entry(table, index, new_values, new_key, options_.index_evaluator);
     if (old_entry == new_entry) {
       continue;
     }
+    if (is_referenceable(index)) {
+      upgrade_row_lock(row.key);
+    }
     remove_index_entry(old_entry);
     if (!add_index_entry(new_entry)) {
-      throw_unique_violation(*get_catalog(), table, index, new_values);
+      throw_unique_violation(*this, table, index, new_values);
     }
   }
 }
@@ -323,7 +389,8 @@ void Transaction::delete_row(const catalog::Table& table, const LockedRow& row) 
   workspace_->get_write_set().add_write(
       {EntryType::kDelete, table.oid, row.key, std::nullopt, row.encoded_row});
   for (const catalog::Index& index : table.indexes) {
-    remove_index_entry(make_index_entry(table, index, row.values, row.key));
+    remove_index_entry(
+        make_index_entry(table, index, row.values, row.key, options_.index_evaluator));
   }
 }
 
@@ -349,8 +416,9 @@ void Transaction::build_index(const catalog::Table& table, const catalog::Index&
   }
   const auto scan = open_latest_scan(table);
   for (TableRow row; scan->read_row(row);) {
-    if (!add_index_entry(make_index_entry(table, index, row.values, row.key))) {
-      throw_unique_violation(*get_catalog(), table, index, row.values, true);
+    if (!add_index_entry(
+            make_index_entry(table, index, row.values, row.key, options_.index_evaluator))) {
+      throw_unique_violation(*this, table, index, row.values, true);
     }
   }
 }

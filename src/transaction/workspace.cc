@@ -8,7 +8,7 @@ LockTable::AcquireResult Workspace::acquire_lock(std::string_view key, LockMode 
                                                  const LockTable::AcquireOptions& options) {
   if (unused_request_ == nullptr) {
     unused_request_ = std::pmr::polymorphic_allocator<>(&arena_).new_object<LockRequest>();
-    unused_request_->owner = &owner_;
+    unused_request_->owner = owner_.get();
   }
   unused_request_->mode = mode;
   const LockTable::AcquireResult result = lock_table_.acquire_lock(key, *unused_request_, options);
@@ -19,9 +19,9 @@ LockTable::AcquireResult Workspace::acquire_lock(std::string_view key, LockMode 
 }
 
 std::optional<Workspace::KeyLock> Workspace::lock_key(std::string_view key, bool should_wait,
-                                                      TimePoint deadline) {
-  const auto [outcome, pending_version] =
-      acquire_lock(key, LockMode::kExclusive, {should_wait, deadline, &value_buffer_, is_waiting_});
+                                                      TimePoint deadline, RowLockMode mode) {
+  const auto [outcome, pending_version] = acquire_lock(
+      key, static_cast<LockMode>(mode), {should_wait, deadline, &value_buffer_, is_waiting_});
   if (outcome == LockTable::Outcome::kUnavailable) {
     return std::nullopt;
   }
@@ -45,9 +45,10 @@ LockTable::Outcome Workspace::lock_object(uint64_t object_id, LockMode mode, boo
   return result.outcome;
 }
 
-void Workspace::lock_reference(std::string_view key, LockMode mode, TimePoint deadline) {
-  acquire_lock(make_system_key(SystemKey::kReferenceLock).append(key), mode,
-               {true, deadline, nullptr, is_waiting_});
+bool Workspace::lock_advisory_key(std::string_view key, LockMode mode, bool should_wait,
+                                  TimePoint deadline) {
+  return acquire_lock(key, mode, {should_wait, deadline, nullptr, is_waiting_}).outcome !=
+         LockTable::Outcome::kUnavailable;
 }
 
 void Workspace::release_locks_from(size_t lock_index) {
@@ -62,7 +63,8 @@ void Workspace::release_locks_from(size_t lock_index) {
 
 void Workspace::release_written_keys(Lsn commit_lsn) {
   for (LockRequest* lock : locks_) {
-    if (lock->entry == nullptr) {
+    // A shared lock does not exclude the next writer, whose version it must not replace.
+    if (lock->entry == nullptr || lock->mode < LockMode::kExclusive) {
       continue;
     }
     if (const Write* write = write_set_.find_write(LockTable::get_key(*lock))) {

@@ -20,8 +20,8 @@ class Workspace {
     PendingVersion pending_version;   // Points into get_value_buffer.
   };
 
-  Workspace(LockTable& lock_table, std::atomic<bool>* is_waiting)
-      : lock_table_(lock_table), is_waiting_(is_waiting) {}
+  Workspace(LockTable& lock_table, std::atomic<bool>* is_waiting, std::shared_ptr<LockOwner> owner)
+      : lock_table_(lock_table), is_waiting_(is_waiting), owner_(std::move(owner)) {}
   ~Workspace() { release_locks_from(0); }
 
   WriteSet& get_write_set() { return write_set_; }
@@ -31,10 +31,11 @@ class Workspace {
   }
 
   // Returns nullopt if the lock is taken and `should_wait` is false.
-  std::optional<KeyLock> lock_key(std::string_view key, bool should_wait, TimePoint deadline);
+  std::optional<KeyLock> lock_key(std::string_view key, bool should_wait, TimePoint deadline,
+                                  RowLockMode mode);
   LockTable::Outcome lock_object(uint64_t object_id, LockMode mode, bool should_wait,
                                  TimePoint deadline);
-  void lock_reference(std::string_view key, LockMode mode, TimePoint deadline);
+  bool lock_advisory_key(std::string_view key, LockMode mode, bool should_wait, TimePoint deadline);
 
   size_t get_lock_count() const { return locks_.size(); }
   void release_locks_from(size_t lock_index);
@@ -55,7 +56,7 @@ class Workspace {
 
   LockTable& lock_table_;
   std::atomic<bool>* const is_waiting_;
-  LockOwner owner_;
+  const std::shared_ptr<LockOwner> owner_;
   std::array<std::byte, 1536> initial_buffer_;  // Holds a typical transaction.
   std::pmr::monotonic_buffer_resource arena_{initial_buffer_.data(), initial_buffer_.size()};
   std::pmr::vector<LockRequest*> locks_{&arena_};

@@ -1,5 +1,6 @@
 #include "common/bytes.h"
 #include "types/cast.h"
+#include "types/enum.h"
 #include "types/interval.h"
 #include "types/numeric.h"
 
@@ -33,7 +34,7 @@ void append_array(std::string& output, const Array& array, Oid element_type) {
   }
 }
 
-Value read_array(ByteReader& reader, Oid element_type) {
+Value read_array(ByteReader& reader, Oid element_type, const FormatOptions& options) {
   const auto dimension_count = reader.read_big_endian<uint32_t>();
   reader.read_big_endian<int32_t>();  // The has-nulls flag is redundant.
   if (const auto actual_type = reader.read_big_endian<Oid>(); actual_type != element_type) {
@@ -52,13 +53,13 @@ Value read_array(ByteReader& reader, Oid element_type) {
   std::vector<Value> elements;
   while (elements.size() < element_count) {
     const auto size = reader.read_big_endian<int32_t>();
-    elements.push_back(size == kNullSize ? Value()
-                                         : parse_binary(reader.read_bytes(size), element_type));
+    elements.push_back(
+        size == kNullSize ? Value() : parse_binary(reader.read_bytes(size), element_type, options));
   }
   return Value::from_array(std::move(elements), lower_bound);
 }
 
-Value read_value(ByteReader& reader, Oid type) {
+Value read_value(ByteReader& reader, Oid type, const FormatOptions& options) {
   switch (type) {
     case kBool:
       return Value::from_bool(reader.read_fixed<bool>());
@@ -119,8 +120,8 @@ Value read_value(ByteReader& reader, Oid type) {
     default:
       // The binary format of a string is its text.
       return is_array_type(type)
-                 ? read_array(reader, get_element_type(type))
-                 : parse_text(reader.read_bytes(reader.get_remaining().size()), type);
+                 ? read_array(reader, get_element_type(type), options)
+                 : parse_text(reader.read_bytes(reader.get_remaining().size()), type, options);
   }
 }
 
@@ -155,13 +156,13 @@ void append_binary(std::string& output, const Value& value, Oid type) {
   } else if (value.get_kind() == Value::Kind::kArray) {
     append_array(output, value.get_array(), get_element_type(type));
   } else {
-    output += value.get_bytes();
+    output += is_enum_type(type) ? get_enum_label(value) : value.get_bytes();
   }
 }
 
-Value parse_binary(std::string_view bytes, Type type) {
+Value parse_binary(std::string_view bytes, Type type, const FormatOptions& options) {
   ByteReader reader(bytes, sql_state::kProtocolViolation);
-  Value value = read_value(reader, type.oid);
+  Value value = read_value(reader, type.oid, options);
   if (!reader.is_at_end()) {
     throw Error(sql_state::kInvalidBinaryRepresentation,
                 "incorrect binary data format: {} excess bytes for type {}",

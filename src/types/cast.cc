@@ -231,16 +231,14 @@ bool is_identity_cast(Type source, Type target) {
 }
 
 bool is_immutable_cast(Oid source, Oid target) {
-  const auto get_scalar_type = [](Oid type) {
-    return is_array_type(type) ? get_element_type(type) : type;
-  };
   const auto is_text = [](Oid type) { return is_string_type(type) || type == kUnknown; };
   source = get_scalar_type(source);
   target = get_scalar_type(target);
-  const bool uses_options = source == kTimestamptz || target == kTimestamptz ||
-                            (is_text(source) && is_oid_alias_type(target)) ||
-                            (is_text(target) && (is_oid_alias_type(source) ||
-                                                 is_float_type(source) || source == kRecord));
+  const bool uses_options =
+      source == kTimestamptz || target == kTimestamptz || is_enum_type(target) ||
+      (is_text(source) && is_oid_alias_type(target)) ||
+      (is_text(target) &&
+       (is_oid_alias_type(source) || is_float_type(source) || source == kRecord));
   return source == target || !uses_options;
 }
 

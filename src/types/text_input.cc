@@ -113,7 +113,9 @@ Value parse_object_name(std::string_view text, Oid alias_type, const FormatOptio
     return parse_integer<Oid>(text, kOid);
   }
   if (alias_type == kRegtype) {
-    return Value::from_integer(parse_type_name(text));
+    const Oid user_type =
+        options.object_names != nullptr ? options.object_names->find_user_type(text) : kInvalidOid;
+    return Value::from_integer(user_type != kInvalidOid ? user_type : parse_type_name(text));
   }
   if (options.object_names == nullptr) {
     throw_unsupported(
@@ -279,6 +281,9 @@ Value parse_without_typmod(std::string_view text, Oid type, const FormatOptions&
     case kVoid:
       return Value::from_bytes({});
     default:
+      if (is_enum_type(type) && options.enums != nullptr) {
+        return options.enums->resolve_enum_label(type, text);
+      }
       if (!is_array_type(type)) {
         throw_unsupported("input of type " + format_type(type));
       }

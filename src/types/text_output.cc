@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "types/bytea.h"
+#include "types/enum.h"
 #include "types/format.h"
 #include "types/interval.h"
 
@@ -59,9 +60,9 @@ std::string format_object_name(Oid oid, Oid alias_type, const FormatOptions& opt
   std::optional<std::string> name;
   if (oid == kInvalidOid) {
     name = "-";
-  } else if (alias_type == kRegtype && find_type(oid) != nullptr) {
+  } else if (alias_type == kRegtype && !is_user_type(oid) && find_type(oid) != nullptr) {
     name = format_type(oid);
-  } else if (alias_type != kRegtype && options.object_names != nullptr) {
+  } else if (options.object_names != nullptr) {
     name = options.object_names->find_object_name(alias_type, oid);
   }
   return name.value_or(std::to_string(oid));
@@ -185,7 +186,7 @@ void append_text(std::string& output, const Value& value, Oid type, const Format
       if (value.get_kind() == Value::Kind::kArray) {
         append_array(output, value.get_array(), type, options);
       } else {
-        output += value.get_text();
+        output += is_enum_type(type) ? get_enum_label(value) : value.get_text();
       }
   }
 }

@@ -18,6 +18,17 @@ constexpr std::string_view kUnsupportedTypeNames[] = {
     "regprocedure", "regrole",   "tid",      "timetz", "tsquery", "tsrange",   "tstzrange",
     "tsvector",     "varbit",    "xml"};
 
+TypeInfo make_array_type(const TypeInfo& element) {
+  return {element.array_type,
+          "_" + element.name,
+          element.sql_name + "[]",
+          -1,
+          Category::kArray,
+          kInvalidOid,
+          false,
+          element.oid};
+}
+
 std::vector<TypeInfo> make_types() {
   std::vector<TypeInfo> types = {
       {kBool, "bool", "boolean", 1, Category::kBoolean, 1000, true},
@@ -54,6 +65,7 @@ std::vector<TypeInfo> make_types() {
       {kVoid, "void", "void", 4, Category::kPseudo},
       {kAnyElement, "anyelement", "anyelement", 4, Category::kPseudo},
       {kAnyNonArray, "anynonarray", "anynonarray", 4, Category::kPseudo},
+      {kAnyEnum, "anyenum", "anyenum", 4, Category::kPseudo},
       {kUuid, "uuid", "uuid", 16, Category::kUser, 2951},
       {kPgLsn, "pg_lsn", "pg_lsn", 8, Category::kUser, 3221},
       {kJsonb, "jsonb", "jsonb", -1, Category::kUser, 3807},
@@ -64,8 +76,7 @@ std::vector<TypeInfo> make_types() {
   };
   for (const TypeInfo& element : std::vector(types)) {
     if (element.array_type != kInvalidOid) {
-      types.push_back({element.array_type, "_" + element.name, element.sql_name + "[]", -1,
-                       Category::kArray, kInvalidOid, false, element.oid});
+      types.push_back(make_array_type(element));
     }
   }
   return types;
@@ -86,6 +97,11 @@ const TypeInfo* find_type(Oid oid) {
     }
     return index;
   }();
+  if (is_user_type(oid)) {
+    static const TypeInfo kEnumType{kAnyEnum, "anyenum", "anyenum", 4, Category::kEnum, kAnyArray};
+    static const TypeInfo kEnumArrayType = make_array_type(kEnumType);
+    return is_enum_type(oid) ? &kEnumType : &kEnumArrayType;
+  }
   const auto entry = types_by_oid.find(oid);
   return entry == types_by_oid.end() ? nullptr : entry->second;
 }
@@ -105,11 +121,17 @@ const TypeInfo& get_type_info(Oid oid) {
 }
 
 Oid get_element_type(Oid oid) {
+  if (is_user_type(oid)) {
+    return is_enum_type(oid) ? kInvalidOid : oid - 1;
+  }
   const TypeInfo* type = find_type(oid);
   return type == nullptr ? kInvalidOid : type->element_type;
 }
 
 Oid get_array_type(Oid element_type) {
+  if (is_enum_type(element_type)) {
+    return element_type + 1;
+  }
   const TypeInfo& type = get_type_info(element_type);
   if (type.array_type == kInvalidOid) {
     throw_unsupported("an array of type " + type.sql_name);

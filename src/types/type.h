@@ -51,6 +51,7 @@ inline constexpr Oid kAnyElement = 2283;
 inline constexpr Oid kAnyNonArray = 2776;
 inline constexpr Oid kUuid = 2950;
 inline constexpr Oid kPgLsn = 3220;
+inline constexpr Oid kAnyEnum = 3500;
 inline constexpr Oid kJsonb = 3802;
 inline constexpr Oid kRegnamespace = 4089;
 inline constexpr Oid kXid8 = 5069;
@@ -74,6 +75,7 @@ enum class Category : char {
   kArray = 'A',
   kBoolean = 'B',
   kDatetime = 'D',
+  kEnum = 'E',
   kNumeric = 'N',
   kPseudo = 'P',
   kString = 'S',
@@ -97,6 +99,12 @@ struct TypeInfo {
 
 std::span<const TypeInfo> get_all_types();
 
+// Every user-defined type is an enum, with an even OID, or its array type, with the next OID. Only
+// the catalog has their names and labels; the functions below describe them as anyenum.
+inline constexpr Oid kFirstUserTypeOid = 16384;
+constexpr bool is_user_type(Oid oid) { return oid >= kFirstUserTypeOid; }
+constexpr bool is_enum_type(Oid oid) { return is_user_type(oid) && oid % 2 == 0; }
+
 // Return nullptr if there is no such type. `name` is TypeInfo::name, as the parser produces it.
 const TypeInfo* find_type(Oid oid);
 const TypeInfo* find_type_by_name(std::string_view name);
@@ -107,6 +115,9 @@ const TypeInfo& get_type_info(Oid oid);
 // Returns kInvalidOid unless `oid` is an array type.
 Oid get_element_type(Oid oid);
 inline bool is_array_type(Oid oid) { return get_element_type(oid) != kInvalidOid; }
+
+// Returns the element type of an array type, and any other type unchanged.
+inline Oid get_scalar_type(Oid oid) { return is_array_type(oid) ? get_element_type(oid) : oid; }
 
 // Throws 0A000 if `element_type` has no array type.
 Oid get_array_type(Oid element_type);

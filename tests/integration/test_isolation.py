@@ -216,8 +216,10 @@ INSERT_CHILD = "INSERT INTO child VALUES (10, 1)"
 FOREIGN_KEY_PAIRS = [
     *product([INSERT_CHILD, "UPDATE child SET parent_id = 1"],
              ["DELETE FROM parent WHERE id = 1", "UPDATE parent SET id = 3 WHERE id = 1",
-              "UPDATE parent SET amount = 1", "INSERT INTO child VALUES (11, 1)"]),
-    *product(["DELETE FROM child", "UPDATE child SET id = 21"],
+              "UPDATE parent SET amount = 1", "INSERT INTO child VALUES (11, 1)",
+              "SELECT * FROM parent ORDER BY id FOR UPDATE",
+              "SELECT * FROM parent ORDER BY id FOR NO KEY UPDATE"]),
+    *product(["DELETE FROM child", "UPDATE child SET id = 21", "UPDATE child SET parent_id = 2"],
              ["DELETE FROM parent WHERE id = 2"]),
     ("INSERT INTO parent VALUES (3, 0)", "INSERT INTO child VALUES (30, 3)"),
 ]
@@ -241,3 +243,50 @@ def test_child_insert_blocks_no_sibling_and_no_parent_update(runners, level):
              "c: INSERT INTO child VALUES (11, 1)", "c: COMMIT", "b: COMMIT", "b: SELECT 1"]
     compare_schedules(runners, level, [steps], final_read=READ_FAMILIES,
                       setup=FOREIGN_KEY_SETUP.format(key="PRIMARY KEY", action="NO ACTION"))
+
+
+def test_waiting_delete_of_a_parent_does_not_block_the_child_writer(runners, level):
+    steps = [f"a: {INSERT_CHILD}", "b: DELETE FROM parent WHERE id = 1",
+             "a: UPDATE parent SET amount = 1 WHERE id = 1", "a: COMMIT"]
+    compare_schedules(runners, level, [steps], final_read=READ_FAMILIES,
+                      setup=FOREIGN_KEY_SETUP.format(key="PRIMARY KEY", action="CASCADE"))
+
+
+def test_row_lock_modes_match_postgres(runners, level):
+    locks = [f"SELECT * FROM t WHERE id = 1 FOR {mode}"
+             for mode in ["KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE"]]
+    writes = [INCREMENT, DELETE, UPDATE_CODE, UPDATE_ID]
+    requests = [f"{lock} {policy}" for lock in locks for policy in ["", "NOWAIT", "SKIP LOCKED"]]
+    pairs = [*product(locks + writes, requests), *product(locks, writes),
+             (f"{INCREMENT}; {locks[3]}", locks[0]), (f"{locks[1]}; {INCREMENT}", INCREMENT)]
+    compare_schedules(runners, level,
+                      [[f"a: {first}", f"b: {second}", "a: COMMIT"] for first, second in pairs])
+
+
+def test_advisory_locks_match_postgres(runners):
+    locks = [f"advisory_{scope}lock{mode}(7)" for scope in ["", "xact_"] for mode in ["", "_shared"]]
+    unlock = "SELECT pg_advisory_unlock_all()"
+    schedules = [
+        [f"a: SELECT pg_{first}", f"b: SELECT pg_try_{second}", "b: SELECT pg_advisory_lock(0, 7)",
+         f"b: SELECT pg_{second}", "a: ROLLBACK", f"a: {unlock}", f"b: {unlock}"]
+        for first, second in product(locks, locks)]
+    schedules.append([f"a: SELECT pg_{locks[2]}, pg_{locks[0]}, pg_{locks[0]}", "a: COMMIT", *3 * [
+        f"b: SELECT pg_try_{locks[2]}", "a: SELECT pg_advisory_unlock(7)"]])
+    compare_schedules(runners, "READ COMMITTED", schedules)
+
+
+def test_deadlock_between_advisory_lock_and_row_lock_is_detected(runners):
+    steps = ["a: SELECT pg_advisory_lock(7)", f"b: {INCREMENT}", f"a: {INCREMENT}",
+             "b: SELECT pg_advisory_xact_lock(7)", "a: ROLLBACK",
+             "a: SELECT pg_advisory_unlock_all()"]
+    results, _ = runners[0].run_schedule("READ COMMITTED", steps)
+    assert [result for _, result in results].count("40P01") == 1
+
+
+def test_session_advisory_lock_ends_with_discard_all_and_with_its_session(shared_node, connection):
+    with shared_node.connect() as holder:
+        holder.execute("SELECT pg_advisory_lock(8)")
+        holder.execute("DISCARD ALL")
+        assert connection.execute("SELECT pg_try_advisory_xact_lock(8)").fetchone() == (True,)
+        holder.execute("SELECT pg_advisory_lock(8)")
+    connection.execute("SELECT pg_advisory_xact_lock(8)")

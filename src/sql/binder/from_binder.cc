@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <map>
 
 #include "sql/binder/column_name.h"
 #include "sql/binder/query_binder.h"
@@ -8,6 +9,7 @@
 namespace walshift::sql {
 namespace {
 
+using transaction::RowLockMode;
 using transaction::WaitPolicy;
 
 FromItem bind_from_item(const Node& node, Scope& scope);
@@ -21,12 +23,18 @@ void add_aliased_relation(ScopeRelation relation, const Node& alias, Scope& scop
   scope.add_relation(std::move(relation));
 }
 
-// Returns how to lock the relation that was added last, or nullopt if no locking clause covers it.
-std::optional<WaitPolicy> find_wait_policy(const Scope& scope) {
-  std::optional<WaitPolicy> policy;
+// Applies the locking clauses that cover the relation that was added last, whose item is `item`.
+// Returns false if there are none.
+bool apply_locking_clauses(FromItem& item, const Scope& scope) {
+  static const std::map<std::string, RowLockMode> kModes = {
+      {"LCS_FORKEYSHARE", RowLockMode::kKeyShare},
+      {"LCS_FORSHARE", RowLockMode::kShare},
+      {"LCS_FORNOKEYUPDATE", RowLockMode::kNoKeyUpdate},
+      {"LCS_FORUPDATE", RowLockMode::kUpdate}};
   if (scope.select == nullptr) {
-    return policy;
+    return false;
   }
+  bool is_covered = false;
   const auto names_relation = [&](const Node& relation) {
     return relation["relname"].get_string() == scope.relations.back().name;
   };
@@ -34,13 +42,15 @@ std::optional<WaitPolicy> find_wait_policy(const Scope& scope) {
     if (clause["lockedRels"] && std::ranges::none_of(clause["lockedRels"], names_relation)) {
       continue;
     }
-    const std::string& name = clause["waitPolicy"].get_string();
-    if (name == "LockWaitError") {
-      return WaitPolicy::kError;
+    is_covered = true;
+    item.lock_mode = std::max(item.lock_mode, kModes.at(clause["strength"].get_string()));
+    const std::string& policy = clause["waitPolicy"].get_string();
+    if (policy != "LockWaitBlock" && item.wait_policy != WaitPolicy::kError) {
+      item.wait_policy = policy == "LockWaitError" ? WaitPolicy::kError : WaitPolicy::kSkip;
     }
-    policy = name == "LockWaitSkip" ? WaitPolicy::kSkip : policy.value_or(WaitPolicy::kWait);
   }
-  return policy;
+  item.locks_rows = is_covered && item.table != nullptr;
+  return is_covered;
 }
 
 std::optional<FromItem> bind_common_table_reference(const Node& node, Scope& scope) {
@@ -137,7 +147,7 @@ FromItem bind_subquery_item(const Node& node, Scope& scope) {
   ScopeRelation relation{.columns = describe_result_columns(*item.query)};
   item.variables = scope.allocate_columns(relation.columns);
   add_aliased_relation(std::move(relation), node["alias"], scope);
-  if (find_wait_policy(scope) && !node["subquery"]["valuesLists"]) {
+  if (apply_locking_clauses(item, scope) && !node["subquery"]["valuesLists"]) {
     throw_unsupported("FOR UPDATE of a subquery");
   }
   return item;
@@ -370,13 +380,10 @@ FromItem bind_catalog_relation(const Node& node, Scope& scope) {
         restore_source_columns(*source, relation);
       }
       add_aliased_relation(std::move(relation), node["alias"], scope);
-      if (scope.relations.back().is_view && find_wait_policy(scope)) {
+      if (apply_locking_clauses(*item, scope) && scope.relations.back().is_view) {
         throw_unsupported("FOR UPDATE of a view");
       }
-      if (const std::optional<WaitPolicy> policy = find_wait_policy(scope); policy && item->table) {
-        item->locks_rows = true;
-        item->wait_policy = *policy;
-      }
+
       return std::move(*item);
     }
   }

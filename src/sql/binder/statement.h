@@ -38,6 +38,15 @@ struct RowFunction {
   VariableRange variables;
 };
 
+// An index with expressions, bound to the variables of one reference to its table. The planner
+// compares them with those of the query; they are never evaluated.
+struct BoundIndex {
+  const catalog::Index* index;
+  std::vector<Expression> keys;  // Parallel to Index::columns.
+  std::optional<Expression> predicate;
+};
+using BoundIndexes = std::vector<BoundIndex>;
+
 enum class FromKind : uint8_t {
   kTable,
   kVirtualTable,
@@ -59,6 +68,8 @@ struct FromItem {
   std::shared_ptr<const catalog::Table> table;
   bool locks_rows = false;  // kTable: FOR UPDATE or a weaker row lock.
   transaction::WaitPolicy wait_policy = transaction::WaitPolicy::kWait;
+  transaction::RowLockMode lock_mode = transaction::RowLockMode::kKeyShare;
+  BoundIndexes indexes;  // kTable
   const VirtualTable* virtual_table = nullptr;
   // kFunction: advanced together and padded with NULL.
   std::vector<RowFunction> functions;
@@ -176,6 +187,7 @@ struct ModifyTarget {
   std::shared_ptr<const catalog::Table> table;
   VariableRange old_row;  // Read by WHERE, SET and the RETURNING of DELETE.
   VariableRange new_row;  // Read by `checks` and the RETURNING of INSERT and UPDATE.
+  BoundIndexes indexes;   // On old_row.
   std::vector<BoundCheck> checks;
   std::vector<OutputColumn> returning;
   std::vector<std::shared_ptr<const CommonTable>> common_tables;

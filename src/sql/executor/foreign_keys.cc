@@ -24,6 +24,7 @@ using catalog::ForeignKey;
 using catalog::ReferentialAction;
 using catalog::Table;
 using transaction::LockMode;
+using transaction::RowLockMode;
 using types::Row;
 using Columns = std::vector<catalog::AttributeNumber>;
 
@@ -115,7 +116,7 @@ transaction::ScanRange choose_scan_range(const Table& table, const Columns& colu
       }
       range.equal_values.push_back(row[number - 1]);
     }
-    if (range.equal_values.size() > best_range.equal_values.size()) {
+    if (index->predicate.empty() && range.equal_values.size() > best_range.equal_values.size()) {
       best_range = std::move(range);
     }
   }
@@ -262,14 +263,10 @@ class Enforcer {
     return references;
   }
 
-  bool lock_parent_key(const Reference& reference, const Row& row, LockMode mode) {
-    return transaction_.lock_referenced_key(*reference.parent, reference.get_parent_index(), row,
-                                            mode);
-  }
-
   // Locks the child rows whose foreign key is not distinct from that of `child_row`.
   std::vector<transaction::LockedRow> lock_children(const Reference& reference,
-                                                    const Row& child_row, size_t max_row_count) {
+                                                    const Row& child_row, size_t max_row_count,
+                                                    RowLockMode mode) {
     const Table& child = *reference.child;
     const Columns& columns = reference.key->columns;
     const auto is_match = [&](const Row& row) {
@@ -282,16 +279,21 @@ class Enforcer {
       });
     };
     return transaction_.lock_referencing_rows(child, choose_scan_range(child, columns, child_row),
-                                              is_match, max_row_count);
+                                              is_match, max_row_count, mode);
+  }
+
+  bool has_child(const Reference& reference, const Row& child_row) {
+    return !lock_children(reference, child_row, 1, RowLockMode::kKeyShare).empty();
   }
 
   void check_child(const Reference& reference, const Row& row) {
     const auto has_parent = [&](const Row& parent_row) {
-      return lock_parent_key(reference, parent_row, LockMode::kShare);
+      return transaction_.lock_referenced_key(*reference.parent, reference.get_parent_index(),
+                                              parent_row);
     };
     // An action can have updated or deleted the row since it was written.
     if (!is_valid_child(reference, row, has_parent) &&
-        (writers_.empty() || !lock_children(reference, row, 1).empty())) {
+        (writers_.empty() || has_child(reference, row))) {
       throw make_child_error(reference, row, session_);
     }
   }
@@ -300,7 +302,8 @@ class Enforcer {
     const ForeignKey& key = *reference.key;
     const bool is_delete = change.new_row.empty();
     const ReferentialAction action = is_delete ? key.delete_action : key.update_action;
-    const bool is_key_reused = lock_parent_key(reference, change.old_row, LockMode::kExclusive);
+    const bool is_key_reused = transaction_.has_latest_key(
+        *reference.parent, reference.get_parent_index(), change.old_row);
     const Row child_row =
         copy_key(change.old_row, key.parent_columns, *reference.child, key.columns);
     if (action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict) {
@@ -310,8 +313,11 @@ class Enforcer {
       const absl::Cleanup restore_role = [this] { session_.set_acting_owner(kInvalidOid); };
       ActionWriter& writer =
           writers_.try_emplace({key.oid, is_delete}, reference, is_delete, session_).first->second;
-      std::vector<KeyChange> changes =
-          writer.write_rows(lock_children(reference, child_row, SIZE_MAX), key, change.new_row);
+      const RowLockMode mode = is_delete && action == ReferentialAction::kCascade
+                                   ? RowLockMode::kUpdate
+                                   : RowLockMode::kNoKeyUpdate;
+      std::vector<KeyChange> changes = writer.write_rows(
+          lock_children(reference, child_row, SIZE_MAX, mode), key, change.new_row);
       if (!changes.empty()) {
         batches_.emplace_back(reference.child, std::move(changes));
       }
@@ -321,7 +327,7 @@ class Enforcer {
       }
     }
     if ((action == ReferentialAction::kRestrict || !is_key_reused) &&
-        !lock_children(reference, child_row, 1).empty()) {
+        has_child(reference, child_row)) {
       throw make_parent_error(reference, change.old_row, session_);
     }
   }
@@ -358,7 +364,7 @@ std::optional<KeyChange> find_key_change(const Table& table, const Row& old_row,
   }
   if (!old_row.empty() && !table.child_oids.empty()) {
     for (const catalog::Index* index : table.list_indexes()) {
-      if (index->is_unique) {
+      if (index->is_unique && !index->has_expressions()) {
         add_key(index->columns);
       }
     }

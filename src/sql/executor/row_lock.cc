@@ -31,7 +31,7 @@ RowStream open_key_stream(const LockByKey& step, Execution& execution) {
     co_return;
   }
   std::optional<LockedRow> row =
-      execution.get_transaction().lock_row(*item->table, *key, item->wait_policy);
+      execution.get_transaction().lock_row(*item->table, *key, item->wait_policy, item->lock_mode);
   if (!row || row->is_written_by_statement) {
     co_return;
   }
@@ -81,7 +81,8 @@ bool lock_targets(const LockRows& step, Execution& execution,
   std::optional<LockedRow> row;
   for (const auto& [item, row_key_variable] : step.targets) {
     const std::string_view key = execution.get_variable(row_key_variable).get_bytes();
-    row = execution.get_transaction().lock_scanned_row(*item->table, key, item->wait_policy);
+    row = execution.get_transaction().lock_scanned_row(*item->table, key, item->wait_policy,
+                                                       item->lock_mode);
     if (!row || row->is_written_by_statement) {
       return false;
     }

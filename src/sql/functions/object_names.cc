@@ -5,6 +5,7 @@
 #include "sql/session_context.h"
 #include "transaction/transaction.h"
 #include "types/identifier.h"
+#include "types/text.h"
 
 namespace walshift::sql {
 
@@ -40,10 +41,31 @@ Oid CatalogNameResolver::resolve_object_name(Oid alias_type, std::string_view na
   throw_unsupported(fmt::format("the {} name \"{}\"", types::format_type(alias_type), name));
 }
 
+Oid CatalogNameResolver::find_user_type(std::string_view name) const {
+  name = types::trim_spaces(name);
+  const bool is_array = name.ends_with("[]");
+  name.remove_suffix(is_array ? 2 : 0);
+  // Only the names of built-in types have several words or a modifier.
+  if (!name.ends_with('"') && name.substr(name.rfind('"') + 1).find_first_of(" (") != name.npos) {
+    return kInvalidOid;
+  }
+  const std::vector<std::string> names = types::split_identifiers(name);
+  const Oid oid = session_.get_transaction().get_catalog()->resolve_user_type(
+      names.size() > 1 ? names[0] : "", names.back(), session_.get_search_path());
+  return is_array && types::is_enum_type(oid) ? types::get_array_type(oid) : oid;
+}
+
+types::Value CatalogNameResolver::resolve_enum_label(Oid type, std::string_view label) const {
+  return session_.get_transaction().get_newest_catalog()->resolve_enum_label(type, label);
+}
+
 std::optional<std::string> CatalogNameResolver::find_object_name(Oid alias_type, Oid oid) const {
   const catalog::CatalogPtr catalog = session_.get_transaction().get_catalog();
   if (alias_type == types::kRegnamespace && catalog->find_schema(oid) != nullptr) {
     return types::quote_identifier(catalog->find_schema(oid)->name);
+  }
+  if (alias_type == types::kRegtype && catalog->find_enum(types::get_scalar_type(oid)) != nullptr) {
+    return catalog->format_type(oid, session_.get_search_path());
   }
   if (alias_type != types::kRegclass) {
     return std::nullopt;

@@ -9,14 +9,16 @@ class SessionContext;
 // The only function with an OID: drivers recognize array types by `typinput = 'array_in'::regproc`.
 inline constexpr Oid kArrayInputFunctionOid = 750;
 
-// Resolves regclass and regnamespace with the catalog of the current transaction and the search
+// Resolves object names and enum labels with the catalog of the current transaction and the search
 // path of `session`, which must outlive it. For the session's own task only.
-class CatalogNameResolver : public types::ObjectNameResolver {
+class CatalogNameResolver : public types::ObjectNameResolver, public types::EnumResolver {
  public:
   explicit CatalogNameResolver(SessionContext& session) : session_(session) {}
 
   Oid resolve_object_name(Oid alias_type, std::string_view name) const override;
   std::optional<std::string> find_object_name(Oid alias_type, Oid oid) const override;
+  Oid find_user_type(std::string_view name) const override;
+  types::Value resolve_enum_label(Oid type, std::string_view label) const override;
 
  private:
   // Returns kInvalidOid if there is no match. An empty `schema_name` selects the search path.

@@ -1,0 +1,79 @@
+#include "sql/executor/index_evaluator.h"
+
+#include <map>
+
+#include "sql/engine.h"
+#include "sql/executor/standalone_evaluator.h"
+#include "transaction/transaction.h"
+
+namespace walshift::sql {
+namespace {
+
+class SessionIndexEvaluator final : public transaction::IndexEvaluator {
+ public:
+  explicit SessionIndexEvaluator(SessionContext& session) : session_(session) {}
+
+  std::optional<types::Row> evaluate_key(const catalog::Table& table, const catalog::Index& index,
+                                         const types::Row& row) override {
+    const CompiledIndex& compiled = get_compiled_index(table, index);
+    if (compiled.predicate && !compiled.predicate->evaluate_row(row).is_true()) {
+      return std::nullopt;
+    }
+    types::Row key(index.columns.size());
+    for (size_t i = 0; i < key.size(); ++i) {
+      key[i] = compiled.elements[i] ? compiled.elements[i]->evaluate_row(row)
+                                    : row[index.columns[i] - 1];
+    }
+    return key;
+  }
+
+ private:
+  // A pointer is null where the index has no expression.
+  struct CompiledIndex {
+    std::unique_ptr<StandaloneEvaluator> predicate;
+    std::vector<std::unique_ptr<StandaloneEvaluator>> elements;
+  };
+
+  static constexpr size_t kMaxIndexCount = 256;
+
+  std::unique_ptr<StandaloneEvaluator> compile_expression(const std::string& text,
+                                                          const catalog::Table& table,
+                                                          types::Type type) {
+    if (text.empty()) {
+      return nullptr;
+    }
+    const BindEnvironment environment{*session_.get_transaction().get_catalog(),
+                                      session_.get_engine().get_functions()};
+    return std::make_unique<StandaloneEvaluator>(
+        bind_table_expression(*parse_expression(text), table, type, "index expressions",
+                              environment),
+        session_);
+  }
+
+  const CompiledIndex& get_compiled_index(const catalog::Table& table,
+                                          const catalog::Index& index) {
+    if (const auto cached = indexes_.find(index.storage_id); cached != indexes_.end()) {
+      return cached->second;
+    }
+    CompiledIndex compiled{compile_expression(index.predicate, table, types::kBool)};
+    for (const catalog::IndexElement& element : index.elements) {
+      compiled.elements.push_back(compile_expression(element.expression, table, element.type));
+    }
+    if (indexes_.size() == kMaxIndexCount) {
+      indexes_.clear();
+    }
+    return indexes_[index.storage_id] = std::move(compiled);
+  }
+
+  SessionContext& session_;
+  // DDL that changes the meaning of an index also gives it new storage.
+  std::map<catalog::StorageId, CompiledIndex> indexes_;
+};
+
+}  // namespace
+
+std::unique_ptr<transaction::IndexEvaluator> make_index_evaluator(SessionContext& session) {
+  return std::make_unique<SessionIndexEvaluator>(session);
+}
+
+}  // namespace walshift::sql

@@ -1,0 +1,86 @@
+#include "transaction/advisory_locks.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "transaction/keys.h"
+#include "transaction/primary_state.h"
+#include "transaction/transaction.h"
+
+namespace walshift::transaction {
+namespace {
+
+constexpr size_t kMaxSessionLockCount = 100'000;
+
+std::string make_lock_key(const Transaction& transaction, const AdvisoryKey& key) {
+  // A lock of one standby would exclude nobody on the primary or the other standbys.
+  if (transaction.get_options().term == 0) {
+    throw_unsupported("an advisory lock on a standby");
+  }
+  return make_system_key(SystemKey::kAdvisoryLock, key.number) + (key.is_pair ? '2' : '1');
+}
+
+}  // namespace
+
+// The lock table merges the requests of one owner for one mode. The two lifetimes therefore use
+// different modes with the same conflicts.
+bool AdvisoryLocks::acquire_transaction_lock(Transaction& transaction, const AdvisoryKey& key,
+                                             bool should_wait) {
+  const std::string lock_key = make_lock_key(transaction, key);
+  return transaction.get_workspace().lock_advisory_key(
+      lock_key, key.is_shared ? LockMode::kRowShare : LockMode::kExclusive, should_wait,
+      transaction.get_lock_deadline());
+}
+
+bool AdvisoryLocks::acquire_session_lock(Transaction& transaction, const AdvisoryKey& key,
+                                         bool should_wait) {
+  const std::string lock_key = make_lock_key(transaction, key);
+  if (&transaction.get_primary_state() != primary_state_.get()) {
+    release_session_locks();
+    primary_state_ = transaction.primary_state_;
+  }
+  SessionLock& lock = session_locks_[key];
+  const absl::Cleanup erase_unless_held = [&] {
+    if (lock.acquisition_count == 0) {
+      session_locks_.erase(key);
+    }
+  };
+  if (lock.acquisition_count == 0) {
+    if (session_locks_.size() > kMaxSessionLockCount) {
+      throw Error(sql_state::kOutOfMemory, "a session can hold at most {} advisory locks",
+                  kMaxSessionLockCount);
+    }
+    lock.request.owner = owner_.get();
+    lock.request.mode = key.is_shared ? LockMode::kRowExclusive : LockMode::kAccessExclusive;
+    const LockTable::AcquireOptions options{
+        .should_wait = should_wait,
+        .deadline = transaction.get_lock_deadline(),
+        .is_waiting = transaction.get_options().is_waiting_for_lock};
+    if (primary_state_->get_lock_table().acquire_lock(lock_key, lock.request, options).outcome ==
+        LockTable::Outcome::kUnavailable) {
+      return false;
+    }
+  }
+  ++lock.acquisition_count;
+  return true;
+}
+
+bool AdvisoryLocks::release_session_lock(const AdvisoryKey& key) {
+  const auto lock = session_locks_.find(key);
+  if (lock == session_locks_.end()) {
+    return false;
+  }
+  if (--lock->second.acquisition_count == 0) {
+    primary_state_->get_lock_table().release_lock(lock->second.request);
+    session_locks_.erase(lock);
+  }
+  return true;
+}
+
+void AdvisoryLocks::release_session_locks() {
+  for (auto& [key, lock] : session_locks_) {
+    primary_state_->get_lock_table().release_lock(lock.request);
+  }
+  session_locks_.clear();
+}
+
+}  // namespace walshift::transaction
