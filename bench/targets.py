@@ -14,12 +14,13 @@ from bench.cluster import Cluster
 from bench.counting_consumer import CountingConsumer
 from bench.experiment import Experiment, wait_for_write
 from bench.system import wait_until
-from bench.workload import (MIX_WEIGHTS, SCAN_WEIGHTS, UNLIMITED_SECONDS, LogEntry, PgbenchRun,
-                            compute_latency_ms, compute_percentile, exclude_warmup)
+from bench.workload import (MAX_WARMUP_SECONDS, MIX_WEIGHTS, SCAN_WEIGHTS, UNLIMITED_SECONDS,
+                            LogEntry, PgbenchRun, compute_latency_ms, compute_percentile,
+                            exclude_warmup)
 
 SWITCH_INTERVAL_SECONDS = 1
 SWITCH_WINDOW_EXTENSION_SECONDS = 0.1
-CREATION_INTERVAL_SECONDS = 0.25
+CREATION_INTERVAL_SECONDS = 0.05
 PEAK_CONSUMER_COUNT = 3
 
 # By label. The first one decides which of PostgreSQL's session counts is the better.
@@ -93,13 +94,16 @@ def measure_peak(weights: Mapping[str, int], experiment: Experiment, load: Load)
             "catch-up time, s": catch_up_seconds}
 
 
-def measure_slot_creation(experiment: Experiment, load: Load) -> Figures:
+def measure_slot_creation(weights: Mapping[str, int], experiment: Experiment,
+                          load: Load) -> Figures:
+    """No other slot exists, so on Walshift each creation includes a mode switch."""
     cluster = experiment.cluster
     # On a standby, PostgreSQL waits for the primary's periodic record of running transactions.
     nodes = itertools.cycle(cluster.nodes[:None if isinstance(cluster, Cluster) else 1])
-    traffic = experiment.start_traffic(load.session_count, load.seconds, load.equal_rate)
-    durations_ms = []
-    while traffic.process.poll() is None:
+    traffic = experiment.start_traffic(load.session_count, load.seconds, weights=weights)
+    time.sleep(min(MAX_WARMUP_SECONDS, load.seconds / 4))
+    durations_ms: list[float] = []
+    while not durations_ms or traffic.process.poll() is None:
         consumer = experiment.attach_consumer(next(nodes))
         request_time, response_time = consumer.stream.creation_interval
         durations_ms.append((response_time - request_time) * 1000)
@@ -204,7 +208,8 @@ TARGETS = [
     Target("T1", "fixed rate", measure_latency),
     Target("T2", "peak mix", partial(measure_peak, MIX_WEIGHTS), is_higher_better=True),
     Target("T3", "peak scan", partial(measure_peak, SCAN_WEIGHTS), is_higher_better=True),
-    Target("T4", "slot creation", measure_slot_creation),
+    Target("T4", "slot creation, mix", partial(measure_slot_creation, MIX_WEIGHTS)),
+    Target("T4", "slot creation, scan", partial(measure_slot_creation, SCAN_WEIGHTS)),
     Target("T5", "backlog drain", measure_backlog_drain, is_higher_better=True),
     Target("T6", "fan-out", measure_fan_out),
     Target("T7", "lean WAL", partial(measure_wal_bytes, False), postgres_wal_level="replica"),

@@ -4,6 +4,7 @@
 
 #include "decoding/output_plugin.h"
 #include "runtime/task.h"
+#include "transaction/chunk_reader.h"
 #include "types/row_codec.h"
 
 namespace walshift::decoding {
@@ -11,6 +12,18 @@ namespace {
 
 using transaction::Entry;
 using transaction::EntryType;
+
+// The entries that one call of continue_transaction decodes, in bytes.
+constexpr size_t kStepSize = 256 << 10;
+
+class DiscardingSink final : public MessageSink {
+  void write_message(Lsn, Xid, std::string_view, bool) override {}
+};
+
+[[noreturn]] void throw_lean_transaction(const wal::Record& record) {
+  throw Error(sql_state::kInternalError, "cannot decode the lean transaction record at {}",
+              format_lsn(record.start_lsn));
+}
 
 auto get_plugin_factory(std::string_view plugin_name) {
   for (const auto& [name, factory] : {std::pair{"pgoutput", &make_pgoutput},
@@ -32,21 +45,23 @@ class Decoder::Implementation {
                  const PluginOptions& options, StreamState state)
       : history_(history),
         state_(std::move(state)),
-        plugin_(get_plugin_factory(plugin_name)(state_, options)) {}
+        plugin_(get_plugin_factory(plugin_name)(state_, options)) {
+    if (!state_.is_dry_run && plugin_->can_filter_fail(true)) {
+      dry_run_ = std::make_unique<Implementation>(
+          history, plugin_name, options, StreamState{discarding_sink_, state_.environment, true});
+    }
+  }
 
   const OutputPlugin& get_plugin() const { return *plugin_; }
   const StreamState& get_state() const { return state_; }
 
+  bool is_inside_transaction() const { return chunk_reader_.has_value(); }
+
   void decode_transaction(const wal::Record& record) {
-    state_.is_output_reusable = true;
-    state_.dependencies.described_table_oids.clear();
-    // Writers hold their table locks until their commit is applied, so the catalog before the
-    // record has the definitions with which its rows were written.
-    set_catalog(history_.get_catalog_at(record.start_lsn));
     transaction::CommitRecordReader reader(record.payload, true);
-    state_.commit = reader.get_header();
-    state_.payload = record.payload;
-    state_.end_lsn = record.end_lsn;
+    if (prepare_transaction(record, reader.get_header())) {
+      dry_run_->decode_transaction(record);
+    }
     state_.change_lsn = record.start_lsn + 1;
 
     std::optional<Entry> entry = reader.read_entry();
@@ -66,11 +81,61 @@ class Decoder::Implementation {
       // An interrupt must not end the stream inside a transaction.
       runtime::yield_if_due(runtime::Interrupts::kNone);
     }
-    state_.change_lsn = record.end_lsn;
-    plugin_->commit_transaction();
+    commit_transaction();
+  }
+
+  void begin_chunked_transaction(const wal::Record& record) {
+    chunk_reader_.emplace(*state_.environment.wal, record);
+    if (!chunk_reader_->is_rich()) {
+      throw_lean_transaction(record);
+    }
+    if (prepare_transaction(record, chunk_reader_->get_header())) {
+      dry_run_->begin_chunked_transaction(record);
+    }
+    state_.is_output_reusable = false;
+    state_.change_lsn = wal::split_chunked_payload(record.payload).begin_lsn + 1;
+    plugin_->begin_transaction();
+  }
+
+  void continue_transaction() {
+    if (dry_run_ && dry_run_->is_inside_transaction()) {
+      return dry_run_->continue_transaction();
+    }
+    for (size_t size = 0; size < kStepSize;) {
+      const std::optional<Entry> entry = chunk_reader_->read_entry();
+      if (!entry) {
+        commit_transaction();
+        chunk_reader_.reset();
+        return;
+      }
+      state_.change_lsn = chunk_reader_->get_entry_lsn();
+      decode_entry(*entry);
+      size += entry->key.size() + entry->value.size() + entry->old_row.size();
+      runtime::yield_if_due(runtime::Interrupts::kNone);
+    }
   }
 
  private:
+  // Returns true if the transaction needs a dry run.
+  bool prepare_transaction(const wal::Record& record, const transaction::CommitHeader& header) {
+    state_.is_output_reusable = true;
+    state_.dependencies.described_table_oids.clear();
+    state_.commit = header;
+    state_.end_lsn = record.end_lsn;
+    const catalog::CatalogPtr final_catalog = history_.get_catalog_at(record.end_lsn);
+    if (final_catalog != state_.catalog) {
+      // Writers hold their table locks until their commit is applied, so the catalog before the
+      // record has the definitions with which its rows were written.
+      set_catalog(history_.get_catalog_at(record.start_lsn));
+    }
+    return dry_run_ && plugin_->can_filter_fail(final_catalog != state_.catalog);
+  }
+
+  void commit_transaction() {
+    state_.change_lsn = state_.end_lsn;
+    plugin_->commit_transaction();
+  }
+
   void set_catalog(catalog::CatalogPtr catalog) {
     if (catalog != state_.catalog) {
       state_.catalog = std::move(catalog);
@@ -131,6 +196,12 @@ class Decoder::Implementation {
   const std::unique_ptr<OutputPlugin> plugin_;
   types::Row old_row_;
   types::Row new_row_;
+  std::optional<transaction::ChunkReader> chunk_reader_;
+
+  // A stream must not end inside a transaction, so a second decoder first evaluates the row
+  // filters.
+  DiscardingSink discarding_sink_;
+  std::unique_ptr<Implementation> dry_run_;
 };
 
 void check_plugin_exists(std::string_view plugin_name) { get_plugin_factory(plugin_name); }
@@ -144,13 +215,17 @@ Decoder::~Decoder() = default;
 
 void Decoder::decode_record(const wal::Record& record) {
   if (record.type == wal::RecordType::kLeanTransaction) {
-    throw Error(sql_state::kInternalError, "cannot decode the lean transaction record at {}",
-                format_lsn(record.start_lsn));
-  }
-  if (record.type == wal::RecordType::kRichTransaction) {
+    throw_lean_transaction(record);
+  } else if (record.type == wal::RecordType::kRichTransaction) {
     implementation_->decode_transaction(record);
+  } else if (record.type == wal::RecordType::kCommit) {
+    implementation_->begin_chunked_transaction(record);
   }
 }
+
+void Decoder::continue_transaction() { implementation_->continue_transaction(); }
+
+bool Decoder::is_inside_transaction() const { return implementation_->is_inside_transaction(); }
 
 const OutputDependencies* Decoder::get_output_dependencies() const {
   const StreamState& state = implementation_->get_state();

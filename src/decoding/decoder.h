@@ -12,6 +12,10 @@
 #include "types/format.h"
 #include "wal/record.h"
 
+namespace walshift::wal {
+class Wal;
+}
+
 namespace walshift::decoding {
 
 struct PluginOption {
@@ -42,6 +46,7 @@ struct DecoderEnvironment {
   // Required if a publication has a row filter; see sql/ddl/row_filter.h.
   std::function<RowFilter(const catalog::Catalog&, const catalog::Table&, std::string_view)>
       compile_row_filter;
+  const wal::Wal* wal = nullptr;  // Required for chunked transactions.
 };
 
 // The stream state on which the output of one transaction relies.
@@ -65,7 +70,12 @@ class Decoder {
   // Emits the whole transaction of `record`, and ignores records that are not transactions. Pass
   // applied records, in log order. Throws XX000 for a lean transaction. After any exception the
   // decoder must be discarded.
+  //
+  // The commit record of a chunked transaction only begins it. The caller then retains its chunks,
+  // and calls continue_transaction, which does a bounded amount of work, until it has ended.
   void decode_record(const wal::Record& record);
+  void continue_transaction();
+  bool is_inside_transaction() const;
 
   // Returns the dependencies of the last transaction's output. Returns null if that transaction
   // changed the stream state or gave a warning, so that every stream must decode it itself.

@@ -31,24 +31,13 @@ std::string StreamState::format_commit_time() const {
 }
 
 void OutputPlugin::send_output(bool is_metadata) {
-  if (is_deferring_) {
-    deferred_messages_.push_back({state_.change_lsn, output_, is_metadata});
-  } else {
-    state_.sink.write_message(state_.change_lsn, state_.commit.xid, output_, is_metadata);
-  }
+  state_.sink.write_message(state_.change_lsn, state_.commit.xid, output_, is_metadata);
   output_.clear();
 }
 
 void OutputPlugin::report_warning(const Error& warning) {
   state_.is_output_reusable = false;
   state_.sink.report_warning(warning);
-}
-
-void OutputPlugin::flush_deferred_messages() {
-  is_deferring_ = false;
-  for (const auto& [lsn, bytes, is_metadata] : std::exchange(deferred_messages_, {})) {
-    state_.sink.write_message(lsn, state_.commit.xid, bytes, is_metadata);
-  }
 }
 
 std::string_view OutputPlugin::format_value(const types::Value& value, Oid type) {

@@ -28,9 +28,9 @@ struct RowChange {
 struct StreamState {
   MessageSink& sink;
   DecoderEnvironment environment;
+  bool is_dry_run = false;  // Only the errors of row filters matter.
   catalog::CatalogPtr catalog;
   transaction::CommitHeader commit;
-  std::string_view payload;      // Of the current record.
   Lsn change_lsn = kInvalidLsn;  // Distinct for each change.
   Lsn end_lsn = kInvalidLsn;
 
@@ -59,6 +59,9 @@ class OutputPlugin {
   // True if the client has the description of the table `table_oid` of `state.catalog`.
   virtual bool is_table_described(Oid /*table_oid*/) const { return true; }
 
+  // True if a row filter could throw in a transaction that starts with `state.catalog`.
+  virtual bool can_filter_fail(bool /*changes_catalog*/) const { return false; }
+
   virtual void begin_transaction() = 0;
   virtual void write_row_change(const RowChange& change) = 0;
   virtual void write_truncation(const transaction::Truncation& truncation) = 0;
@@ -71,10 +74,6 @@ class OutputPlugin {
 
   void report_warning(const Error& warning);
 
-  // Between these calls, send_output buffers its messages, so that an exception sends none of them.
-  void defer_messages() { is_deferring_ = true; }
-  void flush_deferred_messages();
-
   // Returns the text format of `value`, valid until the next call.
   std::string_view format_value(const types::Value& value, Oid type);
 
@@ -82,15 +81,7 @@ class OutputPlugin {
   std::string output_;
 
  private:
-  struct DeferredMessage {
-    Lsn lsn;
-    std::string bytes;
-    bool is_metadata;
-  };
-
   std::string value_text_;
-  bool is_deferring_ = false;
-  std::vector<DeferredMessage> deferred_messages_;
 };
 
 std::unique_ptr<OutputPlugin> make_pgoutput(StreamState& state, const PluginOptions& options);

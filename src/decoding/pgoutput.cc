@@ -91,24 +91,6 @@ bool has_row_filter(const catalog::Publication& publication) {
   });
 }
 
-// True if the rich record `payload` sets a row filter, even one that it later removes.
-bool sets_row_filter(std::string_view payload) {
-  transaction::CommitRecordReader record_reader(payload, true);
-  while (const auto entry = record_reader.read_entry()) {
-    if (entry->type != transaction::EntryType::kCatalogChange) {
-      continue;
-    }
-    ByteReader change_reader(entry->value);
-    for (const catalog::Change& change : catalog::decode_changes(change_reader)) {
-      const auto* publication = std::get_if<catalog::PublicationPtr>(&change.object);
-      if (publication != nullptr && has_row_filter(**publication)) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
 class PgoutputPlugin final : public OutputPlugin {
  public:
   PgoutputPlugin(StreamState& state, const PluginOptions& options)
@@ -140,19 +122,17 @@ class PgoutputPlugin final : public OutputPlugin {
     return entry != tables_.end() && entry->second.is_relation_sent;
   }
 
-  // Begin is deferred, so that a transaction without published changes is not sent.
-  void begin_transaction() override {
-    is_begin_sent_ = false;
-    // A row filter can throw, and a stream must not end inside a transaction.
-    if (has_row_filters_ || sets_row_filter(state_.payload)) {
-      defer_messages();
-    }
+  bool can_filter_fail(bool changes_catalog) const override {
+    return has_row_filters_ || changes_catalog;
   }
+
+  // Begin is deferred, so that a transaction without published changes is not sent.
+  void begin_transaction() override { is_begin_sent_ = false; }
 
   void write_row_change(const RowChange& unfiltered_change) override {
     TableState& table_state = get_table_state(unfiltered_change.table);
     const std::optional<RowChange> change = table_state.filter.filter_change(unfiltered_change);
-    if (!change) {
+    if (!change || state_.is_dry_run) {
       return;
     }
     const catalog::Table& table = change->table;
@@ -212,7 +192,6 @@ class PgoutputPlugin final : public OutputPlugin {
   }
 
   void commit_transaction() override {
-    flush_deferred_messages();
     if (!is_begin_sent_) {
       return;
     }

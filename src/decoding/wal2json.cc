@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/memory_budget.h"
 #include "decoding/json_writer.h"
 #include "decoding/output_plugin.h"
 #include "decoding/wal2json_settings.h"
@@ -177,6 +178,10 @@ class TransactionFormat final : public Wal2jsonPlugin {
     json_.end_array();
     json_.end_object();
     send_output();
+    if (reservation_.get_size() >= MemoryReservation::kGranularity) {
+      output_.shrink_to_fit();
+    }
+    reservation_.release_all();
   }
 
  private:
@@ -272,11 +277,22 @@ class TransactionFormat final : public Wal2jsonPlugin {
   void end_chunk() {
     if (is_chunked_) {
       send_output();
-    } else if (settings_.is_pretty) {
-      output_ += '\n';
+      return;
+    }
+    output_ += settings_.is_pretty ? "\n" : "";
+    // The sink makes a copy of the message.
+    if (output_.size() > types::kMaxValueSize ||
+        !reservation_.try_add_bytes(2 * output_.size() - reservation_.get_size())) {
+      throw Error(sql_state::kProgramLimitExceeded,
+                  "the transaction that ends at {} is too large for one wal2json message: "
+                  "it exceeds {} bytes",
+                  format_lsn(state_.end_lsn), output_.size())
+          .with_hint(
+              "Use the option write-in-chunks or format-version 2. The slot is still valid.");
     }
   }
 
+  MemoryReservation reservation_;
   bool is_chunked_ = false;
   bool has_changes_ = false;
 };

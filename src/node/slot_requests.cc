@@ -21,6 +21,9 @@ constexpr Duration kReleaseTimeoutAfterError = 1s;
 
 constexpr Duration kRevocationWaitTimeout = 5s;
 
+// How long a consumer that has lost its slot may take to finish a chunked transaction.
+constexpr Duration kReaderHoldTimeout = 30s;
+
 Error make_unknown_outcome_error(std::string_view name, std::string cause) {
   return Error(sql_state::kTransactionResolutionUnknown,
                "the outcome of the operation on replication slot \"{}\" is unknown", name)
@@ -217,6 +220,12 @@ std::vector<slot::Slot> SlotService::list_slots() {
   return slots;
 }
 
+slot::LogPosition SlotService::get_applied_position() {
+  const std::lock_guard lock(mutex_);
+  const Lsn applied_lsn = get_applied_lsn();
+  return {applied_lsn, state_machine_.get_restart_lsn(applied_lsn)};
+}
+
 SlotStatistics SlotService::get_statistics(const std::string& name) const {
   const std::lock_guard lock(mutex_);
   const auto entry = counters_.find(name);
@@ -258,6 +267,7 @@ SlotService::Acquisition::Acquisition(SlotService& service, int32_t process_id,
 }
 
 SlotService::Acquisition::~Acquisition() {
+  release_wal();
   service_.release_slot(slot_.scope, session_, slot_.name, kReleaseTimeout);
 }
 
@@ -269,13 +279,47 @@ slot::Command SlotService::Acquisition::make_command(Operation operation) const 
           .confirmed_lsn = slot_.confirmed_lsn};
 }
 
+const slot::Slot* SlotService::Acquisition::find_held_slot_unlocked() const {
+  const slot::Slot* slot = service_.state_machine_.get_slot_set(slot_.scope).find_slot(slot_.name);
+  return slot != nullptr && slot->holder == session_ ? slot : nullptr;
+}
+
+void SlotService::Acquisition::retain_wal(Lsn lsn) {
+  {
+    const std::lock_guard lock(service_.mutex_);
+    service_.reader_holds_[this] = {
+        service_.wal_.get_retention().acquire_hold(wal::HolderKind::kReader, slot_.name, lsn)};
+  }
+  // If the slot is still valid, it had the WAL when the hold was requested.
+  checked_version_ = 0;
+  check_validity();
+}
+
+void SlotService::Acquisition::release_wal() {
+  const std::lock_guard lock(service_.mutex_);
+  service_.reader_holds_.erase(this);
+}
+
+void SlotService::expire_reader_holds() {
+  for (auto& [acquisition, reader_hold] : reader_holds_) {
+    if (const slot::Slot* slot = acquisition->find_held_slot_unlocked();
+        slot == nullptr || !slot->is_valid()) {
+      reader_hold.expiry_time =
+          std::min(reader_hold.expiry_time, make_deadline(kReaderHoldTimeout));
+    }
+    if (get_monotonic_time() >= reader_hold.expiry_time) {
+      reader_hold.hold.reset();
+    }
+  }
+}
+
 void SlotService::Acquisition::check_validity() {
   if (checked_version_ == service_.version_) {
     return;
   }
   const std::lock_guard lock(service_.mutex_);
-  const slot::Slot* slot = service_.state_machine_.get_slot_set(slot_.scope).find_slot(slot_.name);
-  if (slot == nullptr || slot->holder != session_) {
+  const slot::Slot* slot = find_held_slot_unlocked();
+  if (slot == nullptr) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "this session no longer holds replication slot \"{}\"", slot_.name)
         .with_detail("The primary lost contact with this node and revoked the acquisition.")

@@ -113,14 +113,14 @@ void SlotService::apply_record(const wal::Record& record) {
   state_changed_.notify_all();
 }
 
-void SlotService::begin_chunked_transaction(Lsn first_lsn) {
+void SlotService::begin_chunked_transaction(Lsn begin_lsn) {
   const std::lock_guard lock(mutex_);
-  state_machine_.begin_chunked_transaction(first_lsn);
+  state_machine_.begin_chunked_transaction(begin_lsn);
 }
 
-void SlotService::end_chunked_transaction(Lsn first_lsn) {
+void SlotService::end_chunked_transaction(Lsn begin_lsn) {
   const std::lock_guard lock(mutex_);
-  state_machine_.end_chunked_transaction(first_lsn);
+  state_machine_.end_chunked_transaction(begin_lsn);
 }
 
 void SlotService::wait_for_current_state() {
@@ -175,6 +175,7 @@ void SlotService::run_maintenance() {
   {
     const std::lock_guard lock(mutex_);
     state_machine_.run_maintenance(limits);
+    expire_reader_holds();
     ++version_;
   }
   save_local_slots();
@@ -254,7 +255,7 @@ void SlotService::set_log_logical_info(bool is_set) { wal_.set_log_logical_info(
 
 void SlotService::set_barrier(bool is_set) { wal_.set_barrier(is_set); }
 
-bool SlotService::is_barrier_complete() { return true; }
+bool SlotService::is_barrier_complete() { return wal_.is_barrier_complete(); }
 
 void SlotService::enable_writes(Term term) { options_.on_writable(term); }
 

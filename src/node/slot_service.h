@@ -67,6 +67,11 @@ class SlotService final : private slot::Environment {
     std::atomic<int64_t> byte_count = 0;
   };
 
+  struct ReaderHold {
+    std::unique_ptr<wal::RetentionHold> hold;
+    TimePoint expiry_time = kNoDeadline;  // Set once the acquisition is no longer valid.
+  };
+
  public:
   // The exclusive, cluster-wide right to consume a slot. Not thread-safe.
   class Acquisition {
@@ -85,6 +90,11 @@ class SlotService final : private slot::Environment {
     // Throws 55000 if the slot was invalidated or the acquisition revoked. Usually lock-free.
     void check_validity();
 
+    // Retains the WAL from `lsn` until release_wal. If the acquisition becomes invalid, the WAL
+    // stays for a limited time, in which the consumer can finish its transaction.
+    void retain_wal(Lsn lsn);
+    void release_wal();
+
     // Requests the new positions without waiting. `restart_lsn` is a record boundary.
     void advance(Lsn restart_lsn, Lsn confirmed_lsn);
 
@@ -97,7 +107,10 @@ class SlotService final : private slot::Environment {
     }
 
    private:
+    friend class SlotService;
+
     slot::Command make_command(slot::Operation operation) const;
+    const slot::Slot* find_held_slot_unlocked() const;
 
     SlotService& service_;
     const slot::SessionId session_;
@@ -119,10 +132,10 @@ class SlotService final : private slot::Environment {
   // applies that record.
   void apply_record(const wal::Record& record);
 
-  // For the applier: before it publishes the first chunk of a transaction, which starts at
-  // `first_lsn`, and after it has published that transaction's commit or abort record.
-  void begin_chunked_transaction(Lsn first_lsn);
-  void end_chunked_transaction(Lsn first_lsn);
+  // For the applier: before it publishes the begin record of a transaction, which starts at
+  // `begin_lsn`, and after it has published that transaction's commit or abort record.
+  void begin_chunked_transaction(Lsn begin_lsn);
+  void end_chunked_transaction(Lsn begin_lsn);
 
   // The replicator's callbacks.
   void on_leadership_changed(const replication::Leadership& leadership);
@@ -149,6 +162,9 @@ class SlotService final : private slot::Environment {
   // Both block, and omit slots whose creation has not finished.
   std::vector<slot::Slot> list_slots();
   slot::Slot get_slot(const std::string& name);  // Throws 42704.
+
+  // Returns the applied LSN, and the restart_lsn of a slot that is confirmed up to it.
+  slot::LogPosition get_applied_position();
 
   SlotStatistics get_statistics(const std::string& name) const;
 
@@ -190,6 +206,7 @@ class SlotService final : private slot::Environment {
   void run_maintenance();
   slot::Limits compute_limits();
   void remove_unused_counters();
+  void expire_reader_holds();
   void save_local_slots();
 
   const SlotServiceOptions options_;
@@ -208,6 +225,7 @@ class SlotService final : private slot::Environment {
   transaction::SnapshotPtr event_snapshot_;  // Where a slot that starts in this event starts.
   Lsn applying_lsn_ = kMaxLsn;  // The end of a record that may be published but is not applied.
   std::map<std::string, std::shared_ptr<Counters>> counters_;
+  std::map<const Acquisition*, ReaderHold> reader_holds_;
   runtime::WaitQueue state_changed_;
   std::set<int32_t> temporary_slot_owners_;
   std::map<NodeId, TimePoint> unreachable_since_;

@@ -45,7 +45,7 @@ struct Slot {
   SessionId holder;  // The session that has acquired the slot.
 
   Lsn activation_lsn = kInvalidLsn;  // The end of the on record that the slot depends on.
-  // A record boundary at or before confirmed_lsn and the first chunk of each transaction open
+  // A record boundary at or before confirmed_lsn and the begin record of each transaction open
   // there.
   Lsn restart_lsn = kInvalidLsn;
   Lsn confirmed_lsn = kInvalidLsn;  // Transactions that end after it are delivered.

@@ -88,13 +88,13 @@ Result StateMachine::apply_local_command(const Command& command) {
       command, make_position(environment_.get_applied_lsn(), is_decoding_enabled));
 }
 
-Lsn StateMachine::get_oldest_chunk_lsn() const {
-  return open_transaction_lsns_.empty() ? kMaxLsn : *open_transaction_lsns_.begin();
+Lsn StateMachine::get_restart_lsn(Lsn applied_lsn) const {
+  return open_transaction_lsns_.empty() ? applied_lsn
+                                        : std::min(applied_lsn, *open_transaction_lsns_.begin());
 }
 
 LogPosition StateMachine::make_position(Lsn lsn, bool is_decoding_enabled) const {
-  return {lsn, std::min(lsn, get_oldest_chunk_lsn()),
-          is_decoding_enabled ? status_lsn_ : kInvalidLsn};
+  return {lsn, get_restart_lsn(lsn), is_decoding_enabled ? status_lsn_ : kInvalidLsn};
 }
 
 void StateMachine::complete_request(Request request, const Result& result) {
@@ -231,12 +231,12 @@ void StateMachine::apply_slot_record(std::string_view payload, Lsn end_lsn) {
   finish_event();
 }
 
-void StateMachine::begin_chunked_transaction(Lsn first_lsn) {
-  open_transaction_lsns_.insert(first_lsn);
+void StateMachine::begin_chunked_transaction(Lsn begin_lsn) {
+  open_transaction_lsns_.insert(begin_lsn);
 }
 
-void StateMachine::end_chunked_transaction(Lsn first_lsn) {
-  open_transaction_lsns_.erase(first_lsn);
+void StateMachine::end_chunked_transaction(Lsn begin_lsn) {
+  open_transaction_lsns_.erase(begin_lsn);
   finish_event();
 }
 
@@ -361,8 +361,8 @@ std::string StateMachine::encode_replicated_state() const {
   ByteWriter writer(bytes);
   write_fields(writer, std::tie(applied_lsn_, applied_term_, is_rich_, status_lsn_));
   writer.write_varint(open_transaction_lsns_.size());
-  for (const Lsn first_lsn : open_transaction_lsns_) {
-    writer.write_varint(first_lsn);
+  for (const Lsn begin_lsn : open_transaction_lsns_) {
+    writer.write_varint(begin_lsn);
   }
   for (const auto& [node_id, channel] : applied_channels_) {
     write_fields(writer, std::tie(node_id, channel.incarnation, channel.sequence_number));
@@ -419,7 +419,7 @@ void StateMachine::restore_local_slots(std::string_view bytes, Lsn oldest_wal_ls
 
 Lsn StateMachine::get_retained_lsn() const {
   return std::min({cluster_slots_.get_minimum_restart_lsn(), local_slots_.get_minimum_restart_lsn(),
-                   saved_restart_lsn_, get_oldest_chunk_lsn()});
+                   saved_restart_lsn_, get_restart_lsn(kMaxLsn)});
 }
 
 std::string StateMachine::encode_state_for_tests() const {

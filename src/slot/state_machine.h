@@ -78,11 +78,11 @@ class StateMachine {
   void apply_status_record(bool is_on, Lsn end_lsn);
   void apply_slot_record(std::string_view payload, Lsn end_lsn);
 
-  // A chunked transaction is identified by `first_lsn`, the start of its first chunk. It must begin
-  // before Environment::get_applied_lsn passes that chunk, and end only after that has reached its
-  // commit or abort record. A term-start record ends all.
-  void begin_chunked_transaction(Lsn first_lsn);
-  void end_chunked_transaction(Lsn first_lsn);
+  // A chunked transaction is identified by `begin_lsn`, the start of its begin record. It must
+  // begin before Environment::get_applied_lsn passes that record, and end only after that has
+  // reached its commit or abort record. A term-start record ends all.
+  void begin_chunked_transaction(Lsn begin_lsn);
+  void end_chunked_transaction(Lsn begin_lsn);
 
   // Retransmits stalled commands and enforces `limits`. Call periodically.
   void run_maintenance(const Limits& limits);
@@ -105,6 +105,9 @@ class StateMachine {
   const SlotSet& get_slot_set(Scope scope) const {
     return scope == Scope::kCluster ? cluster_slots_ : local_slots_;
   }
+
+  // Returns the restart_lsn of a slot at `applied_lsn`, the result of Environment::get_applied_lsn.
+  Lsn get_restart_lsn(Lsn applied_lsn) const;
 
   // Returns the oldest LSN that an existing or new slot needs, now or after a crash, or kMaxLsn.
   Lsn get_retained_lsn() const;
@@ -142,7 +145,6 @@ class StateMachine {
   bool is_leading() const { return primary_term_ != 0 && primary_term_ == applied_term_; }
   bool is_rich_mode_needed() const;
   bool is_switch_complete() const;
-  Lsn get_oldest_chunk_lsn() const;
   LogPosition make_position(Lsn lsn, bool is_decoding_enabled) const;
 
   void start_leading();
@@ -167,7 +169,7 @@ class StateMachine {
   bool is_rich_ = false;
   Lsn status_lsn_ = kInvalidLsn;  // The end of the last status record.
   std::map<NodeId, Channel> applied_channels_;
-  std::set<Lsn> open_transaction_lsns_;  // The first_lsn of each open chunked transaction.
+  std::set<Lsn> open_transaction_lsns_;  // The begin_lsn of each open chunked transaction.
   SlotSet cluster_slots_{Scope::kCluster};
 
   SlotSet local_slots_{Scope::kLocal};

@@ -22,10 +22,10 @@ void CommittedLog::add_record(Record record) {
   }
   if (record.kind == RecordKind::kTermStart) {
     open_transaction_lsns_.clear();
-  } else if (record.kind == RecordKind::kFirstChunk) {
+  } else if (record.kind == RecordKind::kBegin) {
     open_transaction_lsns_.push_back(get_end_lsn());
   }
-  std::erase(open_transaction_lsns_, record.first_lsn);
+  std::erase(open_transaction_lsns_, record.begin_lsn);
   records_.push_back(std::move(record));
   restart_lsns_.push_back(open_transaction_lsns_.empty() ? get_end_lsn()
                                                          : open_transaction_lsns_.front());
@@ -46,10 +46,10 @@ void CommittedLog::apply_record(slot::StateMachine& machine, Lsn end_lsn) const 
     machine.apply_status_record(record.kind == RecordKind::kOn, end_lsn);
   } else if (record.kind == RecordKind::kSlot) {
     machine.apply_slot_record(record.payload, end_lsn);
-  } else if (record.kind == RecordKind::kFirstChunk) {
+  } else if (record.kind == RecordKind::kBegin) {
     machine.begin_chunked_transaction(end_lsn - 1);
-  } else if (record.first_lsn != kInvalidLsn) {
-    machine.end_chunked_transaction(record.first_lsn);
+  } else if (record.begin_lsn != kInvalidLsn) {
+    machine.end_chunked_transaction(record.begin_lsn);
   }
 }
 

@@ -13,7 +13,7 @@ inline constexpr slot::Scope kScopes[] = {slot::Scope::kCluster, slot::Scope::kL
 // Throws std::logic_error unless `condition` holds.
 void check_invariant(bool condition, const char* description);
 
-// A chunked transaction is its kFirstChunk and a kLean, kRich or kAbort record with `first_lsn`.
+// A chunked transaction is its kBegin and a kLean, kRich or kAbort record with `begin_lsn`.
 enum class RecordKind : uint8_t {
   kOther,
   kTermStart,
@@ -22,7 +22,7 @@ enum class RecordKind : uint8_t {
   kOn,
   kOff,
   kSlot,
-  kFirstChunk,
+  kBegin,
   kAbort
 };
 
@@ -30,7 +30,7 @@ struct Record {
   RecordKind kind = RecordKind::kOther;
   Term term = 0;
   std::string payload;
-  Lsn first_lsn = kInvalidLsn;
+  Lsn begin_lsn = kInvalidLsn;
 };
 
 // The record at index i ends at LSN i + 1.

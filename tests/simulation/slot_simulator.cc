@@ -286,11 +286,11 @@ void SlotSimulator::step_writer(Node& node) {
     check_invariant(node.log_logical_info, "a rejected writer would encode lean again");
     count_event("barrier rejects a transaction");
   } else if (draw_chance(10)) {
-    const Lsn first_lsn = node.member->disk.record_terms.size();
-    append_record(node, {RecordKind::kFirstChunk, node.writable_term});
+    const Lsn begin_lsn = node.member->disk.record_terms.size();
+    append_record(node, {RecordKind::kBegin, node.writable_term});
     // A streamed load is decodable at either level.
     node.chunked_commits.push_back(
-        {draw_chance(30) ? RecordKind::kRich : kind, node.writable_term, "", first_lsn});
+        {draw_chance(30) ? RecordKind::kRich : kind, node.writable_term, "", begin_lsn});
   } else {
     append_record(node, {kind, node.writable_term});
   }

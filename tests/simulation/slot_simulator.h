@@ -67,7 +67,7 @@ class SlotSimulator {
     std::optional<std::string> unfinished_save;
     std::array<Session, 3> sessions;
     std::vector<RecordKind> encoded_transactions;
-    std::vector<Record> chunked_commits;  // Of the transactions whose first chunk is appended.
+    std::vector<Record> chunked_commits;  // Of the transactions whose begin record is appended.
     Lsn applied_lsn = 0;
     Term writable_term = 0;
     bool log_logical_info = false;

@@ -1,5 +1,4 @@
-#include <deque>
-
+#include "common/memory_budget.h"
 #include "node/node.h"
 #include "server/logical/registration.h"
 #include "server/logical/slot_reader.h"
@@ -14,9 +13,9 @@ namespace {
 using types::Value;
 
 // A result up to this size is decoded, and consumed, before its first row is returned, as in
-// PostgreSQL. A larger one is decoded in batches of this size and consumed with the last.
+// PostgreSQL. A larger one is decoded in batches of this size and consumed with the last. A batch
+// also ends when work memory runs out.
 constexpr size_t kMaxBufferedSize = size_t{16} << 20;
-constexpr size_t kRowOverhead = sizeof(types::Row) + 3 * sizeof(Value);
 
 struct Variant {
   bool is_consuming;
@@ -67,25 +66,33 @@ class ChangeGenerator final : private decoding::MessageSink {
   }
 
   bool read_row(types::Row& row) {
-    if (rows_.empty() && reader_) {
+    if (unread_rows_.is_at_end() && reader_) {
       decode_batch();
+      unread_rows_ = ByteReader(batch_);
     }
-    if (rows_.empty()) {
+    if (unread_rows_.is_at_end()) {
       return false;
     }
-    row = std::move(rows_.front());
-    rows_.pop_front();
+    row.resize(3);
+    row[0] = Value::from_lsn(unread_rows_.read_fixed<Lsn>());
+    row[1] = Value::from_integer(unread_rows_.read_fixed<uint32_t>());
+    row[2] = Value::from_bytes(unread_rows_.read_string());
     return true;
   }
 
  private:
   void decode_batch() {
-    for (buffered_size_ = 0; buffered_size_ < kMaxBufferedSize;) {
-      if (row_count_ >= max_row_count_ || reader_->get_lsn() >= upto_lsn_ ||
-          !reader_->decode_next_record(limit_lsn_)) {
+    batch_.clear();
+    reservation_.release_all();
+    while (batch_.size() < kMaxBufferedSize &&
+           reservation_.try_add_bytes(batch_.size() - reservation_.get_size())) {
+      runtime::check_interrupts();
+      const bool is_at_limit = row_count_ >= max_row_count_ || reader_->get_lsn() >= upto_lsn_;
+      if ((is_at_limit && !reader_->is_inside_transaction()) || !reader_->decode_step(limit_lsn_)) {
         if (is_consuming_) {
           runtime::check_interrupts();
-          reader_->get_acquisition().advance_durably(reader_->get_lsn(), reader_->get_lsn());
+          reader_->get_acquisition().advance_durably(reader_->get_position().restart_lsn,
+                                                     reader_->get_lsn());
           session_.disable_cancellation();
         }
         reader_.reset();
@@ -95,9 +102,12 @@ class ChangeGenerator final : private decoding::MessageSink {
   }
 
   void write_message(Lsn lsn, Xid xid, std::string_view bytes, bool) override {
-    rows_.push_back({Value::from_lsn(lsn), Value::from_integer(static_cast<uint32_t>(xid)),
-                     Value::from_bytes(bytes)});
-    buffered_size_ += kRowOverhead + bytes.size();
+    // Before the slot is advanced past the message.
+    types::check_value_size(bytes.size());
+    ByteWriter writer(batch_);
+    writer.write_fixed(lsn);
+    writer.write_fixed(static_cast<uint32_t>(xid));
+    writer.write_string(bytes);
     ++row_count_;
   }
 
@@ -111,8 +121,9 @@ class ChangeGenerator final : private decoding::MessageSink {
   Lsn limit_lsn_ = kInvalidLsn;
   int64_t max_row_count_ = std::numeric_limits<int64_t>::max();
   int64_t row_count_ = 0;
-  std::deque<types::Row> rows_;
-  size_t buffered_size_ = 0;
+  std::string batch_;  // The LSN, xid and data of each row.
+  ByteReader unread_rows_{batch_};
+  MemoryReservation reservation_;
   std::optional<SlotReader> reader_;  // Empty after the last batch.
 };
 

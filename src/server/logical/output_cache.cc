@@ -31,13 +31,13 @@ const OutputCache::Entry* OutputCache::find_entry(Lsn start_lsn, WallTime now) c
 }
 
 void OutputCache::add_entry(Entry entry, WallTime now) {
-  if (size_ >= kMaxCacheSize || is_expired(now)) {
+  if (reservation_.get_size() >= kMaxCacheSize || is_expired(now)) {
     entries_.clear();
-    size_ = 0;
+    reservation_.release_all();
     first_entry_time_ = now;
   }
-  if (entries_.empty() || entry.start_lsn > entries_.back().start_lsn) {
-    size_ += sizeof(entry) + entry.bytes.size();
+  if ((entries_.empty() || entry.start_lsn > entries_.back().start_lsn) &&
+      reservation_.try_add_bytes(sizeof(entry) + entry.bytes.size())) {
     entries_.push_back(std::move(entry));
   }
 }

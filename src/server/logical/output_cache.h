@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/clock.h"
+#include "common/memory_budget.h"
 #include "decoding/decoder.h"
 
 namespace walshift::server {
@@ -28,14 +29,14 @@ class OutputCache {
   // Returns null or the entry of the record at `start_lsn`, valid until the next add_entry.
   const Entry* find_entry(Lsn start_lsn, WallTime now) const;
 
-  // Ignores an `entry` that precedes the newest one.
+  // Ignores an `entry` that precedes the newest one or exceeds the free work memory.
   void add_entry(Entry entry, WallTime now);
 
  private:
   bool is_expired(WallTime now) const;
 
   std::vector<Entry> entries_;  // Ascending by start_lsn.
-  size_t size_ = 0;
+  MemoryReservation reservation_;
   WallTime first_entry_time_ = 0;
 };
 

@@ -8,43 +8,81 @@
 namespace walshift::server {
 namespace {
 
-// A reader has no retention hold, so that a stalled consumer cannot keep the WAL of an invalidated
-// slot. The invalidation precedes the removal, and its error is the one to report.
-std::optional<wal::Record> read_slot_record(node::SlotService::Acquisition& acquisition,
-                                            wal::Reader& reader, Lsn limit_lsn) {
-  runtime::yield_if_due();
-  std::optional<wal::Record> record;
+// Between transactions a reader has no retention hold, so that a stalled consumer cannot keep the
+// WAL of an invalidated slot. The invalidation precedes the removal, and its error is the one to
+// report.
+auto read_slot_wal(node::SlotService::Acquisition& acquisition, const auto& read_wal) {
   try {
-    record = reader.read_record(limit_lsn);
-  } catch (const Error&) {
-    acquisition.check_validity();
+    return read_wal();
+  } catch (const Error& error) {
+    if (!error.is_fatal()) {
+      acquisition.check_validity();
+    }
     throw;
   }
-  acquisition.check_validity();
-  return record;
 }
 
 }  // namespace
+
+std::optional<wal::Record> SlotCursor::read_record(Lsn limit_lsn) {
+  runtime::yield_if_due();
+  const auto record = read_slot_wal(acquisition_, [&] { return reader_.read_record(limit_lsn); });
+  acquisition_.check_validity();
+  if (!record) {
+    return std::nullopt;
+  }
+  if (wal::is_chunked_begin(record->type)) {
+    open_transaction_lsns_.push_back(record->start_lsn);
+  } else if (wal::is_chunked_end(record->type)) {
+    std::erase(open_transaction_lsns_, wal::split_chunked_payload(record->payload).begin_lsn);
+  } else if (record->type == wal::RecordType::kTermStart) {
+    open_transaction_lsns_.clear();
+  }
+  return record;
+}
 
 SlotReader::SlotReader(Session& session, const std::string& slot_name, Lsn start_lsn,
                        const decoding::PluginOptions& options, decoding::MessageSink& sink)
     : acquisition_(session.get_node().get_slot_service(), session.get_process_id(), slot_name),
       start_lsn_(std::max(start_lsn, acquisition_.get_slot().confirmed_lsn)),
-      wal_reader_(session.get_node().get_wal(), acquisition_.get_slot().restart_lsn),
+      cursor_(session.get_node().get_wal(), acquisition_),
       decoder_(session.get_node().get_database().get_catalog_history(),
                acquisition_.get_slot().plugin, options, sink,
-               {session.get_format_options(), sql::make_row_filter_compiler(session)}) {}
+               {session.get_format_options(), sql::make_row_filter_compiler(session),
+                &session.get_node().get_wal()}) {}
 
-std::optional<wal::RecordType> SlotReader::decode_next_record(Lsn limit_lsn,
-                                                              const DecodeFunction& decode_record) {
-  const auto record = read_slot_record(acquisition_, wal_reader_, limit_lsn);
-  if (record && record->end_lsn > start_lsn_) {
-    decode_record(decoder_, *record);
-    if (record->type == wal::RecordType::kRichTransaction) {
+std::optional<wal::RecordType> SlotReader::decode_step(Lsn limit_lsn,
+                                                       const DecodeFunction& decode_record) {
+  if (is_inside_transaction()) {
+    continue_transaction();
+    return wal::RecordType::kCommit;
+  }
+  const auto record = cursor_.read_record(limit_lsn);
+  if (!record) {
+    return std::nullopt;
+  }
+  if (record->end_lsn > start_lsn_) {
+    if (record->type == wal::RecordType::kCommit) {
+      const Lsn begin_lsn = wal::split_chunked_payload(record->payload).begin_lsn;
+      acquisition_.retain_wal(begin_lsn);
+      acquisition_.count_transaction(record->end_lsn - begin_lsn);
+    } else if (record->type == wal::RecordType::kRichTransaction) {
       acquisition_.count_transaction(record->payload.size());
     }
+    decode_record(decoder_, *record);
   }
-  return record ? std::optional(record->type) : std::nullopt;
+  if (!is_inside_transaction()) {
+    position_ = cursor_.get_position();
+  }
+  return record->type;
+}
+
+void SlotReader::continue_transaction() {
+  read_slot_wal(acquisition_, [this] { decoder_.continue_transaction(); });
+  if (!is_inside_transaction()) {
+    acquisition_.release_wal();
+    position_ = cursor_.get_position();
+  }
 }
 
 Lsn advance_slot(Session& session, const std::string& slot_name, Lsn target_lsn) {
@@ -57,14 +95,14 @@ Lsn advance_slot(Session& session, const std::string& slot_name, Lsn target_lsn)
                 "cannot advance replication slot to {}, minimum is {}", format_lsn(target_lsn),
                 format_lsn(confirmed_lsn));
   }
-  const Lsn applied_lsn = node.get_database().get_applied_watermark().get_lsn();
-  target_lsn = std::min(target_lsn, applied_lsn);
-  Lsn restart_lsn = applied_lsn;
-  if (target_lsn < applied_lsn) {
-    wal::Reader reader(node.get_wal(), acquisition.get_slot().restart_lsn);
-    while (reader.get_lsn() <= target_lsn) {
-      restart_lsn = reader.get_lsn();
-      read_slot_record(acquisition, reader, applied_lsn);
+  const slot::LogPosition applied = node.get_slot_service().get_applied_position();
+  target_lsn = std::min(target_lsn, applied.lsn);
+  Lsn restart_lsn = applied.restart_lsn;
+  if (target_lsn < applied.lsn) {
+    SlotCursor cursor(node.get_wal(), acquisition);
+    while (cursor.get_position().lsn <= target_lsn) {
+      restart_lsn = cursor.get_position().restart_lsn;
+      cursor.read_record(applied.lsn);
     }
   }
   acquisition.advance_durably(restart_lsn, target_lsn);

@@ -8,6 +8,28 @@ namespace walshift::server {
 
 class Session;
 
+// Reads the records of an acquired slot from its restart_lsn. `wal` and `acquisition` must outlive
+// it. Not thread-safe.
+class SlotCursor {
+ public:
+  SlotCursor(const wal::Wal& wal, node::SlotService::Acquisition& acquisition)
+      : acquisition_(acquisition), reader_(wal, acquisition.get_slot().restart_lsn) {}
+
+  // Like wal::Reader::read_record. Throws 55000 once the slot is unusable.
+  std::optional<wal::Record> read_record(Lsn limit_lsn);
+
+  // Returns the end of the last record, and the restart_lsn that goes with confirming it.
+  slot::LogPosition get_position() const {
+    const Lsn lsn = reader_.get_lsn();
+    return {lsn, open_transaction_lsns_.empty() ? lsn : open_transaction_lsns_.front()};
+  }
+
+ private:
+  node::SlotService::Acquisition& acquisition_;
+  wal::Reader reader_;
+  std::vector<Lsn> open_transaction_lsns_;  // The begin records, ascending.
+};
+
 // Acquires a slot for its lifetime and decodes the slot's transactions. Only the session's task
 // uses it. `session` and `sink` must outlive it.
 class SlotReader {
@@ -18,22 +40,28 @@ class SlotReader {
   SlotReader(Session& session, const std::string& slot_name, Lsn start_lsn,
              const decoding::PluginOptions& options, decoding::MessageSink& sink);
 
-  // Passes the next record's whole transaction, if it has one, to the sink. Returns its type, or
-  // nullopt at `limit_lsn`, which the node must have applied. Throws 55000 once the slot is
-  // unusable. A `decode_record` function may produce the output without the decoder.
-  std::optional<wal::RecordType> decode_next_record(
+  // Passes the next record's transaction, if it has one, to the sink; a chunked transaction takes
+  // several calls. Returns the record's type, or nullopt at `limit_lsn`, which the node must have
+  // applied. Throws 55000 once the slot is unusable. A `decode_record` function may produce the
+  // output without the decoder.
+  std::optional<wal::RecordType> decode_step(
       Lsn limit_lsn, const DecodeFunction& decode_record = &decoding::Decoder::decode_record);
+  bool is_inside_transaction() const { return decoder_.is_inside_transaction(); }
 
-  // Returns a record boundary: every transaction before it was passed to the sink or skipped.
-  Lsn get_lsn() const { return wal_reader_.get_lsn(); }
+  // Both return a record boundary: each transaction before it was passed to the sink or skipped.
+  slot::LogPosition get_position() const { return position_; }
+  Lsn get_lsn() const { return position_.lsn; }
 
   bool has_binary_output() const { return decoder_.has_binary_output(); }
   node::SlotService::Acquisition& get_acquisition() { return acquisition_; }
 
  private:
+  void continue_transaction();
+
   node::SlotService::Acquisition acquisition_;
   const Lsn start_lsn_;
-  wal::Reader wal_reader_;
+  SlotCursor cursor_;
+  slot::LogPosition position_ = cursor_.get_position();
   decoding::Decoder decoder_;
 };
 

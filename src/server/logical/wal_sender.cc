@@ -6,6 +6,7 @@
 #include <atomic>
 #include <deque>
 
+#include "common/memory_budget.h"
 #include "node/node.h"
 #include "protocol/backend_messages.h"
 #include "server/logical/output_cache.h"
@@ -95,7 +96,7 @@ class WalSender final : private decoding::MessageSink {
         slot_(reader_.get_acquisition().get_slot()),
         output_cache_(OutputCache::get_for_format(
             describe_output_format(slot_.plugin, command.plugin_options, session.get_settings()))),
-        restart_points_{slot_.restart_lsn},
+        restart_points_{reader_.get_position()},
         confirmed_lsn_(slot_.confirmed_lsn) {
     status_.is_streaming = true;
     ++stream_count;
@@ -110,8 +111,10 @@ class WalSender final : private decoding::MessageSink {
   void run_stream() {
     protocol::write_copy_response(connection_.get_output(), BackendType::kCopyBothResponse,
                                   protocol::Format::kText, 0);
-    while (!has_received_copy_done_) {
-      runtime::check_interrupts();
+    while (is_transaction_partly_sent() || !has_received_copy_done_) {
+      if (!is_transaction_partly_sent()) {
+        runtime::check_interrupts();
+      }
       const bool is_caught_up = decode_batch();
       const TimePoint next_timer = run_timers();
       const TimePoint previous_reply_time = last_reply_time_;
@@ -126,7 +129,10 @@ class WalSender final : private decoding::MessageSink {
   }
 
  private:
+  bool is_transaction_partly_sent() const { return last_message_position_ == reader_.get_lsn(); }
+
   void write_message(Lsn lsn, Xid, std::string_view bytes, bool is_metadata) override {
+    last_message_position_ = reader_.get_lsn();
     {
       protocol::MessageWriter writer(connection_.get_output(), BackendType::kCopyData);
       writer.write_fixed(kXLogData);
@@ -148,9 +154,13 @@ class WalSender final : private decoding::MessageSink {
 
   // A termination only ends the wait: it stays pending and is thrown between transactions.
   void flush_output() {
-    if (is_terminating_ && connection_.get_unsent_size() <= kMaxFinalOutputSize) {
+    const size_t unsent_size = connection_.get_unsent_size();
+    output_reservation_.release_all();
+    if (is_terminating_ && unsent_size <= kMaxFinalOutputSize &&
+        output_reservation_.try_add_bytes(unsent_size)) {
       return;
     }
+    output_reservation_.force_add_bytes(unsent_size);
     try {
       if (!connection_.try_flush()) {
         wait_for_flush();
@@ -217,16 +227,19 @@ class WalSender final : private decoding::MessageSink {
   bool decode_batch() {
     batch_time_ = get_wall_time();
     const Lsn limit_lsn = applied_watermark_.get_lsn();
-    const Lsn batch_end_lsn = restart_points_.back() + kBatchSize;
+    const Lsn batch_end_lsn = restart_points_.back().lsn + kBatchSize;
     const SlotReader::DecodeFunction decode_record = [this](decoding::Decoder& decoder,
                                                             const wal::Record& record) {
       write_record(decoder, record);
     };
-    while (const auto type = reader_.decode_next_record(limit_lsn, decode_record)) {
-      decoded_lsn_ = reader_.get_lsn();
-      has_unreported_transaction_ |= *type == wal::RecordType::kRichTransaction;
+    while (const auto type = reader_.decode_step(limit_lsn, decode_record)) {
+      if (reader_.is_inside_transaction()) {
+        break;
+      }
+      has_unreported_transaction_ |=
+          *type == wal::RecordType::kRichTransaction || *type == wal::RecordType::kCommit;
       if (reader_.get_lsn() >= batch_end_lsn) {
-        restart_points_.push_back(reader_.get_lsn());
+        restart_points_.push_back(reader_.get_position());
         break;
       }
     }
@@ -272,28 +285,33 @@ class WalSender final : private decoding::MessageSink {
     const Duration progress_interval =
         has_unreported_transaction_ ? kProgressInterval : kIdleProgressInterval;
     if (std::exchange(is_keepalive_requested_, false) ||
-        (reader_.get_lsn() > reported_lsn_ && is_due(last_keepalive_time_ + progress_interval))) {
+        ((reader_.get_lsn() > reported_position_.lsn || reader_.is_inside_transaction()) &&
+         is_due(last_keepalive_time_ + progress_interval))) {
       write_keepalive(now, false);
     }
     if (timeout_ > 0s && !reply_deadline_ && is_due(last_reply_time_ + timeout_ / 2)) {
       reply_deadline_ = now + timeout_ / 2;
       write_keepalive(now, true);
     }
-    if (reply_deadline_ && is_due(*reply_deadline_)) {
+    if (reply_deadline_ && is_transaction_partly_sent()) {
+      // A client that still reads gets its whole transaction; wait_for_flush detects the others.
+      reply_deadline_ = now + timeout_ / 2;
+    } else if (reply_deadline_ && is_due(*reply_deadline_)) {
       throw_timeout();
     }
     return next_timer;
   }
 
-  // Only between transactions: drivers confirm a keepalive's LSN by themselves.
+  // Drivers confirm a keepalive's LSN by themselves, so inside a transaction it precedes the
+  // commit.
   void write_keepalive(TimePoint now, bool is_reply_requested) {
     last_keepalive_time_ = now;
-    reported_lsn_ = reader_.get_lsn();
+    reported_position_ = reader_.get_position();
     // The end of a backlog is reported promptly, also if only slot records remain.
-    has_unreported_transaction_ &= reported_lsn_ < applied_watermark_.get_lsn();
+    has_unreported_transaction_ &= reported_position_.lsn < applied_watermark_.get_lsn();
     protocol::MessageWriter writer(connection_.get_output(), BackendType::kCopyData);
     writer.write_fixed(kKeepalive);
-    writer.write_big_endian(reported_lsn_);
+    writer.write_big_endian(reported_position_.lsn);
     writer.write_big_endian(batch_time_);
     writer.write_fixed(is_reply_requested);
   }
@@ -329,7 +347,8 @@ class WalSender final : private decoding::MessageSink {
       status_.write_lsn = reader.read_big_endian<Lsn>();
       status_.flush_lsn = reader.read_big_endian<Lsn>();
       status_.replay_lsn = reader.read_big_endian<Lsn>();
-      confirmed_lsn_ = std::max(confirmed_lsn_, std::min<Lsn>(status_.flush_lsn, decoded_lsn_));
+      confirmed_lsn_ =
+          std::max(confirmed_lsn_, std::min<Lsn>(status_.flush_lsn, reader_.get_lsn()));
       reader.read_big_endian<WallTime>();
       is_keepalive_requested_ |= reader.read_fixed<bool>();
     } else if (type != kHotStandbyFeedback) {
@@ -342,13 +361,16 @@ class WalSender final : private decoding::MessageSink {
     if (confirmed_lsn_ <= slot_.confirmed_lsn) {
       return;
     }
-    while (restart_points_.size() > 1 && restart_points_[1] <= confirmed_lsn_) {
+    while (restart_points_.size() > 1 && restart_points_[1].lsn <= confirmed_lsn_) {
       restart_points_.pop_front();
     }
-    const bool is_known_boundary =
-        confirmed_lsn_ == reported_lsn_ || confirmed_lsn_ == decoded_lsn_;
-    reader_.get_acquisition().advance(is_known_boundary ? confirmed_lsn_ : restart_points_.front(),
-                                      confirmed_lsn_);
+    Lsn restart_lsn = restart_points_.front().restart_lsn;
+    for (const slot::LogPosition position : {reported_position_, reader_.get_position()}) {
+      if (position.lsn <= confirmed_lsn_) {
+        restart_lsn = std::max(restart_lsn, position.restart_lsn);
+      }
+    }
+    reader_.get_acquisition().advance(restart_lsn, confirmed_lsn_);
   }
 
   Session& session_;
@@ -356,6 +378,7 @@ class WalSender final : private decoding::MessageSink {
   StreamStatus& status_;
   const runtime::Watermark& applied_watermark_;
   const Duration timeout_;  // Zero disables it.
+  MemoryReservation output_reservation_;
   SlotReader reader_;
   const slot::Slot& slot_;
   const std::shared_ptr<OutputCache> output_cache_;
@@ -363,10 +386,10 @@ class WalSender final : private decoding::MessageSink {
 
   // Record boundaries, ascending; the first is at or before confirmed_lsn_. A client can confirm
   // any LSN, but reading must restart at a boundary.
-  std::deque<Lsn> restart_points_;
+  std::deque<slot::LogPosition> restart_points_;
   Lsn confirmed_lsn_;
-  Lsn decoded_lsn_ = kInvalidLsn;  // Unlike reader_.get_lsn(), excludes a partly sent transaction.
-  Lsn reported_lsn_ = kInvalidLsn;
+  Lsn last_message_position_ = kInvalidLsn;  // reader_.get_lsn() when the last message was written.
+  slot::LogPosition reported_position_;
   bool is_keepalive_requested_ = false;
   bool has_received_copy_done_ = false;
   bool has_unreported_transaction_ = false;
