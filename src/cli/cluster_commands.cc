@@ -229,14 +229,12 @@ void switch_primary(const Path& data_directory, std::string_view node_name) {
   }
 
   const TimePoint deadline = make_deadline(server::kHttpPromotionTimeout + 5s);
-  runtime::run_concurrently(1, [&](runtime::EventLoop& loop, size_t) {
-    const server::HttpResponse response = server::send_http_request(
-        loop, node.configuration.http_address,
-        {"POST", "/promote", server::sign_promotion(node.configuration, status["term"])}, deadline);
-    if (response.status_code != 200) {
-      throw make_error(response.body);
-    }
-  });
+  const server::HttpResponse response = send_node_request(
+      node, {"POST", "/promote", server::sign_promotion(node.configuration, status["term"])},
+      deadline);
+  if (response.status_code != 200) {
+    throw make_error(response.body);
+  }
   while (fetch_node_status(node)["role"] != "primary") {
     if (get_monotonic_time() > deadline) {
       throw make_error("it was elected but does not accept writes");

@@ -9,6 +9,7 @@
 
 #include "common/bytes.h"
 #include "common/crypto.h"
+#include "runtime/certificate.h"
 #include "runtime/socket.h"
 
 namespace walshift::cli {
@@ -37,6 +38,26 @@ std::string choose_host(const ClusterOptions& options, int cluster_index, int no
 
 std::string generate_secret() { return absl::BytesToHexString(generate_random_bytes(24)); }
 
+// Clients get the members' certificate too, unless the settings name another.
+void configure_tls(const Path& directory, server::Configuration& configuration) {
+  std::vector<std::string> hosts;
+  for (const server::MemberConfiguration& member : configuration.members) {
+    hosts.push_back(runtime::parse_address(member.peer_address).host);
+  }
+  const Path& path = configuration.certificate_directory = "certificates";
+  runtime::generate_certificate_directory(
+      directory / path,
+      fmt::format("Walshift {} {}", configuration.cluster_name, configuration.system_identifier),
+      hosts);
+  configuration.settings.emplace("ssl_cert_file", runtime::get_certificate_path(path));
+  configuration.settings.emplace("ssl_key_file", runtime::get_private_key_path(path));
+  configuration.settings.emplace("require_ssl", "on");
+}
+
+std::string escape_dsn_value(const std::string& value) {
+  return absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"'", "\\'"}, {" ", "\\ "}});
+}
+
 void write_cluster_files(const Path& directory, const std::string& name, int cluster_index,
                          const ClusterOptions& options) {
   const auto format_address = [&](PortKind kind, int index) {
@@ -61,6 +82,9 @@ void write_cluster_files(const Path& directory, const std::string& name, int clu
   for (int index = 0; index < options.node_count; ++index) {
     configuration.members.push_back({static_cast<NodeId>(index + 1), format_node_name(index),
                                      format_address(PortKind::kPeer, index)});
+  }
+  if (!options.hosts.empty()) {
+    configure_tls(directory, configuration);
   }
   if (options.node_count >= kMinCascadingNodeCount) {
     configuration.members.back().upstream = format_node_name(options.node_count - 2);
@@ -87,10 +111,21 @@ std::string NodeLayout::get_host() const {
 
 std::string NodeLayout::format_dsn() const {
   const runtime::Address address = runtime::parse_address(configuration.listen_address);
-  const Path passfile = configuration_path.parent_path() / "pgpass";
-  return fmt::format(
-      "host={} port={} user=postgres dbname=postgres passfile={}", address.host, address.port,
-      absl::StrReplaceAll(passfile.native(), {{"\\", "\\\\"}, {"'", "\\'"}, {" ", "\\ "}}));
+  std::string dsn =
+      fmt::format("host={} port={} user=postgres dbname=postgres passfile={}", address.host,
+                  address.port, escape_dsn_value(configuration_path.parent_path() / "pgpass"));
+  const Path& directory = configuration.certificate_directory;
+  const auto certificate = configuration.settings.find("ssl_cert_file");
+  if (directory.empty() || certificate == configuration.settings.end() ||
+      certificate->second.empty()) {
+    return dsn;
+  }
+  // The authority of a certificate that the operator has supplied is unknown.
+  if (fs::weakly_canonical(certificate->second) != runtime::get_certificate_path(directory)) {
+    return dsn + " sslmode=require";
+  }
+  return dsn + " sslmode=verify-ca sslrootcert=" +
+         escape_dsn_value(runtime::get_authority_path(directory));
 }
 
 void create_missing_clusters(const Path& data_directory, const ClusterOptions& options) {
@@ -192,13 +227,30 @@ bool update_settings(const NodeLayout& node, const std::map<std::string, std::st
   if (configuration == node.configuration) {
     return false;
   }
+  save_node({node.configuration_path, std::move(configuration)});
+  return true;
+}
+
+void save_node(NodeLayout node) {
   // Relative paths let the operator move or copy the cluster's directory.
+  const Path directory = node.configuration_path.parent_path();
+  const auto make_relative = [&](const Path& path) {
+    for (const Path& base : {directory, fs::canonical(directory)}) {
+      if (path.native().starts_with((base / "").native())) {
+        return path.lexically_relative(base);
+      }
+    }
+    return path;
+  };
+  server::Configuration& configuration = node.configuration;
   for (Path* path : {&configuration.data_directory, &configuration.password_file,
-                     &configuration.peer_secret_file}) {
-    *path = path->lexically_proximate(node.configuration_path.parent_path());
+                     &configuration.peer_secret_file, &configuration.certificate_directory}) {
+    *path = make_relative(*path);
+  }
+  for (auto& [name, value] : configuration.settings) {
+    value = make_relative(value);
   }
   write_file_atomically(node.configuration_path, server::format_configuration(configuration));
-  return true;
 }
 
 }  // namespace walshift::cli

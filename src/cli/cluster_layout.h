@@ -57,6 +57,9 @@ std::vector<NodeLayout> select_host_nodes(std::vector<NodeLayout> nodes, std::st
 std::vector<NodeLayout> select_cluster_members(std::vector<NodeLayout> nodes,
                                                const std::vector<NodeLayout>& selected_nodes);
 
+// Creates or replaces the node's configuration file.
+void save_node(NodeLayout node);
+
 // Writes `settings` into the node's file. Returns false if it had them already.
 bool update_settings(const NodeLayout& node, const std::map<std::string, std::string>& settings);
 

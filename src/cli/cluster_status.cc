@@ -1,7 +1,7 @@
 #include "cli/cluster_status.h"
 
 #include "cli/node_process.h"
-#include "server/http.h"
+#include "runtime/certificate.h"
 
 namespace walshift::cli {
 namespace {
@@ -31,14 +31,41 @@ std::string format_cell(const Json& node, const char* key) {
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
+std::unique_ptr<runtime::TlsContext> make_tls_context(const NodeLayout& node) {
+  if (node.configuration.certificate_directory.empty()) {
+    return nullptr;
+  }
+  auto context = std::make_unique<runtime::TlsContext>();
+  context->load_authorities(runtime::get_authority_path(node.configuration.certificate_directory));
+  return context;
+}
+
 }  // namespace
 
+server::HttpResponse send_node_request(const NodeLayout& node, const server::HttpRequest& request,
+                                       TimePoint deadline) {
+  server::HttpResponse response;
+  runtime::run_concurrently(1, [&](runtime::EventLoop& loop, size_t) {
+    response = server::send_http_request(loop, node.configuration.http_address,
+                                         make_tls_context(node).get(), request, deadline);
+  });
+  return response;
+}
+
 Json fetch_status(const std::vector<NodeLayout>& nodes) {
+  std::map<std::string, std::unique_ptr<runtime::TlsContext>> tls_contexts;
+  for (const NodeLayout& node : nodes) {
+    if (auto& context = tls_contexts[node.configuration.cluster_name]; context == nullptr) {
+      context = make_tls_context(node);
+    }
+  }
   std::vector<std::string> bodies(nodes.size());
   const TimePoint deadline = make_deadline(kStatusTimeout);
   runtime::run_concurrently(nodes.size(), [&](runtime::EventLoop& loop, size_t index) {
+    const server::Configuration& configuration = nodes[index].configuration;
     try {
-      bodies[index] = server::send_http_request(loop, nodes[index].configuration.http_address,
+      bodies[index] = server::send_http_request(loop, configuration.http_address,
+                                                tls_contexts.at(configuration.cluster_name).get(),
                                                 {"GET", "/status"}, deadline)
                           .body;
     } catch (const Error&) {

@@ -4,12 +4,11 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
-#include <arpa/inet.h>
 #include <re2/re2.h>
 
 #include <map>
 
-#include "common/error.h"
+#include "runtime/socket.h"
 
 namespace walshift::cli {
 namespace {
@@ -22,19 +21,13 @@ void strip_delimiters(std::string& text, char opening, char closing) {
   }
 }
 
-bool is_ip_address(const std::string& text) {
-  in6_addr address{};
-  return inet_pton(AF_INET, text.c_str(), &address) == 1 ||
-         inet_pton(AF_INET6, text.c_str(), &address) == 1;
-}
-
 // Returns an empty string if `host` is valid.
 std::string_view find_host_defect(const std::string& host) {
   static const RE2 kNamePattern(R"((\w[\w-]{0,62}\.)*\w[\w-]{0,62}\.?)");
   if (host == "0.0.0.0" || host == "::") {
     return "other hosts cannot connect to a wildcard address";
   }
-  if (is_ip_address(host)) {
+  if (runtime::is_ip_address(host)) {
     return "";
   }
   if (host.find_first_of(" \t,;") != std::string::npos) {

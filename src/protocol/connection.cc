@@ -106,14 +106,14 @@ void Connection::decrypt_input() {
   }
 }
 
-void Connection::start_tls(const TlsContext& context, TimePoint deadline) {
+void Connection::start_tls(const runtime::TlsContext& context, TimePoint deadline) {
   flush(deadline);
   // These bytes could have been injected, and would be read as if they had been encrypted.
   if (input_start_ != input_end_) {
     throw Error(sql_state::kProtocolViolation, "received unencrypted data after SSL request")
         .mark_fatal();
   }
-  tls_ = context.create_session();
+  tls_ = context.create_session(runtime::TlsRole::kServer);
   while (!tls_->continue_handshake()) {
     prepare_output();
     flush(deadline);

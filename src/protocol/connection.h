@@ -7,8 +7,8 @@
 
 #include "common/clock.h"
 #include "protocol/message.h"
-#include "protocol/tls.h"
 #include "runtime/socket.h"
+#include "runtime/tls.h"
 
 namespace walshift::protocol {
 
@@ -36,7 +36,7 @@ class Connection {
   std::optional<std::string_view> read_startup_packet(TimePoint deadline);
 
   // Sends the output buffer unencrypted, then runs the server's side of the TLS handshake.
-  void start_tls(const TlsContext& context, TimePoint deadline);
+  void start_tls(const runtime::TlsContext& context, TimePoint deadline);
   bool is_encrypted() const { return tls_ != nullptr; }
 
   void set_max_message_size(size_t size) { max_message_size_ = size; }
@@ -85,7 +85,7 @@ class Connection {
   size_t input_end_ = 0;
   std::string output_;
   size_t sent_size_ = 0;
-  std::unique_ptr<TlsSession> tls_;
+  std::unique_ptr<runtime::TlsSession> tls_;
   std::string encrypted_output_;
 };
 

@@ -70,7 +70,7 @@ std::string_view read_sasl_response(Connection& connection, TimePoint deadline) 
 }  // namespace
 
 std::variant<StartupRequest, CancelRequest> read_first_request(Connection& connection,
-                                                               const TlsContext* tls,
+                                                               const runtime::TlsContext* tls,
                                                                TimePoint deadline) {
   constexpr int kMaxEncryptionRequestCount = 2;  // GSS, then SSL.
   for (int request_count = 0;; ++request_count) {

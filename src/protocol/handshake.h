@@ -22,7 +22,7 @@ struct CancelRequest {
 // Starts TLS on request unless `tls` is null, declines GSS encryption, and negotiates a later minor
 // protocol version down to 3.0.
 std::variant<StartupRequest, CancelRequest> read_first_request(Connection& connection,
-                                                               const TlsContext* tls,
+                                                               const runtime::TlsContext* tls,
                                                                TimePoint deadline);
 
 // Returns whether the client knows the password. On success, AuthenticationOk is in the output

@@ -49,6 +49,7 @@ Channel Channel::connect(runtime::EventLoop& loop, const Options& options, Incar
   Channel channel(runtime::Socket::connect(loop, address, make_deadline(options.election_timeout)));
   channel.peer_id_ = peer_id;
   channel.purpose_ = purpose;
+  channel.secure_stream(options, runtime::TlsRole::kClient);
   std::string transcript = channel.write_hello(options, incarnation);
   transcript += channel.read_hello(options);
   channel.write_frame(compute_proof(options, "client", transcript), {}, options.election_timeout);
@@ -58,11 +59,23 @@ Channel Channel::connect(runtime::EventLoop& loop, const Options& options, Incar
 
 Channel Channel::accept(runtime::Socket socket, const Options& options, Incarnation incarnation) {
   Channel channel(std::move(socket));
+  channel.secure_stream(options, runtime::TlsRole::kMutualServer);
   std::string transcript = channel.read_hello(options);
   transcript += channel.write_hello(options, incarnation);
   channel.verify_proof(options, compute_proof(options, "client", transcript));
   channel.write_frame(compute_proof(options, "server", transcript), {}, options.election_timeout);
   return channel;
+}
+
+void Channel::secure_stream(const Options& options, runtime::TlsRole role) {
+  const std::string& host = stream_.get_peer_address().host;
+  if (options.tls != nullptr) {
+    stream_.start_tls(*options.tls, role, make_deadline(options.election_timeout));
+  } else if (!runtime::is_loopback_host(host)) {
+    throw Error(sql_state::kInvalidAuthorizationSpecification,
+                "peer host \"{}\" is not a loopback address, so certificate_directory must be set",
+                host);
+  }
 }
 
 std::string Channel::write_hello(const Options& options, Incarnation incarnation) {
@@ -150,7 +163,7 @@ void Channel::fill_input(size_t size, Duration idle_timeout) {
     if (size - input_end_ > kMaxReadSize) {
       runtime::Task::get_current().yield();
     }
-    const size_t byte_count = socket_.read_some(
+    const size_t byte_count = stream_.read_some(
         {&input_[input_end_], std::min(input_capacity_ - input_end_, kMaxReadSize)}, deadline);
     if (byte_count == 0) {
       throw Error(sql_state::kConnectionFailure, "peer closed the connection");
@@ -177,7 +190,7 @@ void Channel::write_bytes(std::string_view bytes, Duration idle_timeout) {
     if (offset > 0) {
       runtime::Task::get_current().yield();
     }
-    socket_.write_all(bytes.substr(offset, kWriteChunkSize), make_deadline(idle_timeout));
+    stream_.write_all(bytes.substr(offset, kWriteChunkSize), make_deadline(idle_timeout));
   }
 }
 

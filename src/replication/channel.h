@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "replication/replicator.h"
-#include "runtime/socket.h"
+#include "runtime/stream.h"
 
 namespace walshift::replication {
 
@@ -17,7 +17,8 @@ enum class ChannelPurpose : uint8_t { kControl, kWalStream, kSeed };
 void append_frame(std::string& output, std::string_view payload);
 
 // A connection between two members that have proved to each other that they know the peer secret.
-// It carries frames: a 4-byte size and a payload. Socket's threading rules and errors apply.
+// Unless both are on loopback, it runs over mutually authenticated TLS. It carries frames: a 4-byte
+// size and a payload. Stream's threading rules and errors apply.
 class Channel {
  public:
   // Both run the handshake. They throw 28000 if the peer is not the expected member of this
@@ -36,14 +37,16 @@ class Channel {
   // Sends bytes that are already framed. Throws if the peer stops reading for `idle_timeout`.
   void write_bytes(std::string_view bytes, Duration idle_timeout);
 
-  void shut_down() { socket_.shut_down(); }
+  void shut_down() { stream_.shut_down(); }
 
   NodeId get_peer_id() const { return peer_id_; }
   Incarnation get_peer_incarnation() const { return peer_incarnation_; }
   ChannelPurpose get_purpose() const { return purpose_; }
 
  private:
-  explicit Channel(runtime::Socket socket) : socket_(std::move(socket)) {}
+  explicit Channel(runtime::Socket socket) : stream_(std::move(socket)) {}
+
+  void secure_stream(const Options& options, runtime::TlsRole role);
 
   // Both return the hello message, which the proofs cover.
   std::string write_hello(const Options& options, Incarnation incarnation);
@@ -51,7 +54,7 @@ class Channel {
   void verify_proof(const Options& options, std::string_view expected_proof);
   void fill_input(size_t size, Duration idle_timeout);
 
-  runtime::Socket socket_;
+  runtime::Stream stream_;
   NodeId peer_id_ = kNoNode;
   Incarnation peer_incarnation_ = 0;
   ChannelPurpose purpose_ = ChannelPurpose::kControl;

@@ -11,8 +11,9 @@
 #include "common/identifiers.h"
 
 namespace walshift::runtime {
+class TlsContext;
 class Watermark;
-}
+}  // namespace walshift::runtime
 namespace walshift::wal {
 class Wal;
 }
@@ -31,7 +32,8 @@ struct Options {
   std::vector<Member> members;  // Includes this node. The first is the preferred first primary.
   uint64_t system_identifier = 0;
   std::string peer_secret;
-  Path directory;                   // Holds the file "vote". Must exist.
+  std::shared_ptr<const runtime::TlsContext> tls;  // If null, all members must be on loopback.
+  Path directory;                                  // Holds the file "vote". Must exist.
   Lsn committed_lsn = kInvalidLsn;  // Known to be committed, such as the row store's applied LSN.
   Duration heartbeat_interval = 100ms;
   Duration election_timeout = 1200ms;

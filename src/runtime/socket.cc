@@ -103,6 +103,12 @@ std::string format_address(const Address& address) {
              : fmt::format("[{}]:{}", address.host, address.port);
 }
 
+bool is_ip_address(const std::string& host) {
+  error_code error;
+  asio::ip::make_address(host, error);
+  return !error && host.find('%') == std::string::npos;
+}
+
 bool is_loopback_host(const std::string& host) {
   error_code ignored;
   return host == "localhost" || asio::ip::make_address(host, ignored).is_loopback();

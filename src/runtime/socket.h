@@ -20,6 +20,8 @@ struct Address {
 Address parse_address(std::string_view text);
 std::string format_address(const Address& address);
 
+bool is_ip_address(const std::string& host);
+
 // Returns whether `host` is "localhost" or a loopback IP address. Resolves no names.
 bool is_loopback_host(const std::string& host);
 

@@ -104,6 +104,14 @@ void validate_members(const Configuration& configuration) {
       throw Error(kConfigFileError, "member \"{}\" repeats an id, a name or a peer_address",
                   member.name);
     }
+    if (configuration.certificate_directory.empty() &&
+        !runtime::is_loopback_host(runtime::parse_address(member.peer_address).host)) {
+      throw Error(
+          kConfigFileError,
+          "\"certificate_directory\" is required, because member \"{}\" is not on loopback; "
+          "walshift cluster init generates one",
+          member.name);
+    }
     size_t depth = 0;
     for (const MemberConfiguration* current = &member; !current->upstream.empty();
          current = &get_member(configuration, current->upstream)) {
@@ -130,9 +138,9 @@ SettingTexts parse_settings(const toml::table& table) {
 }
 
 Configuration parse_configuration(const toml::table& table, const Path& base_directory) {
-  check_known_keys(
-      table, {"cluster_name", "node_name", "system_identifier", "data_directory", "listen_address",
-              "http_address", "password_file", "peer_secret_file", "members", "settings"});
+  check_known_keys(table, {"cluster_name", "node_name", "system_identifier", "data_directory",
+                           "listen_address", "http_address", "password_file", "peer_secret_file",
+                           "certificate_directory", "members", "settings"});
   const auto get_path = [&](std::string_view key) {
     return std::filesystem::weakly_canonical(base_directory / get_text(table, key));
   };
@@ -144,7 +152,9 @@ Configuration parse_configuration(const toml::table& table, const Path& base_dir
       .listen_address = get_address(table, "listen_address"),
       .http_address = get_address(table, "http_address"),
       .password_file = get_path("password_file"),
-      .peer_secret_file = get_path("peer_secret_file")};
+      .peer_secret_file = get_path("peer_secret_file"),
+      .certificate_directory =
+          table.contains("certificate_directory") ? get_path("certificate_directory") : Path()};
   if (const toml::array* members = table["members"].as_array()) {
     for (const toml::node& member : *members) {
       configuration.members.push_back(parse_member(get_table("members", member)));
@@ -211,20 +221,21 @@ std::string format_configuration(const Configuration& configuration) {
     }
     members.push_back(std::move(entry));
   }
-  std::ostringstream output;
-  output << toml::table{{"cluster_name", configuration.cluster_name},
-                        {"node_name", configuration.node_name},
-                        // TOML integers are signed.
-                        {"system_identifier", std::to_string(configuration.system_identifier)},
-                        {"data_directory", configuration.data_directory.string()},
-                        {"listen_address", configuration.listen_address},
-                        {"http_address", configuration.http_address},
-                        {"password_file", configuration.password_file.string()},
-                        {"peer_secret_file", configuration.peer_secret_file.string()},
-                        {"members", std::move(members)},
-                        {"settings", make_setting_table(configuration.settings)}}
-         << '\n';
-  return output.str();
+  toml::table table{{"cluster_name", configuration.cluster_name},
+                    {"node_name", configuration.node_name},
+                    // TOML integers are signed.
+                    {"system_identifier", std::to_string(configuration.system_identifier)},
+                    {"data_directory", configuration.data_directory.string()},
+                    {"listen_address", configuration.listen_address},
+                    {"http_address", configuration.http_address},
+                    {"password_file", configuration.password_file.string()},
+                    {"peer_secret_file", configuration.peer_secret_file.string()},
+                    {"members", std::move(members)},
+                    {"settings", make_setting_table(configuration.settings)}};
+  if (!configuration.certificate_directory.empty()) {
+    table.insert("certificate_directory", configuration.certificate_directory.string());
+  }
+  return (std::ostringstream() << table << '\n').str();
 }
 
 void validate_setting(std::string_view name, std::string_view value) {

@@ -34,6 +34,7 @@ struct Configuration {
   std::string http_address;    // host:port
   Path password_file;          // Holds the superuser's password, on one line.
   Path peer_secret_file;       // Holds the secret that members authenticate with, on one line.
+  Path certificate_directory;  // See runtime/certificate.h. Empty for a cluster on loopback.
   std::vector<MemberConfiguration> members;
   SettingTexts settings;
 

@@ -12,14 +12,14 @@ namespace http = boost::beast::http;
 constexpr Duration kTransferTimeout = 5s;
 
 template <bool kIsRequest>
-http::message<kIsRequest, http::string_body> read_message(runtime::Socket& socket,
+http::message<kIsRequest, http::string_body> read_message(runtime::Stream& stream,
                                                           TimePoint deadline) {
   http::parser<kIsRequest, http::string_body> parser;
   parser.eager(true);
   std::string input;
   std::array<char, 4096> buffer;
   while (!parser.is_done()) {
-    const size_t size = socket.read_some(buffer, deadline);
+    const size_t size = stream.read_some(buffer, deadline);
     boost::system::error_code error = http::error::end_of_stream;
     if (size > 0) {
       input.append(buffer.data(), size);
@@ -34,33 +34,45 @@ http::message<kIsRequest, http::string_body> read_message(runtime::Socket& socke
 }
 
 template <bool kIsRequest>
-void write_message(runtime::Socket& socket, http::message<kIsRequest, http::string_body>& message,
+void write_message(runtime::Stream& stream, http::message<kIsRequest, http::string_body>& message,
                    TimePoint deadline) {
   message.keep_alive(false);
   message.prepare_payload();
   std::ostringstream output;
   output << message;
-  socket.write_all(output.view(), deadline);
+  stream.write_all(output.view(), deadline);
 }
 
 }  // namespace
 
-void serve_http_request(runtime::Socket& socket,
+void serve_http_request(runtime::Socket socket, const runtime::TlsContext* tls,
                         const std::function<HttpResponse(const HttpRequest&)>& handle_request) {
-  const auto request = read_message<true>(socket, make_deadline(kTransferTimeout));
-  const HttpResponse response = handle_request(
-      {request.method_string(), request.target(), request[http::field::authorization]});
+  runtime::Stream stream(std::move(socket));
+  const TimePoint deadline = make_deadline(kTransferTimeout);
+  bool is_refused = tls != nullptr && !runtime::is_loopback_host(stream.get_peer_address().host);
+  if (tls != nullptr && stream.is_tls_requested(deadline)) {
+    stream.start_tls(*tls, runtime::TlsRole::kServer, deadline);
+    is_refused = false;
+  }
+  const auto request = read_message<true>(stream, deadline);
+  const HttpResponse response =
+      is_refused ? HttpResponse{403, "requests from other hosts must use HTTPS\n"}
+                 : handle_request({request.method_string(), request.target(),
+                                   request[http::field::authorization]});
   http::response<http::string_body> message;
   message.result(response.status_code);
   message.set(http::field::content_type, response.content_type);
   message.body() = response.body;
-  write_message(socket, message, make_deadline(kTransferTimeout));
+  write_message(stream, message, make_deadline(kTransferTimeout));
 }
 
 HttpResponse send_http_request(runtime::EventLoop& loop, const std::string& address,
-                               const HttpRequest& request, TimePoint deadline) {
-  runtime::Socket socket =
-      runtime::Socket::connect(loop, runtime::parse_address(address), deadline);
+                               const runtime::TlsContext* tls, const HttpRequest& request,
+                               TimePoint deadline) {
+  runtime::Stream stream(runtime::Socket::connect(loop, runtime::parse_address(address), deadline));
+  if (tls != nullptr) {
+    stream.start_tls(*tls, runtime::TlsRole::kClient, deadline);
+  }
   http::request<http::string_body> message;
   message.method_string(request.method);
   message.target(request.target);
@@ -68,8 +80,8 @@ HttpResponse send_http_request(runtime::EventLoop& loop, const std::string& addr
   if (!request.authorization.empty()) {
     message.set(http::field::authorization, request.authorization);
   }
-  write_message(socket, message, deadline);
-  const auto response = read_message<false>(socket, deadline);
+  write_message(stream, message, deadline);
+  const auto response = read_message<false>(stream, deadline);
   return {response.result_int(), response.body(), response[http::field::content_type]};
 }
 

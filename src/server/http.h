@@ -3,7 +3,7 @@
 #include <functional>
 #include <string>
 
-#include "runtime/socket.h"
+#include "runtime/stream.h"
 
 // HTTP/1.1 with one exchange per connection. Failures throw a fatal Error.
 namespace walshift::server {
@@ -20,11 +20,13 @@ struct HttpResponse {
   std::string content_type = "text/plain; charset=utf-8";
 };
 
-void serve_http_request(runtime::Socket& socket,
+// With `tls`, a request without TLS gets status 403 unless it comes from a loopback address.
+void serve_http_request(runtime::Socket socket, const runtime::TlsContext* tls,
                         const std::function<HttpResponse(const HttpRequest&)>& handle_request);
 
-// Call it from a coroutine of `loop`.
+// Call it from a coroutine of `loop`. `tls` may be null.
 HttpResponse send_http_request(runtime::EventLoop& loop, const std::string& address,
-                               const HttpRequest& request, TimePoint deadline);
+                               const runtime::TlsContext* tls, const HttpRequest& request,
+                               TimePoint deadline);
 
 }  // namespace walshift::server

@@ -32,7 +32,8 @@ HttpServer::HttpServer(Configuration configuration, node::Node& node)
       ++connection_count_;
       loop_.spawn([this, socket] {
         const absl::Cleanup release_connection = [this] { --connection_count_; };
-        serve_http_request(*socket, std::bind_front(&HttpServer::handle_request, this));
+        serve_http_request(std::move(*socket), tls_.get(),
+                           std::bind_front(&HttpServer::handle_request, this));
       });
     }
   });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "runtime/certificate.h"
 #include "runtime/socket.h"
 #include "server/configuration.h"
 #include "server/http.h"
@@ -30,6 +31,8 @@ class HttpServer {
 
   const Configuration configuration_;
   node::Node& node_;
+  const std::shared_ptr<const runtime::TlsContext> tls_ =
+      runtime::load_certificate_directory(configuration_.certificate_directory);
   runtime::EventLoop loop_{"http"};
   runtime::Listener listener_;
   size_t connection_count_ = 0;

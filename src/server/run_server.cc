@@ -10,6 +10,7 @@
 #include "common/log.h"
 #include "common/memory_budget.h"
 #include "node/node.h"
+#include "runtime/certificate.h"
 #include "server/administration.h"
 #include "server/client_listener.h"
 #include "server/http_server.h"
@@ -65,6 +66,8 @@ node::NodeOptions make_node_options(const Configuration& configuration, const Se
   options.replication.node_id = get_member(configuration, configuration.node_name).id;
   options.replication.system_identifier = configuration.system_identifier;
   options.replication.peer_secret = read_secret_file(configuration.peer_secret_file);
+  options.replication.tls =
+      runtime::load_certificate_directory(configuration.certificate_directory);
   for (const MemberConfiguration& member : configuration.members) {
     const NodeId upstream =
         member.upstream.empty() ? kNoNode : get_member(configuration, member.upstream).id;

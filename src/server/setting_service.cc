@@ -8,7 +8,7 @@
 namespace walshift::server {
 namespace {
 
-std::optional<protocol::TlsContext> load_tls_context(const Settings& settings) {
+std::optional<runtime::TlsContext> load_tls_context(const Settings& settings) {
   const std::string& certificate_path = settings.get_text(Setting::kSslCertFile);
   const std::string& key_path = settings.get_text(Setting::kSslKeyFile);
   if (certificate_path.empty() && key_path.empty() &&
@@ -18,7 +18,7 @@ std::optional<protocol::TlsContext> load_tls_context(const Settings& settings) {
   if (certificate_path.empty() || key_path.empty()) {
     throw Error(sql_state::kConfigFileError, "TLS needs both ssl_cert_file and ssl_key_file");
   }
-  return protocol::TlsContext(certificate_path, key_path);
+  return runtime::TlsContext(certificate_path, key_path);
 }
 
 // Gives the settings that only a restart changes their `current` values, and logs each difference.
@@ -44,7 +44,7 @@ void reconcile_snapshot(const Settings& current, SettingSnapshot& next) {
 auto get_startup_keys(const Configuration& configuration) {
   return std::tie(configuration.node_name, configuration.system_identifier,
                   configuration.listen_address, configuration.http_address,
-                  configuration.peer_secret_file);
+                  configuration.peer_secret_file, configuration.certificate_directory);
 }
 
 }  // namespace
@@ -94,7 +94,8 @@ void SettingService::reload_files(const std::function<void(const Settings&)>& ap
   reconcile_snapshot(get_snapshot()->values, *snapshot);
   if (get_startup_keys(configuration) != get_startup_keys(configuration_)) {
     log_warning(
-        "node_name, system_identifier, listen_address, http_address and peer_secret_file cannot be "
+        "node_name, system_identifier, listen_address, http_address, peer_secret_file and "
+        "certificate_directory cannot be "
         "changed without restarting the node");
   }
   apply(snapshot->values);

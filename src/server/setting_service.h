@@ -8,7 +8,7 @@
 #include <set>
 
 #include "common/scram_verifier.h"
-#include "protocol/tls.h"
+#include "runtime/tls.h"
 #include "server/configuration.h"
 #include "server/settings.h"
 
@@ -17,9 +17,9 @@ namespace walshift::server {
 // The result of one successful read of the node's files.
 struct SettingSnapshot {
   Settings values;
-  std::map<Setting, Path> source_files;     // Omits the settings that have their built-in default.
-  std::set<Setting> pending_restart;        // The files have another value than `values`.
-  std::optional<protocol::TlsContext> tls;  // nullopt without a certificate.
+  std::map<Setting, Path> source_files;    // Omits the settings that have their built-in default.
+  std::set<Setting> pending_restart;       // The files have another value than `values`.
+  std::optional<runtime::TlsContext> tls;  // nullopt without a certificate.
   ScramVerifier superuser_verifier;
 };
 

@@ -6,15 +6,16 @@ import http.client
 import json
 import mmap
 import re
-import shutil
+import ssl
 import subprocess
 
 from bench.checker import Violation
-from bench.cluster import Cluster
+from bench.cluster import Cluster, Node as LocalNode
 from bench.server import Server, parse_lsn
 from bench.system import run_command, wait_until
 from tests.fault.network import create_namespace
 
+ADDRESSES = [f"192.0.2.{number}" for number in range(1, 5)]
 MIB = 1 << 20
 # The open segment, and the one before it in which the redo LSN may lie.
 MAX_IDLE_WAL_SIZE = 34 * MIB
@@ -28,12 +29,12 @@ class ProcessFaults(ctypes.Structure):
 
 
 class Node(Server):
-    """Moves the stopped `local_node` of a bench.cluster.Cluster to its own address and disk."""
+    """Runs the `local_node` of a bench.cluster.Cluster in its own namespace and on its own disk."""
 
     def __init__(self, index, local_node):
         self.index = index
-        self.address = f"192.0.2.{index + 1}"
-        super().__init__(local_node.name, local_node.dsn.replace("127.0.0.1", self.address))
+        self.address = ADDRESSES[index]
+        super().__init__(local_node.name, local_node.dsn)
         self.disk = local_node.directory.with_suffix(".disk")
         self.directory = self.disk / "data"
         self.process = None
@@ -45,10 +46,9 @@ class Node(Server):
         self._fault_path.write_bytes(bytes(ProcessFaults()))
         with self._fault_path.open("r+b") as file:
             self.faults = ProcessFaults.from_buffer(mmap.mmap(file.fileno(), 0))
-        base_port = local_node.cluster.base_port
-        text = re.sub(r"127\.0\.0\.1:(\d+)",
-                      lambda match: f"192.0.2.{(int(match[1]) - base_port) % 6 + 1}:{match[1]}",
-                      self._configuration_path.read_text())
+        self._tls_context = ssl.create_default_context(
+            cafile=self.disk.with_name("certificates") / "ca.crt")
+        text = self._configuration_path.read_text()
         self._configuration_path.write_text(
             re.sub(r"(?m)^data_directory = .*", f"data_directory = '{self.directory}'", text))
 
@@ -76,9 +76,10 @@ class Node(Server):
             self.start()
 
     def get_status(self):
-        port = int(self._local_node.http_address.rpartition(":")[2])
+        client = http.client.HTTPSConnection(self._local_node.http_address, timeout=2,
+                                             context=self._tls_context)
         try:
-            with contextlib.closing(http.client.HTTPConnection(self.address, port, 2)) as client:
+            with contextlib.closing(client):
                 client.request("GET", "/status")
                 return json.load(client.getresponse())
         except (OSError, http.client.HTTPException):
@@ -140,16 +141,20 @@ def mount_file_system(directory, size):
 def start_nodes(binary, directory, settings=None, disk_size=None):
     """Yields four running nodes. Without `disk_size`, they share the file system of `directory`."""
     binary.with_name("libfault_preload.so").stat()  # The loader would only warn of its absence.
-    with Cluster(binary, directory, base_port=5440, settings=settings) as cluster:
-        pass
-    nodes = [Node(index, local_node) for index, local_node in enumerate(cluster.nodes)]
+    cluster = Cluster(binary, directory, base_port=5440)
+    (directory / "hosts").write_text("\n".join(ADDRESSES))
+    # Clients use no TLS, because their handshakes would take processor time from the nodes.
+    settings = {"ssl_cert_file": "", "ssl_key_file": "", "require_ssl": "off", **(settings or {})}
+    cluster.run_command("init", "--hosts", directory / "hosts",
+                        *(f"--set={name}={value}" for name, value in settings.items()))
+    nodes = [Node(index, LocalNode(cluster, status))
+             for index, status in enumerate(cluster.get_status().values())]
     with contextlib.ExitStack() as stack:
-        for node, local_node in zip(nodes, cluster.nodes):
+        for node in nodes:
             stack.enter_context(create_namespace(node.name, node.address))
             node.disk.mkdir()
             if disk_size:
                 stack.enter_context(mount_file_system(node.disk, disk_size))
-            shutil.move(local_node.directory, node.directory)
         stack.callback(kill_nodes, nodes)
         for node in nodes:
             node.start()

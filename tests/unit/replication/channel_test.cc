@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "runtime/certificate.h"
 #include "tests/unit/common/test_support.h"
 
 namespace walshift::replication {
@@ -58,6 +59,53 @@ class ChannelTest : public testing::Test {
 
 TEST_F(ChannelTest, AcceptsAMember) {
   EXPECT_EQ(connect_as_member(), sql_state::kSuccessfulCompletion);
+}
+
+class TlsChannelTest : public ChannelTest {
+ protected:
+  TlsChannelTest() {
+    for (const char* name : {"own", "other"}) {
+      runtime::generate_certificate_directory(root / name, name, {"127.0.0.1"});
+    }
+    server_options.tls = runtime::load_certificate_directory(root / "own");
+  }
+
+  // Returns a context with the certificate `name` that trusts the certificate `authority_name`.
+  std::shared_ptr<const runtime::TlsContext> load_context(const char* name,
+                                                          const char* authority_name) {
+    write_file_atomically(runtime::get_authority_path(root / name),
+                          read_file(runtime::get_certificate_path(root / authority_name)));
+    return runtime::load_certificate_directory(root / name);
+  }
+
+  const TemporaryDirectory directory;
+  const Path root = directory.get_path();
+};
+
+TEST_F(TlsChannelTest, AcceptsAMember) {
+  client_options.tls = server_options.tls;
+  EXPECT_EQ(connect_as_member(), sql_state::kSuccessfulCompletion);
+}
+
+TEST_F(TlsChannelTest, RefusesAPeerWithoutTls) {
+  EXPECT_EQ(connect_as_member(), sql_state::kProtocolViolation);
+}
+
+TEST_F(TlsChannelTest, RefusesAPeerWithoutACertificate) {
+  const auto context = std::make_shared<runtime::TlsContext>();
+  context->load_authorities(runtime::get_authority_path(root / "own"));
+  client_options.tls = context;
+  EXPECT_EQ(connect_as_member(), sql_state::kProtocolViolation);
+}
+
+TEST_F(TlsChannelTest, RefusesAnUntrustedCertificate) {
+  client_options.tls = load_context("other", "own");
+  EXPECT_EQ(connect_as_member(), sql_state::kProtocolViolation);
+}
+
+TEST_F(TlsChannelTest, DisconnectsFromAnUntrustedServer) {
+  client_options.tls = load_context("own", "other");
+  EXPECT_EQ(connect_as_member(), sql_state::kConnectionFailure);
 }
 
 TEST_F(ChannelTest, RefusesAnotherSecret) {

@@ -1,4 +1,4 @@
-#include "protocol/tls.h"
+#include "runtime/tls.h"
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
@@ -9,7 +9,7 @@
 #include "common/check.h"
 #include "common/error.h"
 
-namespace walshift::protocol {
+namespace walshift::runtime {
 namespace {
 
 // Empties the thread's error queue, which the other sessions of the event loop share.
@@ -51,10 +51,18 @@ void append_pending_output(SSL& ssl, std::string& ciphertext) {
 
 }  // namespace
 
-TlsSession::TlsSession(SSL_CTX& context) : ssl_(SSL_new(&context), SSL_free) {
+TlsSession::TlsSession(SSL_CTX& context, TlsRole role) : ssl_(SSL_new(&context), SSL_free) {
   WALSHIFT_CHECK(ssl_ != nullptr);
   SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-  SSL_set_accept_state(ssl_.get());
+  if (role != TlsRole::kServer) {
+    SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+    SSL_set_min_proto_version(ssl_.get(), TLS1_3_VERSION);
+  }
+  if (role == TlsRole::kClient) {
+    SSL_set_connect_state(ssl_.get());
+  } else {
+    SSL_set_accept_state(ssl_.get());
+  }
 }
 
 void TlsSession::add_ciphertext(std::string_view ciphertext) {
@@ -113,10 +121,7 @@ void TlsSession::end_output() {
   }
 }
 
-TlsContext::TlsContext(const std::string& certificate_path, const std::string& key_path) {
-  check_key_permissions(key_path);
-  ERR_clear_error();
-  context_.reset(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   SSL_CTX* context = context_.get();
   WALSHIFT_CHECK(context != nullptr);
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
@@ -126,6 +131,13 @@ TlsContext::TlsContext(const std::string& certificate_path, const std::string& k
   SSL_CTX_set_num_tickets(context, 0);
   // The default callback would prompt on the terminal for the passphrase of an encrypted key.
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });
+}
+
+TlsContext::TlsContext(const std::string& certificate_path, const std::string& key_path)
+    : TlsContext() {
+  check_key_permissions(key_path);
+  ERR_clear_error();
+  SSL_CTX* context = context_.get();
   check_file_loaded(SSL_CTX_use_certificate_chain_file(context, certificate_path.c_str()),
                     "certificate", certificate_path);
   check_file_loaded(SSL_CTX_use_PrivateKey_file(context, key_path.c_str(), SSL_FILETYPE_PEM),
@@ -133,8 +145,14 @@ TlsContext::TlsContext(const std::string& certificate_path, const std::string& k
   check_file_loaded(SSL_CTX_check_private_key(context), "private key", key_path);
 }
 
-std::unique_ptr<TlsSession> TlsContext::create_session() const {
-  return std::make_unique<TlsSession>(*context_);
+void TlsContext::load_authorities(const std::string& path) {
+  ERR_clear_error();
+  check_file_loaded(SSL_CTX_load_verify_file(context_.get(), path.c_str()), "certificate authority",
+                    path);
 }
 
-}  // namespace walshift::protocol
+std::unique_ptr<TlsSession> TlsContext::create_session(TlsRole role) const {
+  return std::make_unique<TlsSession>(*context_, role);
+}
+
+}  // namespace walshift::runtime

@@ -7,13 +7,19 @@
 #include <string>
 #include <string_view>
 
-namespace walshift::protocol {
+namespace walshift::runtime {
 
-// The server's end of one TLS connection. It converts bytes and does no I/O. A violation of the
+enum class TlsRole {
+  kClient,        // Requires a certificate from a trusted authority, whatever its host name.
+  kServer,        // Accepts any client.
+  kMutualServer,  // Verifies the client as a client verifies the server.
+};
+
+// One end of a TLS connection. It converts bytes and does no I/O. A violation of the
 // protocol throws a fatal 08P01. Not thread-safe.
 class TlsSession {
  public:
-  explicit TlsSession(SSL_CTX& context);
+  TlsSession(SSL_CTX& context, TlsRole role);
 
   void add_ciphertext(std::string_view ciphertext);
 
@@ -38,17 +44,24 @@ class TlsSession {
   bool has_failed_ = false;
 };
 
-// A certificate chain and its private key. Thread-safe.
+// A certificate chain and its private key, and the trusted authorities. Const methods are
+// thread-safe.
 class TlsContext {
  public:
+  // For a client without a certificate.
+  TlsContext();
+
   // Reads two PEM files. Throws F0000 if one is invalid, the key does not match, or other users
   // have access to the key file.
   TlsContext(const std::string& certificate_path, const std::string& key_path);
 
-  std::unique_ptr<TlsSession> create_session() const;
+  // Trusts the certificates in a PEM file. Throws F0000.
+  void load_authorities(const std::string& path);
+
+  std::unique_ptr<TlsSession> create_session(TlsRole role) const;
 
  private:
   std::shared_ptr<SSL_CTX> context_;
 };
 
-}  // namespace walshift::protocol
+}  // namespace walshift::runtime
