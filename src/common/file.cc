@@ -90,6 +90,13 @@ void File::sync() {
   }
 }
 
+void File::start_writeback(uint64_t offset, uint64_t size) {
+  if (::sync_file_range(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size),
+                        SYNC_FILE_RANGE_WRITE) != 0) {
+    throw_errno("write");
+  }
+}
+
 bool File::try_allocate(uint64_t offset, uint64_t size) {
   return ::fallocate(descriptor_, FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
                      static_cast<off_t>(size)) == 0 ||

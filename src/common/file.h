@@ -32,6 +32,9 @@ class File {
   void truncate(uint64_t size);
   void sync();
 
+  // Starts writing a range to the disk, and does not wait for it.
+  void start_writeback(uint64_t offset, uint64_t size);
+
   // Allocates disk blocks without changing the size. Returns false only if the disk is full; a file
   // system that cannot allocate ahead does nothing.
   bool try_allocate(uint64_t offset, uint64_t size);

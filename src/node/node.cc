@@ -2,6 +2,7 @@
 
 #include "common/corruption.h"
 #include "common/log.h"
+#include "node/disk_space.h"
 #include "storage/verification.h"
 #include "storage/waiting_file.h"
 #include "wal/reader.h"
@@ -27,7 +28,7 @@ Node::Node(NodeOptions options)
       wal_({.directory = get_wal_directory(options_.directory)}),
       store_(transaction::open_store({.directory = get_store_directory(options_.directory)})),
       redo_end_lsn_(std::max(initial_checkpoint_.redo_lsn, store_->get_applied_lsn())),
-      database_(wal_, *store_),
+      database_(wal_, *store_, make_spill_options()),
       replicator_(make_replication_options(), wal_, *this),
       slot_service_({.node_id = options_.replication.node_id,
                      .directory = options_.directory,
@@ -35,6 +36,17 @@ Node::Node(NodeOptions options)
                      .checkpoint_state = initial_checkpoint_.slot_state,
                      .on_writable = [this](Term term) { set_writable_term(term); }},
                     wal_, database_, replicator_) {}
+
+transaction::SpillOptions Node::make_spill_options() const {
+  transaction::SpillOptions options = options_.spill;
+  options.directory = options_.directory / "spill";
+  // A large transaction fails well before the node would invalidate slots to free space.
+  options.get_usable_disk_size = [this] {
+    const DiskSpace space = get_disk_space(options_.directory);
+    return space.available_size - std::min(space.available_size, space.reserve_size * 3 / 2);
+  };
+  return options;
+}
 
 replication::Options Node::make_replication_options() {
   const Lsn oldest_lsn = wal_.get_retention().get_oldest_lsn();

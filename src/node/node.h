@@ -23,6 +23,7 @@ struct NodeOptions {
   replication::Options replication;  // The node sets `directory` and `committed_lsn`.
   CheckpointOptions checkpoint;
   SlotLimits slot_limits;
+  transaction::SpillOptions spill;  // The node sets `directory` and `get_usable_disk_size`.
 
   // Called after get_writable_term has changed. Must not block.
   std::function<void()> on_writable_term_changed;
@@ -70,6 +71,7 @@ class Node final : private replication::Listener {
 
  private:
   replication::Options make_replication_options();
+  transaction::SpillOptions make_spill_options() const;
   void set_writable_term(Term term);
 
   void on_leadership_changed(const replication::Leadership& leadership) override;

@@ -40,15 +40,19 @@ void Replayer::replay_records(Lsn redo_lsn) {
   const runtime::Watermark& flush_watermark = wal_.get_flush_watermark();
   wal::Reader reader(wal_, redo_lsn);
   while (true) {
-    commit_watermark_.wait_for(reader.get_lsn() + 1);
-    flush_watermark.wait_for(reader.get_lsn() + 1);
+    const TimePoint deadline = database_.drain_overlays();
+    if (!commit_watermark_.wait_for(reader.get_lsn() + 1, deadline) ||
+        !flush_watermark.wait_for(reader.get_lsn() + 1, deadline)) {
+      continue;
+    }
     // In this order: an earlier flush LSN could belong to a tail that has since been replaced.
     const Lsn commit_lsn = commit_watermark_.get_lsn();
     const Lsn limit_lsn = std::min(commit_lsn, flush_watermark.get_lsn());
 
     while (const std::optional<wal::Record> record = reader.read_record(limit_lsn)) {
       runtime::check_interrupts();
-      if (wal::is_control_record(record->type)) {
+      if (wal::is_control_record(record->type) || wal::is_chunked_begin(record->type) ||
+          wal::is_chunked_end(record->type)) {
         apply_control_record(*record);
         continue;
       }
@@ -71,7 +75,16 @@ void Replayer::apply_control_record(const wal::Record& record) {
     return;
   }
   const std::lock_guard lock(control_record_mutex_);
-  slot_service_.apply_record(record);
+  database_.apply_record(record);
+  if (wal::is_chunked_begin(record.type)) {
+    slot_service_.begin_chunked_transaction(record.start_lsn);
+    database_.publish(record.end_lsn);
+  } else if (wal::is_chunked_end(record.type)) {
+    database_.publish(record.end_lsn);
+    slot_service_.end_chunked_transaction(wal::split_chunked_payload(record.payload).begin_lsn);
+  } else {
+    slot_service_.apply_record(record);
+  }
   if (record.type == wal::RecordType::kStatus) {
     is_rich_ = wal::decode_status(record.payload);
   }

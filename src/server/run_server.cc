@@ -75,6 +75,8 @@ node::NodeOptions make_node_options(const Configuration& configuration, const Se
   }
   set_memory_budget(settings.get_number(Setting::kMemoryBudget));
   options.checkpoint = make_checkpoint_options(settings);
+  options.spill.threshold_size = settings.get_number(Setting::kTransactionSpillThreshold);
+  options.spill.max_transaction_size = settings.get_number(Setting::kMaxTransactionSize);
   options.slot_limits = make_slot_limits(settings);
   return options;
 }

@@ -31,6 +31,7 @@ enum class Setting : uint16_t {
   kMaxConnections,
   kMaxReplicationSlots,
   kMaxSlotWalKeepSize,
+  kMaxTransactionSize,
   kMaxWalSize,
   kMemoryBudget,
   kPort,
@@ -45,6 +46,7 @@ enum class Setting : uint16_t {
   kTimeZone,
   kTransactionIsolation,
   kTransactionReadOnly,
+  kTransactionSpillThreshold,
   kWalSenderTimeout,
   kWorkerThreads,
 };

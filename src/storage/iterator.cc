@@ -130,6 +130,12 @@ class ChunkedIterator final : public Iterator {
 
 }  // namespace
 
+std::unique_ptr<Iterator> create_stored_iterator(rocksdb::DB& database, SnapshotPtr snapshot,
+                                                 KeyRange range, Direction direction) {
+  return std::make_unique<ChunkedIterator>(database, std::move(snapshot), std::move(range),
+                                           direction);
+}
+
 std::unique_ptr<Iterator> Store::create_iterator(SnapshotPtr snapshot, KeyRange range,
                                                  Direction direction) const {
   if (!snapshot) {
@@ -137,7 +143,7 @@ std::unique_ptr<Iterator> Store::create_iterator(SnapshotPtr snapshot, KeyRange 
   }
   const Sequence sequence = snapshot->GetSequenceNumber();
   auto read_range = [this, snapshot = std::move(snapshot), direction](KeyRange keys) {
-    return std::make_unique<ChunkedIterator>(*database_, snapshot, std::move(keys), direction);
+    return create_stored_iterator(*database_, snapshot, std::move(keys), direction);
   };
   if (direction == Direction::kBackward) {
     return read_range(std::move(range));

@@ -73,18 +73,13 @@ rocksdb::BlockBasedTableOptions make_table_options(size_t cache_bytes) {
   return options;
 }
 
-}  // namespace
-
-rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
-  const size_t budget_bytes = get_store_memory_limit();
+rocksdb::Options make_common_options(size_t cache_bytes, size_t memtable_bytes) {
   rocksdb::Options options;
   options.env = get_nonblocking_environment();
   options.compaction_readahead_size = size_t{1} << 20;
   options.create_if_missing = true;
-  options.merge_operator = std::make_shared<PatchMergeOperator>(store_options.apply_patch);
-  options.table_factory.reset(
-      rocksdb::NewBlockBasedTableFactory(make_table_options(budget_bytes / 4)));
-  options.write_buffer_size = std::min(budget_bytes / 16, size_t{64} << 20);
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(cache_bytes)));
+  options.write_buffer_size = memtable_bytes;
   options.memtable_factory = make_memtable_factory();
   options.max_write_buffer_number = 4;
   options.memtable_whole_key_filtering = true;
@@ -100,6 +95,25 @@ rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
   options.stats_persist_period_sec = 0;
   options.info_log = std::make_shared<WarningLogger>();
   options.allow_fallocate = false;
+  return options;
+}
+
+}  // namespace
+
+rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
+  const size_t budget_bytes = get_store_memory_limit();
+  rocksdb::Options options =
+      make_common_options(budget_bytes / 4, std::min(budget_bytes / 16, size_t{64} << 20));
+  options.merge_operator = std::make_shared<PatchMergeOperator>(store_options.apply_patch);
+  return options;
+}
+
+rocksdb::Options make_temporary_options(size_t memory_size) {
+  rocksdb::Options options = make_common_options(memory_size / 2, memory_size / 6);
+  options.max_write_buffer_number = 3;
+  options.compaction_style = rocksdb::kCompactionStyleUniversal;  // Rewrites the least.
+  options.level_compaction_dynamic_level_bytes = false;
+  options.avoid_flush_during_shutdown = true;
   return options;
 }
 

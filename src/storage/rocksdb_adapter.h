@@ -9,6 +9,14 @@ namespace walshift::storage {
 
 // Uses half of the memory budget. The other half is for the ValueCache and the RangeCache.
 rocksdb::Options make_rocksdb_options(const StoreOptions& options);
+rocksdb::Options make_temporary_options(size_t memory_size);
+
+// These run on the I/O pool if they need the disk. read_stored_value returns false if `key` is
+// absent.
+bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
+                       std::string_view key, std::string& value);
+std::unique_ptr<Iterator> create_stored_iterator(rocksdb::DB& database, SnapshotPtr snapshot,
+                                                 KeyRange range, Direction direction);
 
 // Throws 53100, XX001 or 58030 unless `status` is OK.
 void check_status(const rocksdb::Status& status, std::string_view operation);

@@ -22,7 +22,8 @@ namespace {
 // The empty key sorts before every range of the store's users.
 constexpr std::string_view kAppliedLsnKey = "";
 
-// Returns false if `key` is absent.
+}  // namespace
+
 bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
                        std::string_view key, std::string& value) {
   rocksdb::ReadOptions options;
@@ -42,8 +43,6 @@ bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
   }
   return status.ok();
 }
-
-}  // namespace
 
 // Reduces a batch to one RocksDB operation per key where it can, and keeps the caches current.
 class Store::Writer {
@@ -175,6 +174,18 @@ Store::~Store() = default;
 void Store::write_batch(Batch& batch, Lsn applied_lsn) {
   writer_->write_batch(batch, applied_lsn);
   batch.clear();
+}
+
+bool Store::is_backlogged() const {
+  using Properties = rocksdb::DB::Properties;
+  const auto get_number = [this](const std::string& property) {
+    std::string text;
+    return database_->GetProperty(property, &text) ? std::stoull(text) : 0;
+  };
+  // RocksDB delays all writes from 3 immutable memtables, 20 files in level 0 or 64 GB pending.
+  return get_number(Properties::kNumImmutableMemTable) >= 2 ||
+         get_number(Properties::kNumFilesAtLevelPrefix + "0") >= 14 ||
+         get_number(Properties::kEstimatePendingCompactionBytes) >= uint64_t{32} << 30;
 }
 
 Lsn Store::get_applied_lsn() const {

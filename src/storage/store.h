@@ -73,6 +73,10 @@ class Store {
   // Atomically writes `batch` and `applied_lsn`, and clears `batch`.
   void write_batch(Batch& batch, Lsn applied_lsn);
 
+  // Returns true if flushes or compactions are so far behind that write_batch may soon be delayed.
+  // Bulk writers then pause, so that other commits are not.
+  bool is_backlogged() const;
+
   // Returns the LSN of the last batch, or kInvalidLsn for a new store.
   Lsn get_applied_lsn() const;
 

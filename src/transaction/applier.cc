@@ -7,32 +7,11 @@ namespace walshift::transaction {
 
 using storage::MutationType;
 
-namespace {
-
-std::optional<MutationType> get_mutation_type(EntryType type) {
-  switch (type) {
-    case EntryType::kPut:
-    case EntryType::kInsert:
-    case EntryType::kKeyUpdate:
-      return MutationType::kPut;
-    case EntryType::kPatch:
-    case EntryType::kUpdate:
-      return MutationType::kPatch;
-    case EntryType::kErase:
-    case EntryType::kDelete:
-      return MutationType::kErase;
-    case EntryType::kCatalogChange:
-    case EntryType::kTruncate:
-    case EntryType::kMessage:
-      break;
-  }
-  return std::nullopt;
-}
-
-}  // namespace
-
 Applier::Applier(storage::Store& store, catalog::History& history)
-    : store_(store), history_(history), stored_lsn_(store.get_applied_lsn()) {
+    : store_(store),
+      history_(history),
+      stored_lsn_(store.get_applied_lsn()),
+      stager_(store, batch_) {
   std::string encoded_history;
   if (store_.read_value(nullptr, make_system_key(SystemKey::kCatalogHistory), encoded_history)) {
     history_.restore(encoded_history);
@@ -53,29 +32,56 @@ Applier::Applier(storage::Store& store, catalog::History& history)
 
 void Applier::apply_record(const wal::Record& record) {
   const Lsn lsn = record.end_lsn;
-  const bool is_rich = record.type == wal::RecordType::kRichTransaction;
-  const bool has_entries = is_rich || record.type == wal::RecordType::kLeanTransaction ||
-                           record.type == wal::RecordType::kSequence;
-  if (!has_entries || lsn <= stored_lsn_) {
+  if (lsn <= stored_lsn_) {
     return;
   }
+  switch (record.type) {
+    case wal::RecordType::kLeanTransaction:
+    case wal::RecordType::kRichTransaction:
+    case wal::RecordType::kSequence:
+      return apply_entries(record);
+    case wal::RecordType::kChunk: {
+      const auto [begin_lsn, entries] = wal::split_chunked_payload(record.payload);
+      return stager_.add_chunk(begin_lsn, entries, *catalog_, lsn);
+    }
+    case wal::RecordType::kCommit:
+      return commit_catalog_changes(
+          stager_.commit_transaction(wal::split_chunked_payload(record.payload).begin_lsn, lsn),
+          lsn);
+    case wal::RecordType::kAbort:
+      return stager_.abort_transaction(wal::split_chunked_payload(record.payload).begin_lsn, lsn);
+    case wal::RecordType::kTermStart:
+      return stager_.abort_open_transactions(lsn);
+    default:
+      return;
+  }
+}
+
+void Applier::apply_entries(const wal::Record& record) {
   std::string catalog_changes;
-  CommitRecordReader reader(record.payload, is_rich);
+  CommitRecordReader reader(record.payload, record.type == wal::RecordType::kRichTransaction);
   while (const std::optional<Entry> entry = reader.read_entry()) {
     if (const auto mutation_type = get_mutation_type(entry->type)) {
-      batch_.add_mutation({*mutation_type, lsn, entry->key, entry->value});
+      stager_.drain_key(entry->key);
+      batch_.add_mutation({*mutation_type, record.end_lsn, entry->key, entry->value});
     } else if (entry->type == EntryType::kCatalogChange) {
-      ByteReader change_reader(entry->value);
-      apply_catalog_changes(catalog::decode_changes(change_reader), lsn);
       catalog_changes += entry->value;
     }
   }
-  if (!catalog_changes.empty()) {
-    batch_.add_mutation({MutationType::kPut, lsn, make_system_key(SystemKey::kCatalogChanges, lsn),
-                         catalog_changes});
-    history_.add_catalog(lsn, catalog_);
-    catalog_change_lsns_.push_back(lsn);
+  commit_catalog_changes(catalog_changes, record.end_lsn);
+}
+
+void Applier::commit_catalog_changes(std::string_view encoded_changes, Lsn lsn) {
+  if (encoded_changes.empty()) {
+    return;
   }
+  for (ByteReader reader(encoded_changes); !reader.is_at_end();) {
+    apply_catalog_changes(catalog::decode_changes(reader), lsn);
+  }
+  batch_.add_mutation(
+      {MutationType::kPut, lsn, make_system_key(SystemKey::kCatalogChanges, lsn), encoded_changes});
+  history_.add_catalog(lsn, catalog_);
+  catalog_change_lsns_.push_back(lsn);
 }
 
 void Applier::apply_catalog_changes(std::span<const catalog::Change> changes, Lsn lsn) {
@@ -120,8 +126,14 @@ bool Applier::write_batch(Lsn lsn) {
     discard_history(discard_lsn, lsn);
   }
   store_.write_batch(batch_, lsn);
+  stager_.on_batch_written();
   stored_lsn_ = lsn;
   return true;
+}
+
+void Applier::drain_overlay_slice() {
+  stager_.drain_slice(*catalog_);
+  store_.write_batch(batch_, stored_lsn_);
 }
 
 }  // namespace walshift::transaction

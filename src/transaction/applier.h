@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "catalog/history.h"
-#include "storage/batch.h"
+#include "transaction/chunk_stager.h"
 #include "wal/record.h"
 
 namespace walshift::transaction {
@@ -21,12 +21,18 @@ class Applier {
   // Writes the records applied so far. Returns false if the store already had them.
   bool write_batch(Lsn lsn);
 
+  // Writes a part of the oldest overlay to its tables. No record may await write_batch.
+  void drain_overlay_slice();
+  const std::vector<Overlay>& get_overlays() const { return stager_.get_overlays(); }
+
   void request_history_discard(Lsn lsn) { discard_lsn_ = lsn; }
 
   Lsn get_stored_lsn() const { return stored_lsn_; }
   const catalog::CatalogPtr& get_catalog() const { return catalog_; }
 
  private:
+  void apply_entries(const wal::Record& record);
+  void commit_catalog_changes(std::string_view encoded_changes, Lsn lsn);
   void apply_catalog_changes(std::span<const catalog::Change> changes, Lsn lsn);
   void discard_history(Lsn discard_lsn, Lsn batch_lsn);
 
@@ -35,6 +41,7 @@ class Applier {
   Lsn stored_lsn_;
   catalog::CatalogPtr catalog_;
   storage::Batch batch_;
+  ChunkStager stager_;
   std::vector<Lsn> catalog_change_lsns_;  // Of the stored SystemKey::kCatalogChanges, ascending.
   std::atomic<Lsn> discard_lsn_ = kInvalidLsn;
 };

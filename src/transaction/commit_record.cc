@@ -36,6 +36,27 @@ unsigned get_field_mask(EntryType type) {
 
 }  // namespace
 
+std::optional<storage::MutationType> get_mutation_type(EntryType type) {
+  using storage::MutationType;
+  switch (type) {
+    case EntryType::kPut:
+    case EntryType::kInsert:
+    case EntryType::kKeyUpdate:
+      return MutationType::kPut;
+    case EntryType::kPatch:
+    case EntryType::kUpdate:
+      return MutationType::kPatch;
+    case EntryType::kErase:
+    case EntryType::kDelete:
+      return MutationType::kErase;
+    case EntryType::kCatalogChange:
+    case EntryType::kTruncate:
+    case EntryType::kMessage:
+      break;
+  }
+  return std::nullopt;
+}
+
 void encode_header(const CommitHeader& header, std::string& output) {
   ByteWriter writer(output);
   writer.write_varint(header.xid);

@@ -8,6 +8,7 @@
 #include "common/bytes.h"
 #include "common/clock.h"
 #include "common/identifiers.h"
+#include "storage/batch.h"
 
 // The payload of a transaction's WAL record is a sequence of entries, preceded in a rich record
 // by a CommitHeader. A lean record has the net effect per key; a rich one has statement order.
@@ -34,6 +35,13 @@ enum class EntryType : uint8_t {
   kTruncate,   // value (see decode_truncation)
   kMessage,    // value (see decode_message)
 };
+
+// Returns nullopt for an entry that changes no key.
+std::optional<storage::MutationType> get_mutation_type(EntryType type);
+
+// A chunk of a large transaction ends at either limit, so that its apply takes about a millisecond.
+inline constexpr size_t kMaxChunkEntryCount = 1024;
+inline constexpr size_t kMaxChunkSize = size_t{256} << 10;
 
 struct Entry {
   EntryType type = EntryType::kPut;

@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "common/crypto.h"
 #include "transaction/applier.h"
+#include "transaction/overlay.h"
 #include "transaction/primary_state.h"
 #include "types/row_codec.h"
 
@@ -17,11 +18,12 @@ std::unique_ptr<storage::Store> open_store(storage::StoreOptions options) {
   return std::make_unique<storage::Store>(options);
 }
 
-Database::Database(wal::Wal& wal, storage::Store& store)
+Database::Database(wal::Wal& wal, storage::Store& store, SpillOptions spill_options)
     : wal_(wal),
       store_(store),
+      spill_directory_(std::move(spill_options)),
       applier_(std::make_unique<Applier>(store, catalog_history_)),
-      primary_state_(std::make_shared<PrimaryState>(0, wal, store)) {
+      primary_state_(std::make_shared<PrimaryState>(0, wal, store, spill_directory_)) {
   replace_snapshot(applier_->get_stored_lsn());
 }
 
@@ -31,7 +33,35 @@ std::unique_ptr<Transaction> Database::begin(const TransactionOptions& options) 
   return std::make_unique<Transaction>(*this, options);
 }
 
-void Database::apply_record(const wal::Record& record) { applier_->apply_record(record); }
+void Database::apply_record(const wal::Record& record) {
+  applier_->apply_record(record);
+  if (record.type == wal::RecordType::kCommit) {
+    publish(record.end_lsn);  // Later records look for its staged mutations in the store.
+  }
+}
+
+TimePoint Database::drain_overlays() {
+  if (!has_overlays_) {
+    return kNoDeadline;
+  }
+  if (store_.is_backlogged() || injection::reach_point("overlay_before_drain")) {
+    return make_deadline(kBacklogRetryInterval);
+  }
+  applier_->drain_overlay_slice();
+  replace_snapshot(applier_->get_stored_lsn());
+  return get_monotonic_time();
+}
+
+std::optional<Lsn> Database::read_newest_value(std::string_view key, std::string& value) const {
+  if (has_overlays_) [[unlikely]] {
+    const SnapshotPtr snapshot = get_snapshot();
+    if (std::ranges::any_of(snapshot->overlays,
+                            [&](const Overlay& overlay) { return overlay.may_contain(key); })) {
+      return read_value(store_, *snapshot, key, value);
+    }
+  }
+  return store_.read_value(nullptr, key, value);
+}
 
 void Database::publish(Lsn lsn) {
   if (applier_->write_batch(lsn)) {
@@ -45,16 +75,21 @@ void Database::publish(Lsn lsn) {
 }
 
 Lsn Database::replace_snapshot(Lsn lsn) {
-  SnapshotPtr snapshot(new Snapshot{lsn, store_.create_snapshot(), applier_->get_catalog()},
+  SnapshotPtr snapshot(new Snapshot{lsn, store_.create_snapshot(), applier_->get_catalog(),
+                                    applier_->get_overlays()},
                        [this](const Snapshot* unused_snapshot) {
                          const std::unique_ptr<const Snapshot> owner(unused_snapshot);
                          const std::lock_guard guard(mutex_);
-                         snapshot_lsns_.erase(owner->lsn);
+                         snapshot_lsns_.erase(snapshot_lsns_.find(owner->lsn));
                        });
   const std::lock_guard guard(mutex_);
   snapshot_lsns_.insert(lsn);
   snapshot_.swap(snapshot);  // The previous one is released after the mutex.
   catalog_version_ = snapshot_->catalog->get_version();
+  has_overlays_ = !snapshot_->overlays.empty();
+  if (!snapshot_->overlays.empty()) {
+    chunked_commit_lsn_ = snapshot_->overlays.back().commit_lsn;
+  }
   return *snapshot_lsns_.begin();
 }
 
@@ -64,7 +99,7 @@ void Database::change_term(Term term) {
                                                   {}, &wal::TermHistory::Entry::term);
   WALSHIFT_CHECK(next_term != history.get_entries().end());
   primary_state_->end_term(next_term->start_lsn);
-  auto state = std::make_shared<PrimaryState>(term, wal_, store_);
+  auto state = std::make_shared<PrimaryState>(term, wal_, store_, spill_directory_);
   const std::lock_guard guard(mutex_);
   primary_state_.swap(state);
 }

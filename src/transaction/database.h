@@ -9,6 +9,7 @@
 
 #include "catalog/history.h"
 #include "runtime/wait.h"
+#include "transaction/spill_directory.h"
 #include "transaction/transaction.h"
 #include "wal/wal.h"
 
@@ -31,7 +32,7 @@ class Database {
  public:
   // Loads the catalog history from `store`, which must come from open_store. All durable state is
   // in the store, so Store::flush is all that a checkpoint needs.
-  Database(wal::Wal& wal, storage::Store& store);
+  Database(wal::Wal& wal, storage::Store& store, SpillOptions spill_options);
   ~Database();
 
   // Makes reads on the primary wait for all records that were committed when their statement began,
@@ -45,6 +46,12 @@ class Database {
   // end of the last one. A failure of either leaves the node unable to continue.
   void apply_record(const wal::Record& record);
   void publish(Lsn lsn);
+
+  // For the applier thread, when all records are published. Does about a millisecond of the work
+  // that chunked commits leave behind, and returns when the next call is due, or kNoDeadline.
+  TimePoint drain_overlays();
+
+  SpillDirectory& get_spill_directory() { return spill_directory_; }
 
   // The last `lsn` given to publish. During redo, get_snapshot can be ahead of it.
   const runtime::Watermark& get_applied_watermark() const { return applied_watermark_; }
@@ -67,20 +74,26 @@ class Database {
   // Returns null unless `term` is that of the last published record.
   std::shared_ptr<PrimaryState> find_primary_state(Term term) const;
 
+  // Like Store::read_value without a snapshot, but includes the overlays.
+  std::optional<Lsn> read_newest_value(std::string_view key, std::string& value) const;
+
   // Returns the LSN of the oldest snapshot in use.
   Lsn replace_snapshot(Lsn lsn);
   void change_term(Term term);
 
   wal::Wal& wal_;
   storage::Store& store_;
+  SpillDirectory spill_directory_;
   catalog::History catalog_history_;
   const std::unique_ptr<Applier> applier_;
   runtime::Watermark applied_watermark_;
   const runtime::Watermark* commit_watermark_ = &applied_watermark_;
-  std::atomic<uint64_t> catalog_version_ = 0;  // Of snapshot_.
+  std::atomic<uint64_t> catalog_version_ = 0;          // Of snapshot_.
+  std::atomic<Lsn> chunked_commit_lsn_ = kInvalidLsn;  // Of the latest overlay so far.
+  std::atomic<bool> has_overlays_ = false;             // Of snapshot_.
 
   mutable std::mutex mutex_;
-  std::set<Lsn> snapshot_lsns_;  // Of the snapshots in use.
+  std::multiset<Lsn> snapshot_lsns_;  // Of the snapshots in use.
   SnapshotPtr snapshot_;
   std::shared_ptr<PrimaryState> primary_state_;
   std::map<std::string, std::weak_ptr<const ExportedSnapshot>> exported_snapshots_;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -10,6 +11,8 @@
 #include "common/identifiers.h"
 
 namespace walshift::transaction {
+
+class Spill;
 
 struct KeyUpdate {
   std::string_view old_key;
@@ -29,6 +32,8 @@ struct RowLocation {
 class KeyUpdateLog {
  public:
   void add_update(const KeyUpdate& update, Lsn commit_lsn);
+  // Adds all key updates of a chunked transaction, which stay on disk.
+  void add_spill(std::shared_ptr<const Spill> spill, Lsn commit_lsn);
 
   // Returns the result of the first later commit that changed the row's key, if there is one.
   std::optional<RowLocation> find_next_location(const RowLocation& location) const;
@@ -41,6 +46,7 @@ class KeyUpdateLog {
   mutable std::mutex mutex_;
   UpdateMap updates_;
   std::deque<UpdateMap::iterator> insertion_order_;
+  std::map<Lsn, std::shared_ptr<const Spill>> spills_;  // By commit LSN.
 };
 
 }  // namespace walshift::transaction

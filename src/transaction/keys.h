@@ -14,11 +14,15 @@
 namespace walshift::transaction {
 
 enum class SystemKey : char {
-  kCatalogHistory = 'h',  // catalog::History::encode
-  kCatalogChanges = 'c',  // By commit LSN: the changes that followed kCatalogHistory.
-  kCounter = 's',         // By counter id: the end of the reserved range.
-  kObjectLock = 'l',      // By object id. Only in the lock table.
-  kAdvisoryLock = 'a',    // By AdvisoryKey. Only in the lock table.
+  kCatalogHistory = 'h',   // catalog::History::encode
+  kCatalogChanges = 'c',   // By commit LSN: the changes that followed kCatalogHistory.
+  kCounter = 's',          // By counter id: the end of the reserved range.
+  kOpenTransaction = 'b',  // By begin LSN: what the chunks of a transaction have changed.
+  kStagedMutation = 'p',   // By begin LSN, followed by a key: see overlay.h.
+  kOverlay = 'o',          // By commit LSN: an Overlay.
+  kSpillLock = 'w',        // See spilled_locks.h. Only in the lock table.
+  kObjectLock = 'l',       // By object id. Only in the lock table.
+  kAdvisoryLock = 'a',     // By AdvisoryKey. Only in the lock table.
 };
 
 std::string make_system_key(SystemKey kind, uint64_t number = 0);

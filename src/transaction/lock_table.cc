@@ -193,6 +193,10 @@ LockShard& LockTable::get_shard(std::string_view key) {
   return shards_[(compute_checksum(key) >> 56) % kShardCount];
 }
 
+bool LockTable::are_modes_conflicting(LockMode left, LockMode right) {
+  return (get_conflict_mask({.mode = left}) & get_mode_bit({.mode = right})) != 0;
+}
+
 std::string_view LockTable::get_key(const LockRequest& request) { return request.entry->key; }
 
 LockTable::AcquireResult LockTable::acquire_lock(std::string_view key, LockRequest& request,

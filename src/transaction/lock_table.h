@@ -74,6 +74,7 @@ class LockTable {
 
   bool has_pending_version(std::string_view key);
 
+  static bool are_modes_conflicting(LockMode left, LockMode right);
   static std::string_view get_key(const LockRequest& request);
 
  private:

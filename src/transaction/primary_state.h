@@ -13,14 +13,26 @@
 
 namespace walshift::transaction {
 
+// How long bulk work pauses while the store is backlogged.
+inline constexpr Duration kBacklogRetryInterval = 10ms;
+
 // What the transactions of one term share. Each term starts with a new one, so no lock, pending
 // version or reserved range can refer to WAL that a later primary replaced. Thread-safe.
 class PrimaryState {
  public:
-  PrimaryState(Term term, wal::Wal& wal, const storage::Store& store)
-      : term_(term), wal_(wal), counters_(*this, store) {}
+  PrimaryState(Term term, wal::Wal& wal, const storage::Store& store,
+               SpillDirectory& spill_directory)
+      : term_(term),
+        wal_(wal),
+        store_(store),
+        spill_directory_(spill_directory),
+        counters_(*this, store) {}
 
   Term get_term() const { return term_; }
+  wal::Wal& get_wal() { return wal_; }
+  const storage::Store& get_store() const { return store_; }
+  SpillDirectory& get_spill_directory() { return spill_directory_; }
+  SpilledLocks& get_spilled_locks() { return spilled_locks_; }
   LockTable& get_lock_table() { return lock_table_; }
   Counters& get_counters() { return counters_; }
   KeyUpdateLog& get_key_update_log() { return key_update_log_; }
@@ -42,7 +54,10 @@ class PrimaryState {
  private:
   const Term term_;
   wal::Wal& wal_;
+  const storage::Store& store_;
+  SpillDirectory& spill_directory_;
   LockTable lock_table_;
+  SpilledLocks spilled_locks_{lock_table_};
   Counters counters_;
   KeyUpdateLog key_update_log_;
   runtime::Watermark resolved_watermark_;  // Records up to it are published or lost.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "transaction/chunk_writer.h"
 #include "transaction/database.h"
 #include "transaction/primary_state.h"
 
@@ -38,7 +39,7 @@ PrimaryState& Transaction::get_primary_state() {
 Workspace& Transaction::get_workspace() {
   if (workspace_ == nullptr) {
     workspace_ = std::make_unique<Workspace>(
-        get_primary_state().get_lock_table(), options_.is_waiting_for_lock,
+        get_primary_state(), options_.is_waiting_for_lock,
         options_.lock_owner ? options_.lock_owner : std::make_shared<LockOwner>());
   }
   return *workspace_;
@@ -210,6 +211,7 @@ Oid Transaction::allocate_oid() {
 
 void Transaction::add_keyless_write(EntryType type, std::string_view value) {
   Workspace& workspace = get_workspace();
+  workspace.spill_if_due();
   workspace.get_write_set().add_write({.type = type, .value = workspace.copy_bytes(value)});
 }
 
@@ -295,16 +297,16 @@ Savepoint Transaction::create_savepoint() const {
   if (workspace_ == nullptr) {
     return {};
   }
-  return {workspace_->get_write_set().get_write_count(), workspace_->get_lock_count(),
-          catalog_changes_.size()};
+  Savepoint savepoint = workspace_->create_savepoint();
+  savepoint.catalog_change_count = catalog_changes_.size();
+  return savepoint;
 }
 
 void Transaction::rollback_to_savepoint(const Savepoint& savepoint) {
   if (workspace_ == nullptr) {
     return;
   }
-  workspace_->get_write_set().truncate_writes(savepoint.write_count);
-  workspace_->release_locks_from(savepoint.lock_count);
+  workspace_->rollback_to_savepoint(savepoint);
   view_.write_count = std::min(view_.write_count, savepoint.write_count);
   if (catalog_changes_.size() > savepoint.catalog_change_count) {
     catalog_changes_.resize(savepoint.catalog_change_count);
@@ -316,6 +318,10 @@ void Transaction::rollback_to_savepoint(const Savepoint& savepoint) {
 Lsn Transaction::append_commit_record() {
   if (workspace_ == nullptr || workspace_->get_write_set().get_write_count() == 0) {
     return kInvalidLsn;
+  }
+  if (const std::shared_ptr<Spill>& spill = workspace_->get_spill()) {
+    workspace_->spill_memory();
+    return append_chunked_transaction(*primary_state_, *spill, [this] { return get_xid(); });
   }
   const WriteSet& write_set = workspace_->get_write_set();
   std::string payload;
@@ -353,6 +359,10 @@ void Transaction::wait_for_commit(Lsn end_lsn) {
 
 // noexcept: after the append, a rollback would let other writers overwrite this commit.
 void Transaction::release_locks_early(Lsn end_lsn) noexcept {
+  if (const auto& spill = workspace_->get_spill();
+      spill != nullptr && spill->may_have_key_updates()) {
+    primary_state_->get_key_update_log().add_spill(spill, end_lsn);
+  }
   for (const KeyUpdate& update : workspace_->get_write_set().list_key_updates()) {
     primary_state_->get_key_update_log().add_update(update, end_lsn);
     runtime::yield_if_due(runtime::Interrupts::kNone);

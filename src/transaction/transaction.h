@@ -21,6 +21,7 @@ struct IndexEntry;
 struct LockOwner;
 struct LockRequest;
 class Workspace;
+class WriteSet;
 
 enum class IsolationLevel { kReadCommitted, kRepeatableRead };
 
@@ -48,10 +49,11 @@ struct LockedRow {
   // The current statement wrote this version: UPDATE and DELETE skip it; an upsert raises 21000.
   bool is_written_by_statement = false;
 
-  // For Transaction. Valid until it ends.
+  // For Transaction. They point into `write_set`.
   std::string_view key;
   std::string_view encoded_row;
   LockRequest* new_lock = nullptr;
+  std::shared_ptr<const WriteSet> write_set;
 };
 
 // What a statement reads: a snapshot, and the transaction's writes from before the statement.
@@ -64,12 +66,14 @@ struct StatementView {
 
 struct Savepoint {
   size_t write_count = 0;
-  size_t lock_count = 0;
+  size_t key_lock_count = 0;
+  size_t object_lock_count = 0;
   size_t catalog_change_count = 0;
 };
 
-// A transaction, which buffers its changes until commit. For one task at a time. After a method
-// throws, only rollback_to_savepoint, wait_for_dependencies and rollback may follow.
+// A transaction, which buffers its changes until commit, on disk if they are large. For one task at
+// a time. After a method throws, only rollback_to_savepoint, wait_for_dependencies and rollback may
+// follow.
 //
 // Each statement calls begin_statement, plans with get_catalog, calls lock_table for each table
 // that it reads or writes, and plans again if that changed get_catalog.
@@ -220,7 +224,7 @@ class Transaction {
  private:
   friend class AdvisoryLocks;
 
-  // The newest version of a locked row key or unique key.
+  // The newest version of a locked row key or unique key. Valid until the next spill.
   struct LockedKey {
     std::string_view key;
     std::optional<std::string_view> value;
@@ -258,6 +262,7 @@ class Transaction {
                                                 const catalog::Index& index,
                                                 const RowValues& values);
   LockedRow make_locked_row(const catalog::Table& table, const LockedKey& locked) const;
+  LockedKey prepare_row_write(const LockedRow& row);
   LockedKey allocate_row_id_key(const catalog::Table& table);
   void add_row(const catalog::Table& table, const RowValues& values, EntryType type);
   bool add_index_entry(const IndexEntry& entry);

@@ -1,5 +1,6 @@
 #include "transaction/database.h"
 #include "transaction/keys.h"
+#include "transaction/overlay.h"
 #include "transaction/workspace.h"
 
 namespace walshift::transaction {
@@ -16,7 +17,7 @@ struct ReadSource {
                              ? nullptr
                              : workspace->get_write_set().find_write(key, view.write_count);
     std::string buffer;
-    if (write != nullptr ? !write->value : !store.read_value(view.snapshot->rows, key, buffer)) {
+    if (write != nullptr ? !write->value : !read_value(store, *view.snapshot, key, buffer)) {
       return false;
     }
     table.decode_row(write != nullptr ? *write->value : buffer, values);
@@ -34,27 +35,27 @@ class MergingScan final : public Scan {
                                                                                  : nullptr),
         is_forward_(range.direction == storage::Direction::kForward),
         unused_columns_(range.unused_columns) {
-    storage::KeyRange key_range = make_key_range(table, range);
+    const storage::KeyRange key_range = make_key_range(table, range);
     if (view_.write_count > 0) {
-      writes_.emplace(source.workspace->get_write_set(), view_.write_count, key_range,
+      writes_.emplace(source.workspace->share_write_set(), view_.write_count, key_range,
                       range.direction);
-      next_write_ = writes_->read_write();
     }
-    stored_ =
-        source.store.create_iterator(view_.snapshot->rows, std::move(key_range), range.direction);
+    stored_ = create_iterator(source.store, *view_.snapshot, key_range, range.direction);
   }
 
   bool read_row(TableRow& row) override {
     runtime::yield_if_due();
     while (is_write_next()) {
-      const Write write = *std::exchange(next_write_, writes_->read_write());
+      const Write& write = *writes_->get_write();
       if (stored_->is_valid() && stored_->get_key() == write.key) {
         stored_->advance();
       }
       if (write.value) {
         load_row(write.key, *write.value, row);
+        writes_->advance();
         return true;
       }
+      writes_->advance();
       runtime::yield_if_due();
     }
     if (!stored_->is_valid()) {
@@ -67,11 +68,11 @@ class MergingScan final : public Scan {
 
  private:
   bool is_write_next() const {
-    if (!next_write_ || !stored_->is_valid()) {
-      return next_write_.has_value();
+    const Write* write = writes_ ? writes_->get_write() : nullptr;
+    if (write == nullptr || !stored_->is_valid()) {
+      return write != nullptr;
     }
-    return is_forward_ ? next_write_->key <= stored_->get_key()
-                       : next_write_->key >= stored_->get_key();
+    return is_forward_ ? write->key <= stored_->get_key() : write->key >= stored_->get_key();
   }
 
   void load_row(std::string_view key, std::string_view value, TableRow& row) const {
@@ -96,7 +97,6 @@ class MergingScan final : public Scan {
   const types::ColumnMask unused_columns_;
   std::unique_ptr<storage::Iterator> stored_;
   std::optional<WriteSet::Cursor> writes_;
-  std::optional<Write> next_write_;
 };
 
 }  // namespace
@@ -106,7 +106,7 @@ bool Transaction::read_row(const catalog::Table& table, std::string_view key, Ro
   if (view.write_count == 0 || workspace_->get_write_set().find_write(key) == nullptr) {
     // The store caches the newest version, which is usually the snapshot's.
     std::string row;
-    const std::optional<Lsn> lsn = database_.store_.read_value(nullptr, key, row);
+    const std::optional<Lsn> lsn = database_.read_newest_value(key, row);
     if (lsn && *lsn <= view.snapshot->lsn) {
       table.decode_row(row, values);
       return true;

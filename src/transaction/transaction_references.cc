@@ -12,12 +12,13 @@ bool Transaction::has_latest_key(const catalog::Table& table, const catalog::Ind
   if (const Write* write = workspace.get_write_set().find_write(key)) {
     return write->value.has_value();
   }
-  return database_.store_.read_value(nullptr, key, workspace.get_value_buffer()).has_value();
+  return database_.read_newest_value(key, workspace.get_value_buffer()).has_value();
 }
 
 bool Transaction::lock_referenced_key(const catalog::Table& table, const catalog::Index& index,
                                       const RowValues& values) {
   use_snapshot();
+  get_workspace().spill_if_due();
   const std::string key = make_index_key(table, index, values);
   if (const Write* write = get_workspace().get_write_set().find_write(key)) {
     return write->value.has_value();
@@ -42,7 +43,7 @@ bool Transaction::lock_referenced_key(const catalog::Table& table, const catalog
   // The entry is read without a lock, so it can lack a commit that this transaction has seen.
   std::string entry;
   for (bool has_waited = false;; has_waited = true) {
-    const bool has_entry = database_.store_.read_value(nullptr, key, entry).has_value();
+    const bool has_entry = database_.read_newest_value(key, entry).has_value();
     if (has_entry && lock_if_match(get_indexed_row_key(table, index, key, entry))) {
       return true;
     }

@@ -2,6 +2,7 @@
 
 #include "transaction/database.h"
 #include "transaction/keys.h"
+#include "transaction/overlay.h"
 #include "transaction/primary_state.h"
 #include "types/format.h"
 #include "types/row_codec.h"
@@ -105,10 +106,16 @@ std::optional<Transaction::LockedKey> Transaction::try_lock_key(std::string_view
         !workspace.lock_key(key, should_wait, get_lock_deadline(), mode)) {
       return std::nullopt;
     }
-    return LockedKey{
-        .key = write->key,
-        .value = write->value,
-        .is_written_by_statement = write != write_set.find_write(key, view_.write_count)};
+    LockedKey locked{.key = write->key,
+                     .value = write->value,
+                     .is_written_by_statement = write->index >= view_.write_count};
+    if (write_set.is_spilled(*write)) {
+      locked.key = workspace.copy_bytes(key);
+      if (write->value) {
+        locked.value = workspace.copy_bytes(*write->value);
+      }
+    }
+    return locked;
   }
   // Storage that this transaction created is empty in the store and invisible to others.
   if (!committed_catalog_->find_storage_owner(get_storage_id(key))) {
@@ -119,10 +126,13 @@ std::optional<Transaction::LockedKey> Transaction::try_lock_key(std::string_view
     return std::nullopt;
   }
   PendingVersion version = lock->pending_version;
+  // A chunked commit does not replace the pending versions that it overwrites.
+  if (version.lsn != kInvalidLsn && version.lsn < database_.chunked_commit_lsn_) [[unlikely]] {
+    version = {};
+  }
   if (version.lsn != kInvalidLsn) {
     dependency_lsn_ = std::max(dependency_lsn_, version.lsn);
-  } else if (const auto lsn =
-                 database_.store_.read_value(nullptr, key, workspace.get_value_buffer())) {
+  } else if (const auto lsn = database_.read_newest_value(key, workspace.get_value_buffer())) {
     version = {*lsn, workspace.get_value_buffer()};
   }
   if (version.value) {
@@ -150,7 +160,7 @@ void Transaction::release_lock(LockRequest* lock) {
 void Transaction::unlock_row(const LockedRow& row) { release_lock(row.new_lock); }
 
 bool Transaction::is_in_snapshot(std::string_view key) {
-  return database_.store_.read_value(view_.snapshot->rows, key, workspace_->get_value_buffer())
+  return read_value(database_.store_, *view_.snapshot, key, workspace_->get_value_buffer())
       .has_value();
 }
 
@@ -167,6 +177,7 @@ bool Transaction::is_uncommitted_insert(std::string_view key) {
 std::optional<LockedRow> Transaction::lock_row(const catalog::Table& table, std::string_view key,
                                                WaitPolicy policy, RowLockMode mode) {
   check_writable("a command that locks rows");
+  get_workspace().spill_if_due();
   std::optional<LockedKey> locked = try_lock_key(key, false, mode);
   if (!locked) {
     if (is_uncommitted_insert(key)) {
@@ -179,7 +190,9 @@ std::optional<LockedRow> Transaction::lock_row(const catalog::Table& table, std:
   }
   // An update that keeps the keys does not conflict with kKeyShare, so the snapshot's row stands.
   if (mode == RowLockMode::kKeyShare && locked->value && locked->lsn > view_.snapshot->lsn) {
-    LockedRow row{.key = locked->key, .new_lock = locked->new_lock};
+    LockedRow row{.key = locked->key,
+                  .new_lock = locked->new_lock,
+                  .write_set = workspace_->share_write_set()};
     if (read_row(table, key, row.values) &&
         have_equal_keys(table, row.values, make_locked_row(table, *locked).values)) {
       return row;
@@ -201,7 +214,8 @@ LockedRow Transaction::make_locked_row(const catalog::Table& table, const Locked
                 locked.is_written_by_statement,
                 locked.key,
                 *locked.value,
-                locked.new_lock};
+                locked.new_lock,
+                workspace_->share_write_set()};
   table.decode_row(row.encoded_row, row.values);
   return row;
 }
@@ -242,6 +256,7 @@ std::optional<Transaction::LockedKey> Transaction::lock_conflicting_key(const ca
                                                                         const catalog::Index& index,
                                                                         const RowValues& values) {
   check_writable("INSERT");
+  get_workspace().spill_if_due();
   const auto key = make_unique_key(table, index, values, options_.index_evaluator);
   if (!key) {
     return std::nullopt;
@@ -327,6 +342,7 @@ Transaction::LockedKey Transaction::allocate_row_id_key(const catalog::Table& ta
 }
 
 void Transaction::add_row(const catalog::Table& table, const RowValues& values, EntryType type) {
+  get_workspace().spill_if_due();
   const bool is_rewrite = type == EntryType::kPut;
   const LockedKey locked = table.primary_key
                                ? lock_key(make_index_key(table, *table.primary_key, values))
@@ -349,23 +365,33 @@ void Transaction::insert_row(const catalog::Table& table, const RowValues& value
   add_row(table, values, EntryType::kInsert);
 }
 
+// Returns the key and the value of `row` in the memory of the current write set.
+Transaction::LockedKey Transaction::prepare_row_write(const LockedRow& row) {
+  workspace_->spill_if_due();
+  if (row.write_set == workspace_->share_write_set()) {
+    return {row.key, row.encoded_row};
+  }
+  return {workspace_->copy_bytes(row.key), workspace_->copy_bytes(row.encoded_row)};
+}
+
 void Transaction::update_row(const catalog::Table& table, const LockedRow& row,
                              const RowValues& new_values) {
+  const LockedKey old = prepare_row_write(row);
   WriteSet& write_set = workspace_->get_write_set();
   const std::string_view new_row = encode_row(*workspace_, new_values);
   const std::string new_key = table.primary_key
                                   ? make_index_key(table, *table.primary_key, new_values)
                                   : std::string(row.key);
   if (new_key == row.key) {
-    write_set.add_write({EntryType::kUpdate, table.oid, row.key, new_row, row.encoded_row});
+    write_set.add_write({EntryType::kUpdate, table.oid, old.key, new_row, old.value});
   } else {
     upgrade_row_lock(row.key);
     const LockedKey locked = lock_key(new_key);
     if (locked.value) {
       throw_unique_violation(*this, table, *table.primary_key, new_values);
     }
-    write_set.add_write({.type = EntryType::kErase, .key = row.key, .old_value = row.encoded_row});
-    write_set.add_write({EntryType::kKeyUpdate, table.oid, locked.key, new_row});
+    write_set.add_write({.type = EntryType::kErase, .key = old.key, .old_value = old.value});
+    write_set.add_write({EntryType::kKeyUpdate, table.oid, locked.key, new_row, old.value});
   }
   for (const catalog::Index& index : table.indexes) {
     const IndexEntry old_entry =
@@ -386,8 +412,9 @@ void Transaction::update_row(const catalog::Table& table, const LockedRow& row,
 }
 
 void Transaction::delete_row(const catalog::Table& table, const LockedRow& row) {
+  const LockedKey old = prepare_row_write(row);
   workspace_->get_write_set().add_write(
-      {EntryType::kDelete, table.oid, row.key, std::nullopt, row.encoded_row});
+      {EntryType::kDelete, table.oid, old.key, std::nullopt, old.value});
   for (const catalog::Index& index : table.indexes) {
     remove_index_entry(
         make_index_entry(table, index, row.values, row.key, options_.index_evaluator));
@@ -397,8 +424,9 @@ void Transaction::delete_row(const catalog::Table& table, const LockedRow& row) 
 // Throws 40001 unless the snapshot has the newest version of each row of `table`.
 void Transaction::check_table_unchanged(const catalog::Table& table) {
   const storage::KeyRange range = make_key_range(table, {});
-  const auto old_rows = database_.store_.create_iterator(view_.snapshot->rows, range);
-  const auto new_rows = database_.store_.create_iterator(nullptr, range);
+  const SnapshotPtr newest_snapshot = database_.get_snapshot();
+  const auto old_rows = create_iterator(database_.store_, *view_.snapshot, range);
+  const auto new_rows = create_iterator(database_.store_, *newest_snapshot, range);
   for (; old_rows->is_valid() || new_rows->is_valid(); old_rows->advance(), new_rows->advance()) {
     if (!old_rows->is_valid() || !new_rows->is_valid() ||
         new_rows->get_value().lsn > view_.snapshot->lsn) {
@@ -416,6 +444,7 @@ void Transaction::build_index(const catalog::Table& table, const catalog::Index&
   }
   const auto scan = open_latest_scan(table);
   for (TableRow row; scan->read_row(row);) {
+    workspace_->spill_if_due();
     if (!add_index_entry(
             make_index_entry(table, index, row.values, row.key, options_.index_evaluator))) {
       throw_unique_violation(*this, table, index, row.values, true);

@@ -1,39 +1,26 @@
 #include "transaction/write_set.h"
 
 #include "runtime/task.h"
-#include "types/row_codec.h"
-#include "wal/record.h"
+#include "storage/batch.h"
 
 namespace walshift::transaction {
-namespace {
 
-// Approximates the size of the write's rich entry, counting an update as two whole rows.
-size_t get_byte_count(const Write& write) {
-  constexpr size_t kEntryOverhead = 16;
-  return kEntryOverhead + write.key.size() + write.value.value_or("").size() +
-         write.old_value.value_or("").size();
+// Not inline, because value initialization would then clear initial_buffer_.
+WriteSet::WriteSet() = default;
+
+WriteSet::WriteSet(std::shared_ptr<Spill> spill, size_t spilled_count)
+    : spill_(std::move(spill)),
+      spilled_count_(spilled_count),
+      spill_reader_(std::make_unique<Spill::Reader>(*spill_)) {}
+
+std::string_view WriteSet::copy_bytes(std::string_view bytes) {
+  memory_size_ += bytes.size();
+  return storage::copy_to_arena(arena_, bytes);
 }
-
-std::string_view make_patch(std::string_view old_row, std::string_view new_row,
-                            std::string& buffer) {
-  buffer.clear();
-  types::append_patch(buffer, old_row, new_row);
-  return buffer;
-}
-
-}  // namespace
-
-WriteSet::WriteSet(std::pmr::memory_resource& arena) : last_indexes_(&arena) {}
 
 void WriteSet::add_write(const Write& write) {
-  const size_t byte_count = byte_count_ + get_byte_count(write);
-  if (byte_count > wal::kMaxPayloadSize) {
-    throw Error(sql_state::kProgramLimitExceeded,
-                "the changes of this transaction exceed the limit of {} bytes",
-                wal::kMaxPayloadSize)
-        .with_hint("Divide the changes among several transactions.");
-  }
-  byte_count_ = byte_count;
+  constexpr size_t kKeyMapNodeSize = 56;
+  memory_size_ += sizeof(LinkedWrite) + kKeyMapNodeSize;
   uint32_t previous_index = kNoIndex;
   if (!write.key.empty()) {
     uint32_t& last_index =
@@ -46,12 +33,12 @@ void WriteSet::add_write(const Write& write) {
   constexpr size_t kInitialCapacity = 8;
   writes_.reserve(kInitialCapacity);
   writes_.push_back({write, previous_index});
+  writes_.back().index = get_write_count() - 1;
 }
 
 void WriteSet::truncate_writes(size_t write_count) {
-  for (; writes_.size() > write_count; writes_.pop_back()) {
+  for (; !writes_.empty() && get_write_count() > write_count; writes_.pop_back()) {
     const LinkedWrite& write = writes_.back();
-    byte_count_ -= get_byte_count(write);
     if (!write.key.empty()) {
       last_indexes_[write.key] = write.previous_index;
     }
@@ -59,11 +46,14 @@ void WriteSet::truncate_writes(size_t write_count) {
       writes_[write.previous_index].is_overwritten = false;
     }
   }
+  if (write_count < spilled_count_) {
+    spill_->cancel_writes(write_count, spilled_count_);
+  }
 }
 
 const Write* WriteSet::find_visible_write(uint32_t last_index, size_t write_count) const {
   for (uint32_t index = last_index; index != kNoIndex; index = writes_[index].previous_index) {
-    if (index < write_count) {
+    if (writes_[index].index < write_count) {
       return &writes_[index];
     }
   }
@@ -71,56 +61,48 @@ const Write* WriteSet::find_visible_write(uint32_t last_index, size_t write_coun
 }
 
 const Write* WriteSet::find_write(std::string_view key, size_t write_count) const {
+  const Write* write = nullptr;
   // A load in key order needs no search.
-  if (last_indexes_.empty() || key > last_indexes_.rbegin()->first) {
-    return nullptr;
+  if (!last_indexes_.empty() && key <= last_indexes_.rbegin()->first) {
+    if (const auto found = last_indexes_.find(key); found != last_indexes_.end()) {
+      write = find_visible_write(found->second, write_count);
+    }
   }
-  const auto found = last_indexes_.find(key);
-  return found == last_indexes_.end() ? nullptr : find_visible_write(found->second, write_count);
+  return write != nullptr || spill_ == nullptr ? write
+                                               : spill_reader_->find_write(key, write_count);
+}
+
+std::vector<const Write*> WriteSet::list_writes() const {
+  std::vector<const Write*> writes;
+  writes.reserve(writes_.size());
+  for (const Write& write : writes_) {
+    writes.push_back(&write);
+  }
+  return writes;
 }
 
 void WriteSet::encode_lean_entries(std::string& output) const {
-  output.reserve(byte_count_);
-  std::string patch;
+  output.reserve(memory_size_);
+  WriteEncoder encoder;
   for (const LinkedWrite& write : writes_) {
     runtime::yield_if_due();
-    if (write.type == EntryType::kCatalogChange) {
-      encode_entry({.type = write.type, .value = *write.value}, output);
-    }
-    if (write.key.empty() || write.is_overwritten) {
+    if (write.is_overwritten) {
       continue;
     }
     const LinkedWrite* first = &write;
     while (first->previous_index != kNoIndex) {
       first = &writes_[first->previous_index];
     }
-    if (write.value && first->old_value && write.type != EntryType::kPut) {
-      encode_entry({.type = EntryType::kPatch,
-                    .key = write.key,
-                    .value = make_patch(*first->old_value, *write.value, patch)},
-                   output);
-    } else if (write.value) {
-      encode_entry({.type = EntryType::kPut, .key = write.key, .value = *write.value}, output);
-    } else if (first->old_value) {
-      encode_entry({.type = EntryType::kErase, .key = write.key}, output);
-    }
+    encoder.append_lean_entry(write, first->get_replaced_value(), output);
   }
 }
 
 void WriteSet::encode_rich_entries(std::string& output) const {
-  output.reserve(output.size() + byte_count_);
-  std::string patch;
-  for (size_t index = 0; index < writes_.size(); ++index) {
+  output.reserve(output.size() + memory_size_);
+  WriteEncoder encoder;
+  for (const Write& write : writes_) {
     runtime::yield_if_due();
-    const Write& write = writes_[index];
-    Entry entry{write.type, write.table_oid, write.key, write.value.value_or(""),
-                write.old_value.value_or("")};
-    if (write.type == EntryType::kUpdate) {
-      entry.value = make_patch(entry.old_row, entry.value, patch);
-    } else if (write.type == EntryType::kKeyUpdate) {
-      entry.old_row = *writes_[index - 1].old_value;
-    }
-    encode_entry(entry, output);
+    encoder.append_rich_entry(write, output);
   }
 }
 
@@ -150,22 +132,46 @@ std::vector<KeyUpdate> WriteSet::list_key_updates() const {
   return updates;
 }
 
-WriteSet::Cursor::Cursor(const WriteSet& write_set, size_t write_count, storage::KeyRange range,
-                         storage::Direction direction)
-    : write_set_(write_set),
+WriteSet::Cursor::Cursor(std::shared_ptr<const WriteSet> write_set, size_t write_count,
+                         storage::KeyRange range, storage::Direction direction)
+    : write_set_(std::move(write_set)),
       write_count_(write_count),
       range_(std::move(range)),
       is_forward_(direction == storage::Direction::kForward),
-      position_(write_set.last_indexes_.lower_bound(is_forward_ ? range_.begin : range_.end)) {}
+      position_(write_set_->last_indexes_.lower_bound(is_forward_ ? range_.begin : range_.end)),
+      memory_write_(read_memory_write()) {
+  if (write_set_->spill_ != nullptr) {
+    spill_cursor_ =
+        std::make_unique<Spill::Cursor>(*write_set_->spill_, write_count, range_, direction);
+    spilled_write_ = spill_cursor_->read_write();
+  }
+  select_source();
+}
 
-std::optional<Write> WriteSet::Cursor::read_write() {
-  const KeyMap& keys = write_set_.last_indexes_;
+void WriteSet::Cursor::select_source() {
+  is_in_memory_ = memory_write_ && (spilled_write_ == nullptr ||
+                                    (is_forward_ ? memory_write_->key <= spilled_write_->key
+                                                 : memory_write_->key >= spilled_write_->key));
+}
+
+void WriteSet::Cursor::advance() {
+  if (spilled_write_ != nullptr && spilled_write_->key == get_write()->key) {
+    spilled_write_ = spill_cursor_->read_write();
+  }
+  if (is_in_memory_) {
+    memory_write_ = read_memory_write();
+  }
+  select_source();
+}
+
+std::optional<Write> WriteSet::Cursor::read_memory_write() {
+  const KeyMap& keys = write_set_->last_indexes_;
   while (position_ != (is_forward_ ? keys.end() : keys.begin())) {
     const auto& [key, last_index] = is_forward_ ? *position_++ : *--position_;
     if (is_forward_ ? key >= range_.end : key < range_.begin) {
       break;
     }
-    if (const Write* write = write_set_.find_visible_write(last_index, write_count_)) {
+    if (const Write* write = write_set_->find_visible_write(last_index, write_count_)) {
       return *write;
     }
   }

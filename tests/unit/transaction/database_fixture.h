@@ -42,7 +42,7 @@ inline bool is_blocked(const std::future<SqlState>& task) {
 }
 
 // A one-node database with the table `items`. Every appended record counts as committed, unless
-// is_apply_paused is set.
+// is_apply_paused is set. Overlays are drained by two slices after each batch of records.
 class DatabaseFixture : public testing::Test {
  protected:
   DatabaseFixture() {
@@ -61,9 +61,14 @@ class DatabaseFixture : public testing::Test {
     database.reset();
     store.reset();
     store = open_store({directory.get_path() / store_name});
-    database.emplace(wal, *store);
+    database.emplace(wal, *store, spill_options);
     applier = std::jthread([this](const std::stop_token& stop) { run_applier(stop); });
     start_next_term();
+  }
+
+  void set_spill_threshold(size_t size) {
+    spill_options.threshold_size = size;
+    open_database();
   }
 
   void start_next_term() {
@@ -87,6 +92,9 @@ class DatabaseFixture : public testing::Test {
         lsn = record->end_lsn;
       }
       database->publish(lsn);
+      for (int count = 0; count < 2 && !is_drain_paused; ++count) {
+        database->drain_overlays();
+      }
     }
   }
 
@@ -149,10 +157,12 @@ class DatabaseFixture : public testing::Test {
       .indexes = {{103, "items_code_key", 104, {2}, true}, {105, "items_amount_idx", 106, {3}}}};
   TemporaryDirectory directory;
   wal::Wal wal{{directory.get_path() / "wal", size_t{1} << 20}};
+  SpillOptions spill_options{directory.get_path() / "spill"};
   std::unique_ptr<storage::Store> store;
   std::optional<Database> database;
   Term term = 0;
   std::atomic<bool> is_apply_paused = false;
+  std::atomic<bool> is_drain_paused = false;
   std::jthread applier;
 };
 

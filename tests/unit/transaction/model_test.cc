@@ -6,7 +6,8 @@
 namespace walshift::transaction {
 namespace {
 
-// Compares random statements, savepoints, commits and restarts with a map.
+// Compares random statements, savepoints, commits and restarts with a map. With an odd seed, most
+// transactions spill, and their overlays accumulate.
 class ModelTest : public DatabaseFixture, public testing::WithParamInterface<int> {
  protected:
   int64_t draw_number(int64_t limit = 12) { return static_cast<int64_t>(random() % limit); }
@@ -40,6 +41,20 @@ class ModelTest : public DatabaseFixture, public testing::WithParamInterface<int
     if (state != "00000" || draw_number(8) == 0) {
       transaction.rollback_to_savepoint(savepoint);
       model = saved_model;
+    }
+  }
+
+  void run_subtransaction(Transaction& transaction, int64_t max_statement_count) {
+    for (int64_t count = draw_number(max_statement_count); count >= 0; --count) {
+      check_random_scan(transaction);
+      run_statement(transaction);
+      const Savepoint savepoint = transaction.create_savepoint();
+      const auto saved_model = model;
+      while (draw_number(8) == 0) {
+        run_subtransaction(transaction, 4);
+        transaction.rollback_to_savepoint(savepoint);
+        model = saved_model;
+      }
     }
   }
 
@@ -84,13 +99,14 @@ class ModelTest : public DatabaseFixture, public testing::WithParamInterface<int
 };
 
 TEST_P(ModelTest, MatchesModel) {
+  if (GetParam() % 2 == 1) {
+    set_spill_threshold(1024 + 400 * GetParam());
+  }
   for (int round = 1; round <= 300 && !HasFailure(); ++round) {
     const auto committed_model = model;
     auto transaction = begin_transaction();
-    for (int64_t count = draw_number(); count >= 0; --count) {
-      check_random_scan(*transaction);
-      run_statement(*transaction);
-    }
+    run_subtransaction(*transaction, draw_number(3) == 0 ? 1 : 12);
+    is_drain_paused = round % 20 >= 8 && round % 20 < 14;
     wal.set_log_logical_info(draw_number(2) == 0);
     if (draw_number(5) == 0) {
       model = committed_model;
@@ -104,7 +120,7 @@ TEST_P(ModelTest, MatchesModel) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::Range(0, 5));
+INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::Range(0, 6));
 
 }  // namespace
 }  // namespace walshift::transaction

@@ -1,0 +1,198 @@
+#include "transaction/chunk_stager.h"
+
+#include <algorithm>
+
+#include "transaction/keys.h"
+#include "types/row_codec.h"
+
+namespace walshift::transaction {
+namespace {
+
+using catalog::StorageId;
+using storage::MutationType;
+
+void write_storage_ids(ByteWriter& writer, const std::vector<StorageId>& storage_ids) {
+  writer.write_varint(storage_ids.size());
+  for (const StorageId storage_id : storage_ids) {
+    writer.write_fixed(storage_id);
+  }
+}
+
+std::vector<StorageId> read_storage_ids(ByteReader& reader) {
+  std::vector<StorageId> storage_ids(reader.read_varint());
+  std::ranges::generate(storage_ids, [&] { return reader.read_fixed<StorageId>(); });
+  return storage_ids;
+}
+
+// Returns false if `storage_id` was already present.
+bool add_storage_id(std::vector<StorageId>& storage_ids, StorageId storage_id) {
+  const auto position = std::ranges::lower_bound(storage_ids, storage_id);
+  const bool is_new = position == storage_ids.end() || *position != storage_id;
+  if (is_new) {
+    storage_ids.insert(position, storage_id);
+  }
+  return is_new;
+}
+
+void visit_system_values(const storage::Store& store, SystemKey kind, const auto& visit) {
+  for (const auto iterator =
+           store.create_iterator(nullptr, {make_system_key(kind), make_system_key(kind, kMaxLsn)});
+       iterator->is_valid(); iterator->advance()) {
+    visit(ByteReader(iterator->get_value().bytes));
+  }
+}
+
+}  // namespace
+
+ChunkStager::ChunkStager(const storage::Store& store, storage::Batch& batch)
+    : store_(store), batch_(batch) {
+  visit_system_values(store, SystemKey::kOpenTransaction, [&](ByteReader reader) {
+    const auto begin_lsn = reader.read_fixed<Lsn>();
+    open_transactions_[begin_lsn] = {read_storage_ids(reader), read_storage_ids(reader),
+                                     std::string(reader.get_remaining())};
+  });
+  visit_system_values(store, SystemKey::kOverlay, [&](ByteReader reader) {
+    overlays_.push_back({reader.read_fixed<Lsn>(), reader.read_fixed<Lsn>(),
+                         read_storage_ids(reader), std::string(reader.get_remaining())});
+  });
+}
+
+void ChunkStager::save_overlay(const Overlay& overlay) {
+  std::string value;
+  ByteWriter writer(value);
+  writer.write_fixed(overlay.begin_lsn);
+  writer.write_fixed(overlay.commit_lsn);
+  write_storage_ids(writer, overlay.storage_ids);
+  writer.write_bytes(overlay.drain_key);
+  batch_.add_mutation({MutationType::kPut, overlay.commit_lsn,
+                       make_system_key(SystemKey::kOverlay, overlay.commit_lsn), value});
+}
+
+void ChunkStager::add_chunk(Lsn begin_lsn, std::string_view entries,
+                            const catalog::Catalog& catalog, Lsn lsn) {
+  OpenTransaction& transaction = open_transactions_[begin_lsn];
+  const std::string prefix = make_staging_prefix(begin_lsn);
+  std::string key;
+  std::string value;
+  bool is_state_changed = false;
+  CommitRecordReader reader(entries, false);
+  while (const std::optional<Entry> entry = reader.read_entry()) {
+    const std::optional<MutationType> type = get_mutation_type(entry->type);
+    if (entry->type == EntryType::kCatalogChange) {
+      transaction.catalog_changes += entry->value;
+      is_state_changed = true;
+    }
+    if (!type) {
+      continue;
+    }
+    const StorageId storage_id = get_storage_id(entry->key);
+    if (!catalog.find_storage_owner(storage_id)) {
+      is_state_changed |= add_storage_id(transaction.new_storage_ids, storage_id);
+      batch_.add_mutation({*type, lsn, entry->key, entry->value});
+      continue;
+    }
+    is_state_changed |= add_storage_id(transaction.staged_storage_ids, storage_id);
+    value.clear();
+    // A staged mutation replaces that of the same key. Unlike a kPatch, a kUpdate can follow one.
+    if (entry->type == EntryType::kUpdate) {
+      start_staged_value(MutationType::kPut, value);
+      types::append_patched_row(value, entry->old_row, entry->value);
+    } else {
+      start_staged_value(*type, value);
+      value += entry->value;
+    }
+    batch_.add_mutation({MutationType::kPut, lsn, key.assign(prefix).append(entry->key), value});
+  }
+  if (is_state_changed) {
+    value.clear();
+    ByteWriter writer(value);
+    writer.write_fixed(begin_lsn);
+    write_storage_ids(writer, transaction.staged_storage_ids);
+    write_storage_ids(writer, transaction.new_storage_ids);
+    writer.write_bytes(transaction.catalog_changes);
+    batch_.add_mutation(
+        {MutationType::kPut, lsn, make_system_key(SystemKey::kOpenTransaction, begin_lsn), value});
+  }
+}
+
+ChunkStager::OpenTransaction ChunkStager::take_open_transaction(Lsn begin_lsn, Lsn lsn) {
+  auto node = open_transactions_.extract(begin_lsn);
+  batch_.add_mutation(
+      {MutationType::kErase, lsn, make_system_key(SystemKey::kOpenTransaction, begin_lsn)});
+  return node ? std::move(node.mapped()) : OpenTransaction{};
+}
+
+std::string ChunkStager::commit_transaction(Lsn begin_lsn, Lsn lsn) {
+  OpenTransaction transaction = take_open_transaction(begin_lsn, lsn);
+  if (!transaction.staged_storage_ids.empty()) {
+    overlays_.push_back({begin_lsn, lsn, std::move(transaction.staged_storage_ids)});
+    save_overlay(overlays_.back());
+  }
+  return std::move(transaction.catalog_changes);
+}
+
+void ChunkStager::abort_transaction(Lsn begin_lsn, Lsn lsn) {
+  const OpenTransaction transaction = take_open_transaction(begin_lsn, lsn);
+  if (!transaction.staged_storage_ids.empty()) {
+    batch_.erase_range(storage::make_prefix_range(make_staging_prefix(begin_lsn)));
+  }
+  for (const StorageId storage_id : transaction.new_storage_ids) {
+    batch_.erase_range(storage::make_prefix_range(make_storage_prefix(storage_id)));
+  }
+}
+
+void ChunkStager::abort_open_transactions(Lsn lsn) {
+  while (!open_transactions_.empty()) {
+    abort_transaction(open_transactions_.begin()->first, lsn);
+  }
+}
+
+void ChunkStager::drain_staged_key(std::string_view key) {
+  std::string staged_value;
+  for (const Overlay& overlay : overlays_) {
+    if (!overlay.may_contain(key)) {
+      continue;
+    }
+    const std::string staged_key = make_staging_prefix(overlay.begin_lsn).append(key);
+    if (store_.read_value(nullptr, staged_key, staged_value) &&
+        drained_keys_.insert(staged_key).second) {
+      batch_.add_mutation(decode_staged_value(overlay, key, staged_value));
+      batch_.add_mutation({MutationType::kErase, overlay.commit_lsn, staged_key});
+    }
+  }
+}
+
+void ChunkStager::drain_slice(const catalog::Catalog& catalog) {
+  Overlay& overlay = overlays_.front();
+  const std::string prefix = make_staging_prefix(overlay.begin_lsn);
+  // A storage that has been dropped must stay empty.
+  if (const StorageId storage_id = overlay.storage_ids.back();
+      catalog.find_storage_owner(storage_id)) {
+    const storage::KeyRange range = storage::make_prefix_range(make_storage_prefix(storage_id));
+    const auto staged = store_.create_iterator(
+        nullptr, {prefix + std::max(range.begin, overlay.drain_key), prefix + range.end});
+    for (size_t count = 0, size = 0; staged->is_valid(); staged->advance(), ++count) {
+      const std::string_view key = staged->get_key().substr(prefix.size());
+      if (count == kMaxChunkEntryCount || size >= kMaxChunkSize) {
+        overlay.drain_key = key;
+        save_overlay(overlay);
+        return;
+      }
+      const std::string_view value = staged->get_value().bytes;
+      batch_.add_mutation(decode_staged_value(overlay, key, value));
+      size += key.size() + value.size();
+    }
+  }
+  overlay.storage_ids.pop_back();
+  overlay.drain_key.clear();
+  if (!overlay.storage_ids.empty()) {
+    save_overlay(overlay);
+    return;
+  }
+  batch_.erase_range(storage::make_prefix_range(prefix));
+  batch_.add_mutation({MutationType::kErase, overlay.commit_lsn,
+                       make_system_key(SystemKey::kOverlay, overlay.commit_lsn)});
+  overlays_.erase(overlays_.begin());
+}
+
+}  // namespace walshift::transaction

@@ -1,0 +1,104 @@
+#include "transaction/chunk_writer.h"
+
+#include <deque>
+
+namespace walshift::transaction {
+namespace {
+
+// Another commit waits for the apply of at most this many chunks of each large transaction.
+constexpr size_t kMaxUnappliedChunkCount = 4;
+constexpr uint64_t kDiskCheckIntervalSize = uint64_t{4} << 20;
+
+class ChunkWriter {
+ public:
+  ChunkWriter(PrimaryState& state, Lsn begin_lsn, bool is_rich)
+      : state_(state), begin_lsn_(begin_lsn), is_rich_(is_rich) {}
+
+  void append_chunks(const Spill& spill) {
+    const size_t max_size =
+        std::min(kMaxChunkSize, state_.get_spill_directory().get_threshold_size());
+    Spill::Reader reader(spill);
+    for (const Write* write = reader.read_next_write(); write != nullptr;) {
+      std::string payload = wal::start_chunked_payload(begin_lsn_);
+      for (size_t count = 0; write != nullptr && count < kMaxChunkEntryCount &&
+                             (count == 0 || payload.size() < max_size);
+           ++count) {
+        append_entry(*write, reader.may_have_previous_write(), payload);
+        write = reader.read_next_write();
+      }
+      append_chunk(payload);
+    }
+  }
+
+ private:
+  // Lean chunks have statement order too, because the net effect per key would need random reads.
+  void append_entry(const Write& write, bool is_repeated_key, std::string& payload) {
+    if (is_rich_) {
+      encoder_.append_rich_entry(write, payload);
+    } else {
+      encoder_.append_lean_entry(
+          write, is_repeated_key && write.value ? std::nullopt : write.get_replaced_value(),
+          payload);
+    }
+  }
+
+  void append_chunk(std::string_view payload) {
+    if (unapplied_lsns_.size() == kMaxUnappliedChunkCount) {
+      state_.wait_until_visible(unapplied_lsns_.front());
+      unapplied_lsns_.pop_front();
+    }
+    while (state_.get_store().is_backlogged()) {
+      runtime::sleep_for(kBacklogRetryInterval);
+    }
+    // The drain writes the staged mutations once more, when it is too late to abort.
+    appended_size_ += payload.size();
+    if (appended_size_ >= checked_size_ + kDiskCheckIntervalSize) {
+      runtime::run_blocking([&] { state_.get_spill_directory().check_disk_space(appended_size_); });
+      checked_size_ = appended_size_;
+    }
+    unapplied_lsns_.push_back(*state_.append_record(wal::RecordType::kChunk, payload));
+    runtime::pause_at_injection_point("chunked_commit_after_chunk");
+    runtime::check_interrupts();
+  }
+
+  PrimaryState& state_;
+  const Lsn begin_lsn_;
+  const bool is_rich_;
+  WriteEncoder encoder_;
+  std::deque<Lsn> unapplied_lsns_;
+  uint64_t appended_size_ = 0;
+  uint64_t checked_size_ = 0;
+};
+
+}  // namespace
+
+Lsn append_chunked_transaction(PrimaryState& state, const Spill& spill,
+                               const std::function<Xid()>& get_xid) {
+  wal::Wal& wal = state.get_wal();
+  std::optional<Lsn> end_lsn;
+  if (!wal.get_log_logical_info()) {
+    runtime::pause_at_injection_point("commit_after_lean_encoding");
+    end_lsn = state.append_record(wal::RecordType::kLeanBegin, {});
+  }
+  const bool is_rich = !end_lsn;
+  if (is_rich) {
+    end_lsn = state.append_record(wal::RecordType::kRichBegin, {});
+  }
+  const Lsn begin_lsn = *end_lsn - wal::kRecordHeaderSize;
+  try {
+    ChunkWriter(state, begin_lsn, is_rich).append_chunks(spill);
+    runtime::pause_at_injection_point("chunked_commit_before_commit");
+    std::string payload = wal::start_chunked_payload(begin_lsn);
+    if (is_rich) {
+      encode_header({get_xid(), get_wall_time()}, payload);
+    }
+    return *state.append_record(wal::RecordType::kCommit, payload);
+  } catch (...) {
+    // If the term has ended, the next term-start record aborts the transaction.
+    std::ignore = wal.append(wal::RecordType::kAbort, wal::start_chunked_payload(begin_lsn),
+                             state.get_term());
+    throw;
+  }
+}
+
+}  // namespace walshift::transaction

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <functional>
+
+#include "transaction/primary_state.h"
+#include "transaction/spill.h"
+
+namespace walshift::transaction {
+
+// Appends the writes of `spill` to the WAL as a chunked transaction, no faster than the node
+// applies them, and returns the end LSN of the commit record. If it throws, which an interrupt can
+// cause, the transaction is aborted. `get_xid` is called only for a rich transaction.
+Lsn append_chunked_transaction(PrimaryState& state, const Spill& spill,
+                               const std::function<Xid()>& get_xid);
+
+}  // namespace walshift::transaction

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "catalog/objects.h"
+#include "transaction/lock_mode.h"
+#include "transaction/spill_file.h"
+#include "transaction/write.h"
+
+namespace walshift::transaction {
+
+struct SpilledLock {
+  std::string_view key;
+  LockMode mode;
+  size_t index;  // The number of key locks that the transaction took earlier.
+};
+
+// The writes and key locks that one transaction has moved to disk. A file has the writes in order,
+// each linked to the previous write of its key. The directory's index maps a key to its last write
+// and its locks. A rollback only records the range of indexes that it cancels.
+//
+// Only the transaction changes a spill. Other threads may call get_lock_modes at any time, and use
+// a Reader after the last change.
+class Spill {
+ public:
+  class Reader;
+  class Cursor;
+
+  // Blocks the thread.
+  explicit Spill(SpillDirectory& directory);
+  ~Spill();
+
+  // `writes` follow the earlier ones. Returns the number of bytes added. Blocks the thread. Has no
+  // effect if it throws.
+  uint64_t add_batch(std::span<const Write* const> writes, std::span<const SpilledLock> locks);
+
+  // Cancel the writes or locks from `begin_index` up to, and excluding, `end_index`.
+  void cancel_writes(size_t begin_index, size_t end_index);
+  void cancel_locks(size_t begin_index, size_t end_index);
+
+  std::vector<LockMode> get_lock_modes(std::string_view key) const;
+  bool may_have_key_updates() const { return has_key_updates_; }
+
+ private:
+  static constexpr uint64_t kNoOffset = UINT64_MAX;
+
+  struct KeyState;
+
+  // Disjoint ranges of indexes, as the end of each by its beginning.
+  using IndexRanges = std::map<size_t, size_t>;
+
+  // Returns false if no key from `first_key` to `last_key`, which share a storage id, is present.
+  bool may_contain(std::string_view first_key, std::string_view last_key) const;
+  void extend_bounds(std::string_view key);
+  KeyState read_key_state(std::string_view key) const;
+
+  SpillDirectory& directory_;
+  SpillFile file_;
+  const std::string prefix_;  // Of this transaction's keys in index_.
+  storage::TemporaryStore& index_;
+  bool has_key_updates_ = false;
+  IndexRanges cancelled_writes_;
+
+  mutable std::mutex mutex_;
+  IndexRanges cancelled_locks_;
+  // The smallest and largest key. They spare a load or a scan in key order all index lookups.
+  std::map<catalog::StorageId, std::pair<std::string, std::string>> bounds_;
+};
+
+// Reads the writes that are not cancelled. A result is valid until the next call.
+class Spill::Reader {
+ public:
+  explicit Reader(const Spill& spill) : spill_(spill), records_(spill.file_) {}
+
+  // Returns the last write to `key` among the first `write_count`, or null.
+  const Write* find_write(std::string_view key, size_t write_count);
+
+  // Returns the write that follows the last result, at first the first one, or null.
+  const Write* read_next_write();
+
+  // Returns false if the last result is the first write to its key.
+  bool may_have_previous_write() const { return previous_offset_ != kNoOffset; }
+
+  // Returns the final key of the row that had `key` before the transaction, if that has changed.
+  std::optional<std::string> find_updated_key(std::string_view key);
+
+ private:
+  friend class Cursor;
+
+  // Returns false if the write is cancelled.
+  bool load_write(uint64_t offset);
+  const Write* find_linked_write(uint64_t offset, size_t write_count);
+
+  const Spill& spill_;
+  SpillFile::Reader records_;
+  Write write_{};
+  uint64_t previous_offset_ = kNoOffset;  // Of the previous write to the key of write_.
+  uint64_t next_offset_ = 0;
+};
+
+// Visits the last write, among the first `write_count`, to each key of a range of one storage id.
+class Spill::Cursor {
+ public:
+  Cursor(const Spill& spill, size_t write_count, const storage::KeyRange& range,
+         storage::Direction direction);
+
+  // Returns null at the end. The result is valid until the next call.
+  const Write* read_write();
+
+ private:
+  Reader reader_;
+  const size_t write_count_;
+  std::unique_ptr<storage::Iterator> keys_;
+};
+
+}  // namespace walshift::transaction

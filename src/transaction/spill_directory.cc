@@ -1,0 +1,113 @@
+#include "transaction/spill_directory.h"
+
+#include "common/log.h"
+#include "storage/temporary_store.h"
+
+namespace walshift::transaction {
+
+constexpr Duration kIndexIdleTimeout = 5s;
+
+SpillDirectory::SpillDirectory(SpillOptions options) : options_(std::move(options)) {
+  std::filesystem::remove_all(options_.directory);
+}
+
+SpillDirectory::~SpillDirectory() = default;
+
+size_t SpillDirectory::get_threshold_size() const {
+  return std::min(options_.threshold_size, get_work_memory_limit() / 8);
+}
+
+void SpillDirectory::check_transaction_size(uint64_t size) const {
+  if (size > options_.max_transaction_size) {
+    throw Error(
+        sql_state::kProgramLimitExceeded,
+        "the changes and row locks of this transaction exceed max_transaction_size ({} bytes)",
+        options_.max_transaction_size)
+        .with_hint("Divide the changes among several transactions.");
+  }
+}
+
+void SpillDirectory::check_disk_space(uint64_t size) const {
+  if (const uint64_t usable_size = options_.get_usable_disk_size(); size >= usable_size) {
+    throw Error(sql_state::kDiskFull,
+                "not enough disk space for a large transaction: {} bytes are usable", usable_size)
+        .with_hint("Free disk space, or divide the changes among several transactions.");
+  }
+}
+
+File SpillDirectory::create_file() {
+  std::error_code ignored_error;  // Opening the file reports the failure.
+  std::filesystem::create_directory(options_.directory, ignored_error);
+  const Path path = options_.directory / std::to_string(allocate_id());
+  File file(path, File::Mode::kOverwrite);
+  std::filesystem::remove(path, ignored_error);
+  return file;
+}
+
+void SpillDirectory::discard_file(File file) {
+  add_job([shared_file = std::make_shared<File>(std::move(file))] {
+    // Freeing gigabytes in one file system transaction would delay the WAL's syncs.
+    constexpr uint64_t kStepSize = uint64_t{32} << 20;
+    for (uint64_t size = shared_file->get_size(); size > kStepSize;) {
+      size -= kStepSize;
+      shared_file->truncate(size);
+      runtime::sleep_for(10ms);
+    }
+  });
+}
+
+storage::TemporaryStore& SpillDirectory::acquire_index() {
+  const std::lock_guard guard(index_mutex_);
+  if (index_ == nullptr) {
+    index_ = std::make_unique<storage::TemporaryStore>(options_.directory /
+                                                       std::to_string(allocate_id()));
+  }
+  ++index_user_count_;
+  return *index_;
+}
+
+void SpillDirectory::release_index(storage::KeyRange range) {
+  add_job([this, range = std::move(range)] {
+    const std::lock_guard guard(index_mutex_);
+    --index_user_count_;
+    index_->erase_range(range);
+  });
+}
+
+void SpillDirectory::add_job(std::function<void()> job) {
+  const std::lock_guard guard(job_mutex_);
+  jobs_.push_back(std::move(job));
+  job_added_.notify_all();
+  if (!worker_) {
+    worker_.emplace("spill-cleanup", [this] { run_jobs(); });
+  }
+}
+
+void SpillDirectory::run_jobs() {
+  TimePoint deadline = kNoDeadline;
+  while (true) {
+    std::unique_lock lock(job_mutex_);
+    if (!job_added_.wait_until(lock, [this] { return !jobs_.empty(); }, deadline)) {
+      lock.unlock();
+      deadline = kNoDeadline;
+      if (const std::lock_guard guard(index_mutex_); index_user_count_ == 0) {
+        index_.reset();
+      }
+      continue;
+    }
+    const std::function<void()> job = std::move(jobs_.front());
+    jobs_.pop_front();
+    lock.unlock();
+    try {
+      job();
+    } catch (const Error& error) {
+      if (error.is_fatal()) {
+        throw;
+      }
+      log_warning("cannot remove spilled data: {}", error.what());
+    }
+    deadline = make_deadline(kIndexIdleTimeout);
+  }
+}
+
+}  // namespace walshift::transaction

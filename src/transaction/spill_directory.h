@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "common/file.h"
+#include "runtime/wait.h"
+#include "runtime/worker.h"
+#include "storage/store.h"
+
+namespace walshift::storage {
+class TemporaryStore;
+}
+
+namespace walshift::transaction {
+
+struct SpillOptions {
+  Path directory;
+
+  // A transaction whose writes and row locks need more memory moves them to disk, and commits in
+  // chunks. This also bounds the time for which the apply of a single record delays other commits.
+  size_t threshold_size = size_t{8} << 20;
+  uint64_t max_transaction_size = uint64_t{256} << 30;
+
+  // Returns how many more bytes of disk space large transactions may use. May block.
+  std::function<uint64_t()> get_usable_disk_size = [] { return UINT64_MAX; };
+};
+
+// The temporary files of a node's transactions. A background thread removes them, because that can
+// take seconds. Thread-safe. Must outlive its files and the users of its index.
+class SpillDirectory {
+ public:
+  // Removes what a crash has left.
+  explicit SpillDirectory(SpillOptions options);
+  ~SpillDirectory();
+
+  // Returns threshold_size, or less if the memory budget is small.
+  size_t get_threshold_size() const;
+
+  // Throws 54000 if `size` exceeds max_transaction_size.
+  void check_transaction_size(uint64_t size) const;
+
+  // Throws 53100 unless `size` more bytes are usable. Blocks the thread.
+  void check_disk_space(uint64_t size) const;
+
+  uint64_t allocate_id() { return ++last_id_; }
+
+  // Returns a file that has no name. Blocks the thread.
+  File create_file();
+  void discard_file(File file);
+
+  // All transactions share one index, so that its memory does not grow with their number. Each
+  // user has its own `range` of keys. acquire_index blocks the thread.
+  storage::TemporaryStore& acquire_index();
+  void release_index(storage::KeyRange range);
+
+ private:
+  void add_job(std::function<void()> job);
+  void run_jobs();
+
+  const SpillOptions options_;
+  std::atomic<uint64_t> last_id_ = 0;
+
+  std::mutex index_mutex_;
+  std::unique_ptr<storage::TemporaryStore> index_;
+  size_t index_user_count_ = 0;
+
+  std::mutex job_mutex_;
+  runtime::WaitQueue job_added_;
+  std::deque<std::function<void()>> jobs_;
+  std::optional<runtime::Worker> worker_;  // Started by the first job.
+};
+
+}  // namespace walshift::transaction

@@ -1,0 +1,176 @@
+#include "tests/unit/transaction/database_fixture.h"
+#include "transaction/chunk_reader.h"
+
+namespace walshift::transaction {
+namespace {
+
+class LargeTransactionTest : public DatabaseFixture {
+ protected:
+  static constexpr int64_t kRowCount = 3000;  // Several chunks and drain slices.
+
+  LargeTransactionTest() {
+    set_spill_threshold(size_t{64} << 10);
+    for (int64_t id = 0; id < kRowCount; ++id) {
+      items.push_back({id, id, 0});
+    }
+    commit_items(items);
+  }
+
+  // Updates the rows with even ids, in one statement.
+  void update_even_rows(Transaction& transaction, int64_t id_increment = 0) {
+    transaction.begin_statement();
+    const auto scan = transaction.open_scan(table);
+    for (TableRow scanned; scan->read_row(scanned);) {
+      if (const Item item = make_item(scanned.values); item[0] % 2 == 0) {
+        transaction.update_row(table, transaction.lock_scanned_row(table, scanned.key).value(),
+                               make_row({item[0] + id_increment, item[1], item[2] + 1}));
+      }
+    }
+  }
+
+  bool is_locked(int64_t id, RowLockMode mode = RowLockMode::kNoKeyUpdate) {
+    return !begin_transaction()->lock_row(table, make_key(id), WaitPolicy::kSkip, mode);
+  }
+
+  void commit_amount(int64_t id, int64_t amount) {
+    auto transaction = begin_transaction();
+    add_amount(*transaction, id, amount);
+    transaction->commit();
+  }
+
+  Items items;
+};
+
+TEST_F(LargeTransactionTest, LocksOnlyItsOwnRows) {
+  auto large = begin_transaction();
+  update_even_rows(*large);
+  EXPECT_TRUE(is_locked(2));
+  EXPECT_FALSE(is_locked(2, RowLockMode::kKeyShare));
+  commit_amount(3, 10);
+  auto waiter = start_task([&] { commit_amount(2, 10); });
+  EXPECT_TRUE(is_blocked(waiter));
+  large->commit();
+  EXPECT_EQ(waiter.get(), "00000");
+  EXPECT_THAT(scan_committed_items(), testing::IsSupersetOf(Items{{2, 2, 11}, {3, 3, 10}}));
+}
+
+TEST_F(LargeTransactionTest, SpilledInsertExcludesDuplicate) {
+  auto large = begin_transaction();
+  large->insert_row(table, make_row({-1, -1, 0}));
+  update_even_rows(*large);
+  auto duplicate = start_task([&] { commit_items({{-3, -1, 0}}); });
+  EXPECT_TRUE(is_blocked(duplicate));
+  large->commit();
+  EXPECT_EQ(duplicate.get(), "23505");
+}
+
+TEST_F(LargeTransactionTest, SavepointRollbackReleasesSpilledLocks) {
+  auto large = begin_transaction();
+  add_amount(*large, 4, 7);
+  const Savepoint savepoint = large->create_savepoint();
+  update_even_rows(*large);
+  auto waiter = start_task([&] { commit_amount(2, 10); });
+  EXPECT_TRUE(is_blocked(waiter));
+  large->rollback_to_savepoint(savepoint);
+  EXPECT_EQ(waiter.get(), "00000");
+  EXPECT_TRUE(is_locked(4));
+  large->commit();
+  items[2][2] = 10;
+  items[4][2] = 7;
+  EXPECT_EQ(scan_committed_items(), items);
+}
+
+TEST_F(LargeTransactionTest, DetectsDeadlockOnSpilledLock) {
+  auto large = begin_transaction();
+  update_even_rows(*large);
+  auto small = begin_transaction();
+  add_amount(*small, 1, 1);
+  auto first = start_task([&] { add_amount(*std::exchange(small, {}), 0, 1); });
+  auto second = start_task([&] { add_amount(*std::exchange(large, {}), 1, 1); });
+  EXPECT_THAT((std::vector{first.get(), second.get()}),
+              testing::UnorderedElementsAre("00000", "40P01"));
+}
+
+TEST_F(LargeTransactionTest, WriterFollowsSpilledKeyUpdates) {
+  auto follower = begin_transaction();
+  auto large = begin_transaction();
+  update_even_rows(*large, 10'000);
+  update_even_rows(*large, 10'000);
+  large->begin_statement();
+  large->delete_row(table, large->lock_row(table, make_key(20'004)).value());
+  large->commit();
+  EXPECT_EQ(make_item(follower->lock_scanned_row(table, make_key(2)).value().values),
+            (Item{20'002, 2, 2}));
+  EXPECT_FALSE(follower->lock_scanned_row(table, make_key(4)));
+}
+
+TEST_F(LargeTransactionTest, EveryDrainStepKeepsSnapshotsAndSurvivesRestart) {
+  for (const bool is_rich : {false, true}) {
+    wal.set_log_logical_info(is_rich);
+    auto reader = begin_transaction(IsolationLevel::kRepeatableRead);
+    auto large = begin_transaction();
+    update_even_rows(*large);
+    update_even_rows(*large);
+    large->commit();
+    EXPECT_EQ(scan_items(*reader), items);
+    reader.reset();
+    large.reset();
+    for (Item& item : items) {
+      item[2] += item[0] % 2 == 0 ? 2 : 0;
+    }
+    for (int64_t id = 0; !database->get_snapshot()->overlays.empty();
+         id = (id + 1234) % kRowCount) {
+      commit_amount(id, 5);
+      items[id][2] += 5;
+      ASSERT_EQ(scan_committed_items(), items);
+      ASSERT_EQ(scan_items(*begin_transaction(), {&table.indexes[1]}).size(), kRowCount);
+      open_database();
+    }
+    EXPECT_EQ(scan_committed_items(), items);
+  }
+}
+
+TEST_F(LargeTransactionTest, ChunkReaderReturnsStatementOrder) {
+  wal.set_barrier(true);
+  wal::Reader records(wal, wal.get_insert_watermark().get_lsn());
+  auto large = begin_transaction();
+  update_even_rows(*large);
+  const Lsn end_lsn = large->commit();
+  wal::Record record;
+  while (record.type != wal::RecordType::kCommit) {
+    record = records.read_record(end_lsn).value();
+  }
+  ChunkReader reader(wal, record);
+  EXPECT_TRUE(reader.is_rich());
+  int64_t id = 0;
+  while (const auto entry = reader.read_entry()) {
+    if (entry->type == EntryType::kUpdate) {
+      ASSERT_EQ(entry->key, make_key(id));
+      id += 2;
+    }
+  }
+  EXPECT_EQ(id, kRowCount);
+}
+
+TEST_F(LargeTransactionTest, LimitsFailOnlyTheStatement) {
+  std::atomic<uint64_t> usable_size = UINT64_MAX;
+  spill_options.get_usable_disk_size = [&] { return usable_size.load(); };
+  spill_options.max_transaction_size = 100'000;
+  open_database();
+  auto large = begin_transaction();
+  add_amount(*large, 1, 1);
+  const Savepoint savepoint = large->create_savepoint();
+  EXPECT_EQ(capture_sql_state([&] { update_even_rows(*large); }), "54000");
+  large->rollback_to_savepoint(savepoint);
+  usable_size = 0;
+  EXPECT_EQ(capture_sql_state([&] { update_even_rows(*large); }), "53100");
+  large->rollback_to_savepoint(savepoint);
+  usable_size = UINT64_MAX;
+  add_amount(*large, 1, 1);
+  large->commit();
+  items[1][2] = 2;
+  EXPECT_EQ(scan_committed_items(), items);
+}
+
+}  // namespace
+}  // namespace walshift::transaction
