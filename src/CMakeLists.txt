@@ -25,7 +25,7 @@ add_module(decoding transaction)
 add_module(sql transaction library::pg_query library::re2)
 add_module(protocol runtime types)
 add_module(node decoding replication slot)
-add_module(server node protocol sql)
+add_module(server node protocol sql library::prometheus)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cc)
 add_executable(walshift ${cli_sources})

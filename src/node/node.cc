@@ -115,6 +115,7 @@ void Node::set_writable_term(Term term) {
 }
 
 void Node::on_leadership_changed(const replication::Leadership& leadership) {
+  won_election_count_ += leadership.is_primary ? 1 : 0;
   // After this call the slot service can no longer enable writes for an earlier term.
   slot_service_.on_leadership_changed(leadership);
   if (Term term = writable_term_;

@@ -53,6 +53,8 @@ class Node final : private replication::Listener {
   // Returns the term in which this node accepts writes, or 0.
   Term get_writable_term() const { return writable_term_; }
 
+  uint64_t get_won_election_count() const { return won_election_count_; }
+
   std::string_view get_effective_wal_level() const {
     return slot_service_.get_effective_wal_level();
   }
@@ -84,6 +86,7 @@ class Node final : private replication::Listener {
   const Directory directory_;
   const Checkpoint initial_checkpoint_;
   std::atomic<Term> writable_term_ = 0;
+  std::atomic<uint64_t> won_election_count_ = 0;
   wal::Wal wal_;
   const std::unique_ptr<storage::Store> store_;
   const Lsn redo_end_lsn_;  // What the row store had when it was opened.

@@ -208,6 +208,10 @@ void SlotService::end_session(int32_t process_id) {
 
 std::vector<slot::Slot> SlotService::list_slots() {
   wait_for_current_state();
+  return list_applied_slots();
+}
+
+std::vector<slot::Slot> SlotService::list_applied_slots() const {
   std::vector<slot::Slot> slots;
   const std::lock_guard lock(mutex_);
   for (const Scope scope : {Scope::kLocal, Scope::kCluster}) {

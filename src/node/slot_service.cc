@@ -93,12 +93,13 @@ void SlotService::apply_record(const wal::Record& record) {
   applying_lsn_ = kMaxLsn;
   event_snapshot_ = database_.get_snapshot();
   if (record.type == wal::RecordType::kTermStart) {
+    event_log_.cancel_switch_timer();
     state_machine_.apply_term_start(wal::decode_term_start(record.payload), record.end_lsn);
   } else if (record.type == wal::RecordType::kStatus) {
     is_rich_ = wal::decode_status(record.payload);
+    event_log_.log_switch(is_rich_, record.end_lsn);
     state_machine_.apply_status_record(is_rich_, record.end_lsn);
-    log_info("effective_wal_level is {} from LSN {}", get_effective_wal_level(),
-             format_lsn(record.end_lsn));
+    event_log_.log_invalidations();
   } else {
     const slot::SlotSet::Map& slots =
         state_machine_.get_slot_set(slot::Scope::kCluster).get_slots();
@@ -107,7 +108,11 @@ void SlotService::apply_record(const wal::Record& record) {
     if (slots.size() < previous_slot_count) {
       remove_unused_counters();
     }
+    if (slot::decode_command(record.payload).operation == slot::Operation::kInvalidate) {
+      event_log_.log_invalidations();
+    }
   }
+  event_log_.track_valid_slot();
   event_snapshot_.reset();
   ++version_;
   state_changed_.notify_all();
@@ -176,6 +181,7 @@ void SlotService::run_maintenance() {
     const std::lock_guard lock(mutex_);
     state_machine_.run_maintenance(limits);
     expire_reader_holds();
+    event_log_.log_invalidations();
     ++version_;
   }
   save_local_slots();
@@ -243,6 +249,9 @@ void SlotService::save_local_slots() {
 }
 
 std::optional<Lsn> SlotService::append_status_record(Term term, bool is_on) {
+  if (!is_on) {
+    event_log_.start_switch_timer();
+  }
   const char payload = is_on ? 1 : 0;
   return get_end_lsn(wal_.append(wal::RecordType::kStatus, {&payload, 1}, term));
 }
@@ -251,7 +260,12 @@ std::optional<Lsn> SlotService::append_slot_record(Term term, std::string_view p
   return get_end_lsn(wal_.append(wal::RecordType::kSlot, payload, term));
 }
 
-void SlotService::set_log_logical_info(bool is_set) { wal_.set_log_logical_info(is_set); }
+void SlotService::set_log_logical_info(bool is_set) {
+  if (is_set && !is_rich_) {
+    event_log_.start_switch_timer();
+  }
+  wal_.set_log_logical_info(is_set);
+}
 
 void SlotService::set_barrier(bool is_set) { wal_.set_barrier(is_set); }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/file.h"
+#include "node/slot_event_log.h"
 #include "replication/replicator.h"
 #include "runtime/wait.h"
 #include "slot/state_machine.h"
@@ -165,6 +166,12 @@ class SlotService final : private slot::Environment {
 
   // Returns the applied LSN, and the restart_lsn of a slot that is confirmed up to it.
   slot::LogPosition get_applied_position();
+  // Like list_slots, without wait_for_current_state.
+  std::vector<slot::Slot> list_applied_slots() const;
+
+  const DurationHistogram& get_switch_durations(bool is_rich) const {
+    return event_log_.get_switch_durations(is_rich);
+  }
 
   SlotStatistics get_statistics(const std::string& name) const;
 
@@ -222,6 +229,7 @@ class SlotService final : private slot::Environment {
   mutable std::mutex mutex_;
   SlotLimits limits_ = options_.limits;
   slot::StateMachine state_machine_;
+  SlotEventLog event_log_{state_machine_};
   transaction::SnapshotPtr event_snapshot_;  // Where a slot that starts in this event starts.
   Lsn applying_lsn_ = kMaxLsn;  // The end of a record that may be published but is not applied.
   std::map<std::string, std::shared_ptr<Counters>> counters_;

@@ -37,7 +37,6 @@ template <bool kIsRequest>
 void write_message(runtime::Stream& stream, http::message<kIsRequest, http::string_body>& message,
                    TimePoint deadline) {
   message.keep_alive(false);
-  message.prepare_payload();
   std::ostringstream output;
   output << message;
   stream.write_all(output.view(), deadline);
@@ -62,7 +61,13 @@ void serve_http_request(runtime::Socket socket, const runtime::TlsContext* tls,
   http::response<http::string_body> message;
   message.result(response.status_code);
   message.set(http::field::content_type, response.content_type);
-  message.body() = response.body;
+  if (request.method() != http::verb::options) {
+    message.body() = response.body;
+  }
+  message.prepare_payload();
+  if (request.method() == http::verb::head) {
+    message.body().clear();  // Content-Length remains that of GET.
+  }
   write_message(stream, message, make_deadline(kTransferTimeout));
 }
 
@@ -80,6 +85,7 @@ HttpResponse send_http_request(runtime::EventLoop& loop, const std::string& addr
   if (!request.authorization.empty()) {
     message.set(http::field::authorization, request.authorization);
   }
+  message.prepare_payload();
   write_message(stream, message, deadline);
   const auto response = read_message<false>(stream, deadline);
   return {response.result_int(), response.body(), response[http::field::content_type]};

@@ -8,6 +8,8 @@
 
 #include "common/crypto.h"
 #include "node/node.h"
+#include "server/metrics.h"
+#include "server/session.h"
 
 namespace walshift::server {
 
@@ -19,9 +21,10 @@ std::string sign_promotion(const Configuration& configuration, Term term) {
                          fmt::format("promote {} in term {}", configuration.node_name, term)));
 }
 
-HttpServer::HttpServer(Configuration configuration, node::Node& node)
-    : configuration_(std::move(configuration)),
-      node_(node),
+HttpServer::HttpServer(const ServerContext& server)
+    : server_(server),
+      configuration_(server.configuration),
+      node_(server.node),
       listener_(loop_, runtime::parse_address(configuration_.http_address)) {
   loop_.spawn([this] {
     while (true) {
@@ -41,8 +44,8 @@ HttpServer::HttpServer(Configuration configuration, node::Node& node)
 
 HttpResponse HttpServer::handle_request(const HttpRequest& request) {
   try {
-    if (request.method == "GET" && request.target == "/status") {
-      return report_status();
+    if (request.method == "GET" || request.method == "HEAD" || request.method == "OPTIONS") {
+      return read_resource(request.target);
     }
     if (request.method == "POST" && request.target == "/promote") {
       return promote_node(request);
@@ -50,7 +53,45 @@ HttpResponse HttpServer::handle_request(const HttpRequest& request) {
     return {404, "no such endpoint"};
   } catch (const Error& error) {
     return {500, error.get_message()};
+  } catch (const std::filesystem::filesystem_error& error) {
+    return {500, error.what()};
   }
+}
+
+HttpResponse HttpServer::read_resource(std::string_view target) const {
+  // Ignoring a condition, such as Patroni's /replica?lag=1MB, would send clients to the wrong node.
+  if (target.find('?') != std::string_view::npos) {
+    return {400, "query parameters are not supported"};
+  }
+  if (target == "/metrics") {
+    HttpResponse response{.content_type = "text/plain; version=0.0.4; charset=utf-8"};
+    runtime::run_blocking([&] { response.body = format_metrics(server_); });
+    return response;
+  }
+  if (target == "/status") {
+    return report_status();
+  }
+  if (const std::optional<bool> is_passing = evaluate_health_check(target)) {
+    HttpResponse response = report_status();
+    response.status_code = *is_passing ? 200 : 503;
+    return response;
+  }
+  return {404, "no such endpoint"};
+}
+
+// Returns nullopt if `path` is not one of these endpoints of Patroni.
+std::optional<bool> HttpServer::evaluate_health_check(std::string_view path) const {
+  const node::Role role = node_.get_role();
+  if (path == "/primary" || path == "/read-write" || path == "/leader" || path == "/") {
+    return role == node::Role::kPrimary && node_.get_replicator().wait_for_lease();
+  }
+  if (path == "/replica") {
+    return role == node::Role::kStandby;
+  }
+  if (path == "/health" || path == "/read-only") {
+    return role != node::Role::kRecovering;
+  }
+  return std::nullopt;
 }
 
 HttpResponse HttpServer::report_status() const {

@@ -118,11 +118,12 @@ int serve_until_signal(SettingService& settings, const sigset_t& signals) {
   register_statistics_views(engine.get_virtual_tables());
   register_logical_replication(engine);
   restrict_privileged_functions(engine.get_functions());
-  const ServerContext server{configuration, *node, engine, sessions, settings};
+  DurationHistogram commit_durations;
+  const ServerContext server{configuration, *node, engine, sessions, settings, commit_durations};
 
   const absl::Cleanup node_stopper = [&node] { node->stop(); };
   const ClientListener client_listener(server);
-  const HttpServer http_server(configuration, *node);
+  const HttpServer http_server(server);
   node->start();
   log_info("node \"{}\" of cluster \"{}\" listens on {}", configuration.node_name,
            configuration.cluster_name, configuration.listen_address);

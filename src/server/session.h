@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/duration_histogram.h"
 #include "protocol/connection.h"
 #include "protocol/scram.h"
 #include "server/configuration.h"
@@ -27,6 +28,7 @@ struct ServerContext {
   sql::Engine& engine;
   SessionRegistry& sessions;
   SettingService& settings;
+  DurationHistogram& commit_durations;
 };
 
 // What the client asked for in its startup packet.

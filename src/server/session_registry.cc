@@ -25,6 +25,11 @@ void SessionRegistry::remove_session(const SessionStatus& status) {
   sessions_.erase(status.process_id);
 }
 
+size_t SessionRegistry::get_session_count() const {
+  const std::lock_guard lock(mutex_);
+  return sessions_.size();
+}
+
 bool SessionRegistry::visit_session(int32_t process_id, const Visitor& visitor) const {
   const std::lock_guard lock(mutex_);
   const auto entry = sessions_.find(process_id);

@@ -58,6 +58,8 @@ class SessionRegistry {
   void add_session(SessionStatus& status, size_t max_session_count);
   void remove_session(const SessionStatus& status);
 
+  size_t get_session_count() const;
+
   // `visitor` runs under the registry's mutex, and must not wait. visit_session returns false if
   // there is no such session.
   using Visitor = std::function<void(const SessionStatus&)>;

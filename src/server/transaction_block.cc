@@ -122,7 +122,10 @@ void TransactionBlock::commit() {
   const absl::Cleanup cleanup = [&] { end_transaction(is_committed); };
   session_.get_statements().close_all_portals();
   session_.get_status().is_committing.store(true, std::memory_order_relaxed);
-  transaction_->commit();
+  const TimePoint start_time = get_monotonic_time();
+  if (transaction_->commit() != kInvalidLsn) {
+    session_.get_server().commit_durations.record_duration(get_monotonic_time() - start_time);
+  }
   is_committed = true;
 }
 

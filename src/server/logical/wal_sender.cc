@@ -191,6 +191,17 @@ class WalSender final : private decoding::MessageSink {
     }
   }
 
+  // A stream adopts no other reloaded setting, because its output format must not change.
+  void refresh_timeout() {
+    const SettingService& settings = session_.get_server().settings;
+    const uint64_t version = settings.get_version();
+    if (std::exchange(node_settings_version_, version) != version &&
+        session_.get_settings().get_session_source(Setting::kWalSenderTimeout).empty()) {
+      timeout_ = settings.get_snapshot()->values.get_duration(Setting::kWalSenderTimeout);
+      reply_deadline_.reset();
+    }
+  }
+
   [[noreturn]] void throw_timeout() const {
     throw Error(sql_state::kConnectionFailure,
                 "terminating the stream of slot \"{}\": no reply within wal_sender_timeout ({} ms)",
@@ -289,6 +300,7 @@ class WalSender final : private decoding::MessageSink {
          is_due(last_keepalive_time_ + progress_interval))) {
       write_keepalive(now, false);
     }
+    refresh_timeout();
     if (timeout_ > 0s && !reply_deadline_ && is_due(last_reply_time_ + timeout_ / 2)) {
       reply_deadline_ = now + timeout_ / 2;
       write_keepalive(now, true);
@@ -377,8 +389,9 @@ class WalSender final : private decoding::MessageSink {
   protocol::Connection& connection_;
   StreamStatus& status_;
   const runtime::Watermark& applied_watermark_;
-  const Duration timeout_;  // Zero disables it.
   MemoryReservation output_reservation_;
+  uint64_t node_settings_version_ = 0;
+  Duration timeout_;  // Zero disables it.
   SlotReader reader_;
   const slot::Slot& slot_;
   const std::shared_ptr<OutputCache> output_cache_;

@@ -1,0 +1,76 @@
+#include "node/slot_event_log.h"
+
+#include "common/log.h"
+
+namespace walshift::node {
+namespace {
+
+constexpr slot::Scope kScopes[] = {slot::Scope::kCluster, slot::Scope::kLocal};
+
+std::string_view describe_invalidation(slot::Invalidation invalidation) {
+  switch (invalidation) {
+    case slot::Invalidation::kWalRemoved:
+      return "its WAL exceeded max_slot_wal_keep_size or the disk space of a node";
+    case slot::Invalidation::kIdleTimeout:
+      return "it was inactive for longer than idle_replication_slot_timeout";
+    default:
+      return "the primary ended rich mode, which a standby's local slot does not keep on";
+  }
+}
+
+}  // namespace
+
+void SlotEventLog::log_invalidations() {
+  const auto previous_invalidations = std::exchange(logged_invalidations_, {});
+  for (const slot::Scope scope : kScopes) {
+    for (const auto& [name, slot] : state_machine_.get_slot_set(scope).get_slots()) {
+      if (slot.is_valid()) {
+        continue;
+      }
+      const auto entry = logged_invalidations_.emplace(scope, name, slot.invalidation_lsn).first;
+      if (!previous_invalidations.contains(*entry)) {
+        log_warning("slot \"{}\" was invalidated at LSN {} ({}): {}", name,
+                    format_lsn(slot.invalidation_lsn), get_invalidation_name(slot.invalidation),
+                    describe_invalidation(slot.invalidation));
+      }
+    }
+  }
+}
+
+void SlotEventLog::track_valid_slot() {
+  if (valid_slot_) {
+    const slot::Slot* slot =
+        state_machine_.get_slot_set(valid_slot_->scope).find_slot(valid_slot_->name);
+    if (slot != nullptr && slot->is_valid()) {
+      return;
+    }
+    removal_cause_ = fmt::format(" after slot \"{}\" was {}", valid_slot_->name,
+                                 slot == nullptr ? "dropped" : "invalidated");
+    valid_slot_.reset();
+  }
+  for (const slot::Scope scope : kScopes) {
+    for (const auto& [name, slot] : state_machine_.get_slot_set(scope).get_slots()) {
+      if (slot.is_valid()) {
+        valid_slot_ = slot;
+        return;
+      }
+    }
+  }
+}
+
+void SlotEventLog::log_switch(bool is_rich, Lsn end_lsn) {
+  if (const std::optional<TimePoint> start_time = std::exchange(switch_start_time_, {})) {
+    switch_durations_[is_rich].record_duration(get_monotonic_time() - *start_time);
+  }
+  track_valid_slot();
+  if (is_rich) {
+    log_info("effective_wal_level is logical from LSN {}: {} was requested", format_lsn(end_lsn),
+             valid_slot_ ? fmt::format("slot \"{}\"", valid_slot_->name) : "a slot on the primary");
+  } else {
+    log_info("effective_wal_level is replica from LSN {}: the primary has no valid slot{}",
+             format_lsn(end_lsn), removal_cause_);
+  }
+  removal_cause_.clear();
+}
+
+}  // namespace walshift::node

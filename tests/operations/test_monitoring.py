@@ -1,0 +1,191 @@
+"""Metrics, alerts, health checks and event logs, with a real Prometheus and HAProxy."""
+
+import contextlib
+import http.client
+import json
+import re
+import socket
+import subprocess
+import urllib.parse
+
+import psycopg
+import pytest
+
+from bench.cluster import REPOSITORY
+from bench.system import run_command, wait_until
+
+MONITORING_DIRECTORY = REPOSITORY / "packaging/monitoring"
+CREATE_SLOT = "SELECT pg_create_logical_replication_slot(%s, 'pgoutput')"
+WRITE_WAL = "SELECT pg_logical_emit_message(true, 'padding', repeat('x', 1500000))"
+
+
+def send_request(address, path, method="GET"):
+    """Returns the status code and the body."""
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=60)) as connection:
+        connection.request(method, path)
+        response = connection.getresponse()
+        return response.status, response.read().decode()
+
+
+def read_metric(node, name, label=""):
+    """Returns the values of the series of `name` whose labels contain `label`."""
+    text = send_request(node.http_address, "/metrics")[1]
+    return [float(value) for value in re.findall(rf"^{name}{{.*{label}.*}} (.*)", text, re.M)]
+
+
+@contextlib.contextmanager
+def run_server(*arguments):
+    with subprocess.Popen(arguments) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+@pytest.fixture
+def query_prometheus(cluster, base_port, tmp_path):
+    """Runs a query on a Prometheus that has scraped every node of `cluster`."""
+    address = f"127.0.0.1:{base_port}"
+
+    def run_query(expression):
+        with contextlib.suppress(ConnectionRefusedError):
+            status, body = send_request(
+                address, "/api/v1/query?" + urllib.parse.urlencode({"query": expression}))
+            if status != http.HTTPStatus.SERVICE_UNAVAILABLE:
+                assert status == http.HTTPStatus.OK, body
+                return json.loads(body)["data"]["result"]
+        return []
+
+    (tmp_path / "prometheus.yml").write_text(json.dumps({
+        "global": {"scrape_interval": "1s", "evaluation_interval": "500ms"},
+        "rule_files": [str(MONITORING_DIRECTORY / "alerts.yml")],
+        "scrape_configs": [{"job_name": "walshift", "static_configs": [
+            {"targets": [node.http_address for node in cluster.nodes]}]}]}))
+    with run_server("prometheus", f"--config.file={tmp_path}/prometheus.yml",
+                    f"--storage.tsdb.path={tmp_path}/data", f"--web.listen-address={address}"):
+        wait_until(lambda: len(run_query("up == 1")) == len(cluster.nodes), "the first scrapes")
+        yield run_query
+
+
+def test_alert_rules():
+    run_command("promtool", "test", "rules", REPOSITORY / "tests/operations/alert_cases.yml")
+
+
+def test_abandoned_slot_in_alerts_and_dashboard(cluster, query_prometheus):
+    def wait_for_alert(name):
+        wait_until(lambda: query_prometheus(
+            f'ALERTS{{alertname="{name}", alertstate="firing", slot="abandoned"}}'), name)
+
+    primary = cluster.get_primary()
+    primary.execute("ALTER SYSTEM SET max_slot_wal_keep_size = '2MB'")
+    primary.execute("SELECT pg_reload_conf()")
+    primary.execute(CREATE_SLOT, ["abandoned"])
+    primary.execute(WRITE_WAL)
+    wait_for_alert("WalshiftSlotNearInvalidation")
+    assert primary.fetch_value("SELECT invalidation_reason FROM pg_replication_slots") is None
+    primary.execute(WRITE_WAL)
+    wait_for_alert("WalshiftSlotInvalidated")
+    primary.execute(CREATE_SLOT, ["valid"])
+
+    for panel in json.loads((MONITORING_DIRECTORY / "dashboard.json").read_text())["panels"]:
+        for target in panel["targets"]:
+            query = target["expr"].replace("$cluster", "cluster1").replace("$__rate_interval", "5m")
+            wait_until(lambda: any(series["value"][1] != "NaN"
+                                   for series in query_prometheus(query)), query)
+
+    text = send_request(primary.http_address, "/metrics")[1]
+    run_command("promtool", "check", "metrics", input=text)
+    name_pattern = re.compile(r"\b(?:walshift|process)_\w+")
+    assert (set(name_pattern.findall((MONITORING_DIRECTORY / "alerts.yml").read_text()))
+            <= set(name_pattern.findall(text)))
+    assert (set(re.findall(r"# TYPE (\w+)", text))
+            <= set(name_pattern.findall((REPOSITORY / "docs/monitoring.md").read_text())))
+
+
+def test_commit_histogram_counts_only_committed_writes(node):
+    node.execute("CREATE TABLE parcels (parcel_id int PRIMARY KEY)")
+    with node.connect() as first, node.connect() as second:
+        for parcel_id, session in enumerate([first, second] * 5):
+            session.execute("INSERT INTO parcels VALUES (%s)", [parcel_id])
+            session.execute("SELECT count(*) FROM parcels")
+            session.execute("BEGIN; DELETE FROM parcels; ROLLBACK")
+    assert read_metric(node, "walshift_commit_duration_seconds_count") == [11]
+    assert read_metric(node, "walshift_commit_duration_seconds_sum")[0] > 0
+
+
+@pytest.mark.parametrize("scope", ["cluster", "local"])
+def test_switches_and_invalidations_are_logged_and_counted(start_cluster, scope):
+    node = start_cluster(1, {"logical_slot_scope": scope, "max_slot_wal_keep_size": 1}).nodes[0]
+    for name, statement in [("first", "SELECT pg_drop_replication_slot('first')"),
+                            ("second", WRITE_WAL)]:
+        node.execute(CREATE_SLOT, [name])
+        assert read_metric(node, "walshift_effective_wal_level", "logical") == [1]
+        node.execute(statement)
+        node.cluster.wait_for_wal_level("replica")
+    assert read_metric(node, "walshift_slot_invalidated", f'{scope}",reason="wal_removed') == [1]
+    assert read_metric(node, "walshift_wal_level_switch_duration_seconds_count") == [2, 2]
+    assert re.findall(r"effective_wal_level is (\w+) from LSN \S+ (.*)", node.read_log()) == [
+        ("logical", 'slot "first" was requested'),
+        ("replica", 'the primary has no valid slot after slot "first" was dropped'),
+        ("logical", 'slot "second" was requested'),
+        ("replica", 'the primary has no valid slot after slot "second" was invalidated')]
+    assert re.findall(r'slot "(\w+)" was invalidated at .*max_slot_wal_keep_size',
+                      node.read_log()) == ["second"]
+
+
+def test_health_checks(start_cluster):
+    def check_status_codes(node, expected):
+        for method in ("GET", "HEAD", "OPTIONS"):
+            assert [send_request(node.http_address, path, method)[0]
+                    for path in ("/health", "/primary", "/replica")] == expected
+
+    cluster = start_cluster(3)
+    standby = cluster.get_standbys()[0]
+    check_status_codes(cluster.get_primary(), [200, 200, 503])
+    check_status_codes(standby, [200, 503, 200])
+    assert json.loads(send_request(standby.http_address, "/primary")[1])["role"] == "standby"
+    assert send_request(standby.http_address, "/replica?lag=1MB")[0] == 400
+    assert send_request(standby.http_address, "/unknown")[0] == 404
+    with socket.create_connection(tuple(standby.http_address.split(":"))) as client:
+        client.sendall(b"HEAD /health HTTP/1.0\r\n\r\n")
+        assert client.makefile("rb").read().endswith(b"\r\n\r\n")
+
+    # Without a quorum, a restarted node stays in recovery.
+    cluster.kill()
+    with run_server(cluster.binary, "serve", "--config", standby.directory.with_suffix(".toml")):
+        wait_until(lambda: standby.get_status()["role"] == "recovering")
+        check_status_codes(standby, [503, 503, 503])
+        assert read_metric(standby, "walshift_role", "recovering") == [1]
+
+
+def test_haproxy_follows_failover_and_switchover(cluster, base_port, tmp_path):
+    def execute_through_proxy(statement):
+        """Returns the port of the node that ran the idempotent `statement`, or None."""
+        with (contextlib.suppress(psycopg.OperationalError, psycopg.errors.ReadOnlySqlTransaction),
+              first_primary.connect(port=base_port, password=first_primary.password) as session):
+            session.execute(statement)
+            return int(session.execute("SHOW port").fetchone()[0])
+
+    def check_routing(primary, parcel_id):
+        statement = f"INSERT INTO parcels VALUES ({parcel_id}) ON CONFLICT DO NOTHING"
+        assert wait_until(lambda: execute_through_proxy(statement)) == primary.port
+        # Round robin would reach any other node that passes the check.
+        wait_until(lambda: all(execute_through_proxy("SELECT 1") == primary.port
+                               for _ in cluster.nodes))
+        assert primary.fetch_value("SELECT count(*) FROM parcels") == parcel_id
+        assert read_metric(primary, "walshift_elections_won_total")[0] >= 1
+
+    first_primary = cluster.get_primary()
+    first_primary.execute("CREATE TABLE parcels (parcel_id int PRIMARY KEY)")
+    example = (MONITORING_DIRECTORY / "haproxy.cfg").read_text()
+    (tmp_path / "haproxy.cfg").write_text(
+        example[:example.index("    server ")].replace(":5000", f":{base_port}") + "".join(
+            f"    server {node.name} 127.0.0.1:{node.port} check port "
+            f"{node.http_address.rpartition(':')[2]}\n" for node in cluster.nodes))
+    with run_server("/usr/sbin/haproxy", "-db", "-n", "100", "-f", tmp_path / "haproxy.cfg"):
+        check_routing(first_primary, 1)
+        first_primary.kill()
+        check_routing(cluster.get_primary(), 2)
+        first_primary.start()
+        cluster.switch_primary(first_primary)
+        check_routing(first_primary, 3)
