@@ -141,6 +141,7 @@ void StateMachine::retransmit_commands() {
 
 void StateMachine::receive_message(std::string_view payload) {
   append_forwarded_command(decode_command(payload));
+  finish_event();
 }
 
 void StateMachine::append_forwarded_command(const Command& command) {
@@ -163,6 +164,9 @@ void StateMachine::append_forwarded_command(const Command& command) {
     channel = {command.incarnation, command.sequence_number};
     if (command.operation == Operation::kCreate) {
       appended_creation_lsn_ = *end_lsn;
+      if (command.source_name.empty() && cluster_slots_.find_slot(command.name) == nullptr) {
+        activating_creation_lsn_ = *end_lsn;
+      }
     }
   }
 }
@@ -183,6 +187,7 @@ void StateMachine::start_leading() {
   }
   appended_channels_ = applied_channels_;
   appended_status_lsn_ = appended_creation_lsn_ = appended_maintenance_lsn_ = kInvalidLsn;
+  activating_creation_lsn_ = kInvalidLsn;
   phase_ = is_rich_ ? Phase::kRich : Phase::kLean;
   environment_.set_log_logical_info(is_rich_);
   environment_.set_barrier(is_rich_);
@@ -254,8 +259,10 @@ void StateMachine::finish_event() {
   }
 }
 
+// An unapplied create record counts, so that it shares its quorum round trip with the on record.
 bool StateMachine::is_rich_mode_needed() const {
-  return cluster_slots_.has_valid_slot() || local_slots_.has_valid_slot();
+  return applied_lsn_ < activating_creation_lsn_ || cluster_slots_.has_valid_slot() ||
+         local_slots_.has_valid_slot();
 }
 
 bool StateMachine::is_switch_complete() const {
@@ -429,6 +436,7 @@ std::string StateMachine::encode_state_for_tests() const {
                                   last_sequence_number_, primary_term_, writable_term_, phase_,
                                   std::max(applied_lsn_, appended_status_lsn_),
                                   std::max(applied_lsn_, appended_creation_lsn_),
+                                  std::max(applied_lsn_, activating_creation_lsn_),
                                   appended_channels_.size()));
   for (const auto& [node_id, channel] : appended_channels_) {
     write_fields(writer, std::tie(node_id, channel.incarnation, channel.sequence_number));

@@ -189,6 +189,7 @@ class StateMachine {
   std::map<NodeId, Channel> appended_channels_;
   Lsn appended_status_lsn_ = kInvalidLsn;
   Lsn appended_creation_lsn_ = kInvalidLsn;
+  Lsn activating_creation_lsn_ = kInvalidLsn;  // Of the last one that is expected to succeed.
   Lsn appended_maintenance_lsn_ = kInvalidLsn;
 };
 

@@ -1,49 +1,115 @@
 #include "server/logical/output_cache.h"
 
 #include <algorithm>
+#include <array>
+#include <atomic>
+#include <deque>
 #include <map>
+#include <mutex>
+
+#include "common/memory_budget.h"
 
 namespace walshift::server {
 namespace {
 
-constexpr size_t kMaxCacheSize = 1 << 20;
+constexpr size_t kMaxBlockCount = 16;
+constexpr size_t kMaxBlockSize = 128 << 10;
+constexpr size_t kMaxBlockEntryCount = 256;
 
 // The messages contain their send time, from which clients compute their lag.
 constexpr Duration kMaxEntryAge = 100ms;
 
 }  // namespace
 
-std::shared_ptr<OutputCache> OutputCache::get_for_format(const std::vector<std::string>& format) {
-  thread_local std::map<std::vector<std::string>, std::weak_ptr<OutputCache>> caches;
-  std::erase_if(caches, [](const auto& element) { return element.second.expired(); });
-  std::shared_ptr<OutputCache> cache = caches[format].lock();
-  if (!cache) {
-    cache = std::make_shared<OutputCache>();
-    caches[format] = cache;
+// The first `entry_count` entries are immutable, and ascending by start_lsn.
+struct OutputCache::Block {
+  explicit Block(WallTime time) : creation_time(time) {
+    reservation.force_add_bytes(sizeof(Block));
   }
-  return cache;
+
+  bool is_expired(WallTime now) const { return (now - creation_time) * 1us > kMaxEntryAge; }
+  bool is_full() const {
+    return entry_count == entries.size() || reservation.get_size() >= kMaxBlockSize;
+  }
+  Lsn get_last_lsn() const {
+    return entry_count == 0 ? kInvalidLsn : entries[entry_count - 1].start_lsn;
+  }
+
+  const WallTime creation_time;
+  std::array<Entry, kMaxBlockEntryCount> entries;
+  std::atomic<size_t> entry_count = 0;
+  MemoryReservation reservation;
+};
+
+struct OutputCache::SharedState {
+  std::mutex mutex;  // Also serializes the changes to the last block.
+  std::deque<std::shared_ptr<Block>> blocks;
+  Lsn last_lsn = kInvalidLsn;
+};
+
+OutputCache::OutputCache(const std::vector<std::string>& format) {
+  static std::mutex mutex;
+  static std::map<std::vector<std::string>, std::weak_ptr<SharedState>> states;
+  const std::lock_guard lock(mutex);
+  std::erase_if(states, [](const auto& element) { return element.second.expired(); });
+  shared_ = states[format].lock();
+  if (!shared_) {
+    shared_ = std::make_shared<SharedState>();
+    states[format] = shared_;
+  }
 }
 
-const OutputCache::Entry* OutputCache::find_entry(Lsn start_lsn, WallTime now) const {
-  const auto entry = std::ranges::lower_bound(entries_, start_lsn, {}, &Entry::start_lsn);
-  return entry != entries_.end() && entry->start_lsn == start_lsn && !is_expired(now) ? &*entry
-                                                                                      : nullptr;
+bool OutputCache::seek_entry(Lsn start_lsn) {
+  const size_t entry_count = block_ ? block_->entry_count.load() : 0;
+  while (index_ < entry_count && block_->entries[index_].start_lsn < start_lsn) {
+    ++index_;
+  }
+  return index_ < entry_count;
 }
 
-void OutputCache::add_entry(Entry entry, WallTime now) {
-  if (reservation_.get_size() >= kMaxCacheSize || is_expired(now)) {
-    entries_.clear();
-    reservation_.release_all();
-    first_entry_time_ = now;
+const OutputCache::Entry* OutputCache::find_entry(Lsn start_lsn, WallTime now) {
+  while (!seek_entry(start_lsn)) {
+    const std::lock_guard lock(shared_->mutex);
+    const auto block = std::ranges::find_if(
+        shared_->blocks, [&](const auto& each) { return each->get_last_lsn() >= start_lsn; });
+    if (block == shared_->blocks.end()) {
+      return nullptr;
+    }
+    if (block_ != *block) {
+      block_ = *block;
+      index_ = 0;
+    }
   }
-  if ((entries_.empty() || entry.start_lsn > entries_.back().start_lsn) &&
-      reservation_.try_add_bytes(sizeof(entry) + entry.bytes.size())) {
-    entries_.push_back(std::move(entry));
-  }
+  const Entry& entry = block_->entries[index_];
+  return entry.start_lsn == start_lsn && !block_->is_expired(now) ? &entry : nullptr;
 }
 
-bool OutputCache::is_expired(WallTime now) const {
-  return (now - first_entry_time_) * 1us > kMaxEntryAge;
+void OutputCache::add_entry(Lsn start_lsn, const decoding::OutputDependencies& dependencies,
+                            std::string_view bytes, WallTime now) {
+  if (seek_entry(start_lsn)) {
+    return;
+  }
+  // Allocated and freed outside the lock.
+  Entry entry{start_lsn, dependencies, std::string(bytes)};
+  std::shared_ptr<Block> evicted_block;
+
+  const std::lock_guard lock(shared_->mutex);
+  if (start_lsn <= shared_->last_lsn) {
+    return;
+  }
+  shared_->last_lsn = start_lsn;
+  auto& blocks = shared_->blocks;
+  if (!blocks.empty() && (blocks.size() >= kMaxBlockCount || blocks.front()->is_expired(now))) {
+    evicted_block = std::move(blocks.front());
+    blocks.pop_front();
+  }
+  if (blocks.empty() || blocks.back()->is_full() || blocks.back()->is_expired(now)) {
+    blocks.push_back(std::make_shared<Block>(now));
+  }
+  if (Block& block = *blocks.back(); block.reservation.try_add_bytes(bytes.size())) {
+    block.entries[block.entry_count] = std::move(entry);
+    ++block.entry_count;
+  }
 }
 
 }  // namespace walshift::server

@@ -6,38 +6,45 @@
 #include <vector>
 
 #include "common/clock.h"
-#include "common/memory_budget.h"
 #include "decoding/decoder.h"
 
 namespace walshift::server {
 
-// The framed messages of recent transactions, shared by the streams of one thread that have the
-// same output format. The first stream to reach a transaction decodes it, and the others copy its
-// bytes. Not thread-safe.
+// One stream's handle to the framed messages of recent transactions, which all streams with the
+// same output format share. The first stream to reach a transaction decodes it, and the others copy
+// its bytes. A handle is not thread-safe; different handles may be used concurrently.
 class OutputCache {
  public:
   struct Entry {
-    Lsn start_lsn;
+    Lsn start_lsn = kInvalidLsn;
     decoding::OutputDependencies dependencies;
     std::string bytes;
   };
 
-  // Returns the calling thread's cache for `format`, which lists everything but the WAL that
-  // determines the output.
-  static std::shared_ptr<OutputCache> get_for_format(const std::vector<std::string>& format);
+  // `format` lists everything but the WAL that determines the output.
+  explicit OutputCache(const std::vector<std::string>& format);
 
-  // Returns null or the entry of the record at `start_lsn`, valid until the next add_entry.
-  const Entry* find_entry(Lsn start_lsn, WallTime now) const;
+  bool has_other_streams() const { return shared_.use_count() > 1; }
 
-  // Ignores an `entry` that precedes the newest one or exceeds the free work memory.
-  void add_entry(Entry entry, WallTime now);
+  // Returns null or the entry of the record at `start_lsn`, which must increase with each call. The
+  // entry is valid until the next call. A hit is usually lock-free.
+  const Entry* find_entry(Lsn start_lsn, WallTime now);
+
+  // Offers the output of the record for which find_entry was last called. It is ignored if the
+  // cache has that or a later record, or if work memory is short.
+  void add_entry(Lsn start_lsn, const decoding::OutputDependencies& dependencies,
+                 std::string_view bytes, WallTime now);
 
  private:
-  bool is_expired(WallTime now) const;
+  struct Block;
+  struct SharedState;
 
-  std::vector<Entry> entries_;  // Ascending by start_lsn.
-  MemoryReservation reservation_;
-  WallTime first_entry_time_ = 0;
+  // Returns true if `block_` has an entry at or after `start_lsn`, and sets `index_` to the first.
+  bool seek_entry(Lsn start_lsn);
+
+  std::shared_ptr<SharedState> shared_;
+  std::shared_ptr<const Block> block_;
+  size_t index_ = 0;
 };
 
 }  // namespace walshift::server

@@ -94,8 +94,8 @@ class WalSender final : private decoding::MessageSink {
         timeout_(session.get_settings().get_duration(Setting::kWalSenderTimeout)),
         reader_(session, command.slot_name, command.start_lsn, command.plugin_options, *this),
         slot_(reader_.get_acquisition().get_slot()),
-        output_cache_(OutputCache::get_for_format(
-            describe_output_format(slot_.plugin, command.plugin_options, session.get_settings()))),
+        output_cache_(
+            describe_output_format(slot_.plugin, command.plugin_options, session.get_settings())),
         restart_points_{reader_.get_position()},
         confirmed_lsn_(slot_.confirmed_lsn) {
     status_.is_streaming = true;
@@ -259,12 +259,12 @@ class WalSender final : private decoding::MessageSink {
   }
 
   void write_record(decoding::Decoder& decoder, const wal::Record& record) {
-    if (output_cache_.use_count() == 1 || record.type != wal::RecordType::kRichTransaction) {
+    if (!output_cache_.has_other_streams() || record.type != wal::RecordType::kRichTransaction) {
       decoder.decode_record(record);
       return;
     }
     std::string& output = connection_.get_output();
-    if (const OutputCache::Entry* entry = output_cache_->find_entry(record.start_lsn, batch_time_);
+    if (const OutputCache::Entry* entry = output_cache_.find_entry(record.start_lsn, batch_time_);
         entry != nullptr && decoder.can_reuse_output(entry->dependencies)) {
       output += entry->bytes;
       return;
@@ -274,8 +274,8 @@ class WalSender final : private decoding::MessageSink {
     decoder.decode_record(record);
     if (const auto* dependencies = decoder.get_output_dependencies();
         dependencies != nullptr && is_transaction_buffered_) {
-      output_cache_->add_entry({record.start_lsn, *dependencies, output.substr(start_offset)},
-                               batch_time_);
+      output_cache_.add_entry(record.start_lsn, *dependencies,
+                              std::string_view(output).substr(start_offset), batch_time_);
     }
   }
 
@@ -394,7 +394,7 @@ class WalSender final : private decoding::MessageSink {
   Duration timeout_;  // Zero disables it.
   SlotReader reader_;
   const slot::Slot& slot_;
-  const std::shared_ptr<OutputCache> output_cache_;
+  OutputCache output_cache_;
   bool is_transaction_buffered_ = false;  // No flush has followed the current transaction's start.
 
   // Record boundaries, ascending; the first is at or before confirmed_lsn_. A client can confirm
