@@ -13,6 +13,7 @@ add_compile_definitions(WALSHIFT_INJECTION_POINTS=$<BOOL:${WALSHIFT_INJECTION_PO
 include(cmake/libraries.cmake)
 add_subdirectory(src)
 add_subdirectory(bench)
+add_subdirectory(packaging)
 
 enable_testing()
 add_subdirectory(tests)

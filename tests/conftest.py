@@ -33,10 +33,15 @@ def pytest_runtest_makereport():
 
 
 @contextlib.contextmanager
-def run_cluster(binary, node_count, settings):
+def run_cluster(binary, node_count, settings, hosts=()):
+    """With `hosts`, the cluster comes from `cluster init` and so uses TLS."""
     directory = Path(tempfile.mkdtemp(prefix="walshift-test-"))
     with reserve_ports() as port:
         cluster = Cluster(binary, directory, port, node_count, settings)
+        if hosts:
+            (directory / "hosts").write_text("\n".join(hosts))
+            cluster.run_command("init", "--hosts", directory / "hosts", "--base-port", port,
+                                "--nodes", node_count)
         running_clusters.append(cluster)
         try:
             with cluster:
@@ -51,8 +56,8 @@ def run_cluster(binary, node_count, settings):
 
 def generate_cluster_factory(binary):
     with contextlib.ExitStack() as stack:
-        yield lambda node_count=4, settings=None: stack.enter_context(
-            run_cluster(binary, node_count, settings))
+        yield lambda node_count=4, settings=None, hosts=(): stack.enter_context(
+            run_cluster(binary, node_count, settings, hosts))
 
 
 @pytest.fixture(scope="session")
@@ -74,7 +79,7 @@ def base_port():
 
 @pytest.fixture
 def start_cluster(walshift_binary):
-    """start_cluster(node_count=4, settings=None). The test fails if a node aborts."""
+    """start_cluster(node_count=4, settings=None, hosts=()). The test fails if a node aborts."""
     yield from generate_cluster_factory(walshift_binary)
 
 

@@ -6,6 +6,7 @@
 #include <ctime>
 #include <fstream>
 
+#include "common/memory_budget.h"
 #include "node/disk_space.h"
 #include "node/node.h"
 #include "server/session.h"
@@ -154,8 +155,7 @@ void collect_slot_metrics(node::Node& node, const Settings& settings, const node
   }
 }
 
-void collect_resource_metrics(const Settings& settings, const node::DiskSpace& space,
-                              const SampleWriter& writer) {
+void collect_resource_metrics(const node::DiskSpace& space, const SampleWriter& writer) {
   int64_t virtual_page_count = 0;
   int64_t resident_page_count = 0;
   std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
@@ -164,8 +164,11 @@ void collect_resource_metrics(const Settings& settings, const node::DiskSpace& s
   writer.add_counter("process_cpu_seconds_total",
                      static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
                      "User and system CPU time of the node.");
-  writer.add_gauge("walshift_memory_budget_bytes", settings.get_number(Setting::kMemoryBudget),
-                   "The setting memory_budget.");
+  writer.add_gauge("walshift_memory_budget_bytes", get_memory_budget(),
+                   "The memory_budget in effect.");
+  writer.add_gauge(
+      "walshift_work_memory_bytes", get_reserved_work_memory(),
+      "Memory of write sets, locks, sorts and consumers; limited to half of the budget.");
   writer.add_gauge("walshift_disk_available_bytes", space.available_size,
                    "Available space on the file system of data_directory.");
   writer.add_gauge("walshift_disk_reserve_bytes", space.reserve_size,
@@ -189,7 +192,7 @@ std::string format_metrics(const ServerContext& server) {
   collect_wal_metrics(server.node, writer);
   collect_replication_metrics(server, writer);
   collect_slot_metrics(server.node, settings->values, space, writer);
-  collect_resource_metrics(settings->values, space, writer);
+  collect_resource_metrics(space, writer);
 
   std::vector<prometheus::MetricFamily> family_list;
   std::ranges::transform(families, std::back_inserter(family_list),

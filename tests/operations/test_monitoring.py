@@ -7,6 +7,7 @@ import re
 import socket
 import subprocess
 import urllib.parse
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -15,6 +16,7 @@ from bench.cluster import REPOSITORY
 from bench.system import run_command, wait_until
 
 MONITORING_DIRECTORY = REPOSITORY / "packaging/monitoring"
+AUTHORITY_PATH = "cluster1/certificates/ca.crt"
 CREATE_SLOT = "SELECT pg_create_logical_replication_slot(%s, 'pgoutput')"
 WRITE_WAL = "SELECT pg_logical_emit_message(true, 'padding', repeat('x', 1500000))"
 
@@ -43,6 +45,11 @@ def run_server(*arguments):
 
 
 @pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(hosts=[f"127.0.0.{number}" for number in range(1, 5)])
+
+
+@pytest.fixture
 def query_prometheus(cluster, base_port, tmp_path):
     """Runs a query on a Prometheus that has scraped every node of `cluster`."""
     address = f"127.0.0.1:{base_port}"
@@ -59,8 +66,11 @@ def query_prometheus(cluster, base_port, tmp_path):
     (tmp_path / "prometheus.yml").write_text(json.dumps({
         "global": {"scrape_interval": "1s", "evaluation_interval": "500ms"},
         "rule_files": [str(MONITORING_DIRECTORY / "alerts.yml")],
-        "scrape_configs": [{"job_name": "walshift", "static_configs": [
-            {"targets": [node.http_address for node in cluster.nodes]}]}]}))
+        "scrape_configs": [{
+            "job_name": "walshift", "scheme": "https",
+            "tls_config": {"ca_file": str(cluster.directory / AUTHORITY_PATH),
+                           "server_name": "walshift"},
+            "static_configs": [{"targets": [node.http_address for node in cluster.nodes]}]}]}))
     with run_server("prometheus", f"--config.file={tmp_path}/prometheus.yml",
                     f"--storage.tsdb.path={tmp_path}/data", f"--web.listen-address={address}"):
         wait_until(lambda: len(run_query("up == 1")) == len(cluster.nodes), "the first scrapes")
@@ -160,27 +170,29 @@ def test_health_checks(start_cluster):
 
 def test_haproxy_follows_failover_and_switchover(cluster, base_port, tmp_path):
     def execute_through_proxy(statement):
-        """Returns the port of the node that ran the idempotent `statement`, or None."""
+        """Returns the directory of the node that ran the idempotent `statement`, or None."""
         with (contextlib.suppress(psycopg.OperationalError, psycopg.errors.ReadOnlySqlTransaction),
-              first_primary.connect(port=base_port, password=first_primary.password) as session):
+              first_primary.connect(host="127.0.0.1", port=base_port,
+                                    password=first_primary.password) as session):
             session.execute(statement)
-            return int(session.execute("SHOW port").fetchone()[0])
+            return Path(session.execute("SHOW data_directory").fetchone()[0])
 
     def check_routing(primary, parcel_id):
         statement = f"INSERT INTO parcels VALUES ({parcel_id}) ON CONFLICT DO NOTHING"
-        assert wait_until(lambda: execute_through_proxy(statement)) == primary.port
+        assert wait_until(lambda: execute_through_proxy(statement)) == primary.directory
         # Round robin would reach any other node that passes the check.
-        wait_until(lambda: all(execute_through_proxy("SELECT 1") == primary.port
+        wait_until(lambda: all(execute_through_proxy("SELECT 1") == primary.directory
                                for _ in cluster.nodes))
         assert primary.fetch_value("SELECT count(*) FROM parcels") == parcel_id
         assert read_metric(primary, "walshift_elections_won_total")[0] >= 1
 
     first_primary = cluster.get_primary()
     first_primary.execute("CREATE TABLE parcels (parcel_id int PRIMARY KEY)")
-    example = (MONITORING_DIRECTORY / "haproxy.cfg").read_text()
+    example = (MONITORING_DIRECTORY / "haproxy.cfg").read_text().replace(
+        "/etc/haproxy/walshift-ca.crt", str(cluster.directory / AUTHORITY_PATH))
     (tmp_path / "haproxy.cfg").write_text(
         example[:example.index("    server ")].replace(":5000", f":{base_port}") + "".join(
-            f"    server {node.name} 127.0.0.1:{node.port} check port "
+            f"    server {node.name} {node.get_status()['listen_address']} check port "
             f"{node.http_address.rpartition(':')[2]}\n" for node in cluster.nodes))
     with run_server("/usr/sbin/haproxy", "-db", "-n", "100", "-f", tmp_path / "haproxy.cfg"):
         check_routing(first_primary, 1)
