@@ -55,9 +55,7 @@ class Experiment:
         self._stack = contextlib.ExitStack()
 
     def __enter__(self) -> "Experiment":
-        primary = self.cluster.get_primary()
-        load_schema(primary, self.parcel_count)
-        primary.execute("CREATE TABLE stream_markers (marker text PRIMARY KEY)")
+        self.load_tables()
         self.cluster.wait_for_replay(timeout=600)
         self._output_directory = self._stack.enter_context(create_directory("walshift-clients-"))
         self._stack.callback(self._kill_clients)
@@ -65,6 +63,11 @@ class Experiment:
 
     def __exit__(self, *exception: Any) -> None:
         self._stack.__exit__(*exception)
+
+    def load_tables(self) -> None:
+        primary = self.cluster.get_primary()
+        load_schema(primary, self.parcel_count)
+        primary.execute("CREATE TABLE stream_markers (marker text PRIMARY KEY)")
 
     def start_traffic(self, session_count: int, seconds: int, rate: int | None = None,
                       weights: Mapping[str, int] = MIX_WEIGHTS) -> PgbenchRun:

@@ -11,8 +11,10 @@ from typing import NamedTuple
 
 from bench.checker.streams import read_transactions
 from bench.cluster import Cluster
+from bench.consumer import Consumer
 from bench.counting_consumer import CountingConsumer
 from bench.experiment import Experiment, wait_for_write
+from bench.server import BaseCluster
 from bench.system import wait_until
 from bench.workload import (MAX_WARMUP_SECONDS, MIX_WEIGHTS, SCAN_WEIGHTS, UNLIMITED_SECONDS,
                             LogEntry, PgbenchRun, compute_latency_ms, compute_percentile,
@@ -42,7 +44,7 @@ def compute_throughput(entries: list[LogEntry]) -> float:
                            - min(entry.start_time for entry in entries))
 
 
-def switch_modes(cluster: Cluster, experiment: Experiment,
+def switch_modes(cluster: BaseCluster, experiment: Experiment,
                  traffic: PgbenchRun) -> list[tuple[float, float]]:
     """Attaches and detaches a consumer on each node in turn. Returns each switch's interval."""
     intervals = []
@@ -81,15 +83,21 @@ def measure_latency(experiment: Experiment, load: Load) -> Figures:
     return figures
 
 
-def measure_peak(weights: Mapping[str, int], experiment: Experiment, load: Load) -> Figures:
-    primary = experiment.cluster.get_primary()
-    consumers = [experiment.attach_consumer(primary) for _ in range(PEAK_CONSUMER_COUNT)]
-    traffic = experiment.start_traffic(load.session_count, load.seconds, weights=weights)
+def measure_catch_up(experiment: Experiment, traffic: PgbenchRun,
+                     consumers: list[Consumer]) -> float:
+    """Returns the seconds that the standbys and `consumers` need after `traffic` has ended."""
     traffic.wait_for_process()
     end_time = time.monotonic()
     experiment.drain_consumers(*consumers)
     experiment.cluster.wait_for_replay(timeout=600)
-    catch_up_seconds = time.monotonic() - end_time
+    return time.monotonic() - end_time
+
+
+def measure_peak(weights: Mapping[str, int], experiment: Experiment, load: Load) -> Figures:
+    primary = experiment.cluster.get_primary()
+    consumers = [experiment.attach_consumer(primary) for _ in range(PEAK_CONSUMER_COUNT)]
+    traffic = experiment.start_traffic(load.session_count, load.seconds, weights=weights)
+    catch_up_seconds = measure_catch_up(experiment, traffic, consumers)
     return {"commits/s": compute_throughput(exclude_warmup(traffic.wait_for_exit())),
             "catch-up time, s": catch_up_seconds}
 

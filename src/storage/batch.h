@@ -10,6 +10,9 @@
 
 namespace walshift::storage {
 
+// RocksDB's sequence number, which identifies a state of the store.
+using Sequence = uint64_t;
+
 enum class MutationType : uint8_t { kPut, kPatch, kErase };
 
 struct Mutation {
@@ -44,7 +47,7 @@ class Batch {
   void clear();
 
  private:
-  std::pmr::monotonic_buffer_resource arena_{size_t{16} << 10};
+  std::pmr::monotonic_buffer_resource arena_{size_t{8} << 10};
   std::vector<Mutation> mutations_;
   std::vector<KeyRange> erased_ranges_;
 };

@@ -89,6 +89,7 @@ class ChunkedIterator final : public Iterator {
     options.iterate_upper_bound = &upper_bound_;
     // The code of RocksDB 7.8 that skips erased ranges can drop a checksum error, and rows with it.
     options.ignore_range_deletions = true;
+    options.adaptive_readahead = true;
     options.max_skippable_internal_keys = uses_io_pool_ ? 0 : kMaxSkippedKeyCount;
     iterator_.reset(database_.NewIterator(options));
     is_forward_ ? iterator_->SeekToFirst() : iterator_->SeekToLast();

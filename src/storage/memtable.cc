@@ -62,6 +62,16 @@ class TreeMemtable final : public rocksdb::MemTableRep {
     }
   }
 
+  uint64_t ApproximateNumEntries(const rocksdb::Slice& begin, const rocksdb::Slice& end) override {
+    uint64_t entry_count = 0;
+    MemtableTree::Cursor cursor(tree_);
+    for (cursor.seek_at_or_after(begin);
+         cursor.is_valid() && comparator_(cursor.get_entry(), end) < 0; cursor.move_forward()) {
+      ++entry_count;
+    }
+    return entry_count;
+  }
+
   size_t ApproximateMemoryUsage() override { return tree_.get_memory_size(); }
 
   Iterator* GetIterator(rocksdb::Arena* arena) override {

@@ -65,6 +65,11 @@ class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions&,
                                         std::unique_ptr<rocksdb::FSRandomAccessFile>* result,
                                         rocksdb::IODebugContext*) override {
+    // Opening a table ignores the failed reads of some blocks, and would then lack them for good.
+    if (is_nonblocking) {
+      has_read_failed = true;
+      return rocksdb::IOStatus::IOError(path, "file is not open");
+    }
     const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0) {
       return rocksdb::IOStatus::IOError(path, get_errno_message());

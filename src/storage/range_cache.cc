@@ -47,13 +47,7 @@ PagePtr rewrite_page(const Page& old_page, std::span<const Mutation> mutations, 
       remaining = reader.get_remaining();
     }
     for (; mutation != mutations.end() && mutation->key == key; ++mutation) {
-      if (mutation->type == MutationType::kPatch) {
-        patcher.patch_value(value, {mutation->lsn, mutation->value});
-      } else if (mutation->type == MutationType::kPut) {
-        encode_versioned_value({mutation->lsn, mutation->value}, value);
-      } else {
-        value.clear();
-      }
+      patcher.apply_mutation(value, *mutation);
     }
     if (!value.empty()) {
       page.add_entry(key, decode_versioned_value(value));

@@ -14,9 +14,6 @@ namespace walshift::storage {
 
 class ValuePatcher;
 
-// RocksDB's sequence number, which identifies a state of the store.
-using Sequence = uint64_t;
-
 // All entries of a key range. Immutable once it is shared.
 struct Page {
   // Bounds what an entry of a cached page has besides the bytes of its key and value.

@@ -19,6 +19,9 @@
 namespace walshift::storage {
 namespace {
 
+// An open table file pins about 10 KiB of the block cache: the top level of its index and filter.
+constexpr size_t kCacheSizePerOpenFile = size_t{64} << 10;
+
 class PatchMergeOperator final : public rocksdb::MergeOperator {
  public:
   explicit PatchMergeOperator(PatchFunction apply_patch) : apply_patch_(apply_patch) {}
@@ -82,15 +85,20 @@ rocksdb::Options make_common_options(size_t cache_bytes, size_t memtable_bytes) 
   options.write_buffer_size = memtable_bytes;
   options.memtable_factory = make_memtable_factory();
   options.max_write_buffer_number = 4;
-  options.memtable_whole_key_filtering = true;
-  options.memtable_prefix_bloom_size_ratio = 0.02;
   options.allow_concurrent_memtable_write = false;
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
   options.max_background_jobs = 4;
   options.max_file_opening_threads = 2;
-  // Incremental writeback keeps a flush from delaying the WAL's syncs.
+  // With a limit, files are opened at their first read, so startup does not depend on their number.
+  options.max_open_files =
+      static_cast<int>(std::clamp<size_t>(cache_bytes / kCacheSizePerOpenFile, 256, 65536));
+  // Each flush or compaction queues at most this much for the disk, ahead of the WAL's syncs.
   options.bytes_per_sync = size_t{1} << 20;
+  options.strict_bytes_per_sync = true;
+  // Otherwise the session that closes an iterator also deletes the files that only it has used.
+  options.avoid_unnecessary_blocking_io = true;
+  options.max_manifest_file_size = size_t{32} << 20;  // Startup reads the whole manifest.
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   options.info_log = std::make_shared<WarningLogger>();
@@ -121,8 +129,8 @@ void check_status(const rocksdb::Status& status, std::string_view operation) {
   if (status.ok()) {
     return;
   }
-  // RocksDB has no subcode for this; a failed merge, for example, is also a corruption status.
-  if (status.IsCorruption() && status.ToString().find("checksum mismatch") != std::string::npos) {
+  // A failed merge, which may fail on every node, has the same code and subcode as a damaged file.
+  if (status.IsCorruption() && status.ToString().find("perform merge") == std::string::npos) {
     record_checksum_failure();
   }
   const SqlState state = status.IsNoSpace() ? sql_state::kDiskFull
@@ -149,6 +157,16 @@ void ValuePatcher::patch_value(std::string& encoded, VersionedValue patch) {
   encode_versioned_value({patch.lsn, {}}, buffer_);
   apply_patch_(decode_versioned_value(encoded).bytes, patch.bytes, buffer_);
   encoded = buffer_;  // A swap would leave the capacity of a large row with a small one.
+}
+
+void ValuePatcher::apply_mutation(std::string& encoded, const Mutation& mutation) {
+  if (mutation.type == MutationType::kPatch) {
+    patch_value(encoded, {mutation.lsn, mutation.value});
+  } else if (mutation.type == MutationType::kPut) {
+    encode_versioned_value({mutation.lsn, mutation.value}, encoded);
+  } else {
+    encoded.clear();
+  }
 }
 
 }  // namespace walshift::storage

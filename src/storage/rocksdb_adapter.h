@@ -2,7 +2,7 @@
 
 #include <rocksdb/db.h>
 
-#include "storage/store.h"
+#include "storage/batch.h"
 
 // Private to the storage module: how it configures RocksDB and represents values in it.
 namespace walshift::storage {
@@ -30,6 +30,9 @@ class ValuePatcher {
  public:
   explicit ValuePatcher(PatchFunction apply_patch) : apply_patch_(apply_patch) {}
   void patch_value(std::string& encoded, VersionedValue patch);
+
+  // An empty `encoded` is an absent key.
+  void apply_mutation(std::string& encoded, const Mutation& mutation);
 
  private:
   PatchFunction apply_patch_;

@@ -12,6 +12,7 @@
 #include "storage/batch.h"
 #include "storage/nonblocking_read.h"
 #include "storage/range_cache.h"
+#include "storage/range_reclaimer.h"
 #include "storage/rocksdb_adapter.h"
 #include "storage/value_cache.h"
 #include "storage/waiting_file.h"
@@ -54,20 +55,22 @@ class Store::Writer {
         patcher_(options.apply_patch) {}
 
   // Thread-safe. Returns false if `key` is absent.
-  bool read_newest_value(std::string_view key, std::string& value) {
-    uint64_t write_count = 0;
-    if (cache_.find_value(key, value, write_count)) {
+  bool read_value(const rocksdb::Snapshot* snapshot, std::string_view key, std::string& value) {
+    Sequence sequence =
+        snapshot != nullptr ? snapshot->GetSequenceNumber() : ValueCache::kNewestState;
+    if (cache_.find_value(key, sequence, value)) {
       return true;
     }
-    if (!read_stored_value(database_, nullptr, key, value)) {
+    sequence = std::min(sequence, database_.GetLatestSequenceNumber());
+    if (!read_stored_value(database_, snapshot, key, value)) {
       return false;
     }
-    cache_.insert_value(key, value, write_count);
+    cache_.insert_value(key, sequence, value);
     return true;
   }
 
   void write_batch(Batch& batch, Lsn applied_lsn) {
-    rocksdb::WriteBatch output(size_t{16} << 10);
+    rocksdb::WriteBatch output(size_t{8} << 10);
     encode_versioned_value({applied_lsn, {}}, value_);
     check_status(output.Put(kAppliedLsnKey, value_), "write");
     batch.sort_mutations();
@@ -75,6 +78,8 @@ class Store::Writer {
     for (const KeyRange& range : batch.get_erased_ranges()) {
       check_status(output.DeleteRange(range.begin, range.end), "write");
     }
+    const Sequence sequence = database_.GetLatestSequenceNumber() + output.Count();
+    cache_.begin_write(batch, sequence);
     rocksdb::WriteOptions options;
     options.disableWAL = true;
     rocksdb::Status status;
@@ -84,11 +89,12 @@ class Store::Writer {
       runtime::sleep_for(200ms);
     }
     check_status(status, "write");
-    batch.visit_keys(
-        [&](std::span<const Mutation> mutations) { cache_.apply_mutations(mutations, patcher_); });
-    cache_.erase_ranges(batch.get_erased_ranges());
-    range_cache_.apply_writes(batch.get_mutations(), batch.get_erased_ranges(),
-                              database_.GetLatestSequenceNumber(), patcher_);
+    WALSHIFT_CHECK(database_.GetLatestSequenceNumber() == sequence);
+    cache_.finish_write(batch, sequence, patcher_);
+    range_cache_.apply_writes(batch.get_mutations(), batch.get_erased_ranges(), sequence, patcher_);
+    for (const KeyRange& range : batch.get_erased_ranges()) {
+      reclaimer_.add_range(range, sequence);
+    }
   }
 
  private:
@@ -129,7 +135,7 @@ class Store::Writer {
         check_status(output.Merge(key, value_), "write");
       }
       return;
-    } else if (!read_newest_value(key, value_)) {
+    } else if (!read_value(nullptr, key, value_)) {
       throw Error(sql_state::kDataCorrupted,
                   "the record that ends at LSN {} patches a row that does not exist",
                   format_lsn(patches.front().lsn));
@@ -144,8 +150,9 @@ class Store::Writer {
   RangeCache& range_cache_;
   ValueCache cache_;
   ValuePatcher patcher_;
+  RangeReclaimer reclaimer_{database_};
   std::string value_;
-  std::array<OperandCounter, size_t{1} << 17> operand_counters_;
+  std::array<OperandCounter, size_t{1} << 15> operand_counters_;
 };
 
 std::string get_prefix_end(std::string_view prefix) {
@@ -200,10 +207,7 @@ SnapshotPtr Store::create_snapshot() const {
 
 std::optional<Lsn> Store::read_value(const SnapshotPtr& snapshot, std::string_view key,
                                      std::string& value) const {
-  const bool is_found = snapshot != nullptr
-                            ? read_stored_value(*database_, snapshot.get(), key, value)
-                            : writer_->read_newest_value(key, value);
-  if (!is_found) {
+  if (!writer_->read_value(snapshot.get(), key, value)) {
     return std::nullopt;
   }
   const VersionedValue stored = decode_versioned_value(value);

@@ -1,115 +1,256 @@
 #include "storage/value_cache.h"
 
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <array>
+#include <mutex>
+
+#include "common/checksum.h"
+#include "common/error.h"
 #include "storage/rocksdb_adapter.h"
 
 namespace walshift::storage {
 namespace {
 
-// Bounds the time for which the eviction of a generation holds a shard's mutex.
-constexpr size_t kShardBytes = size_t{1} << 20;
-constexpr size_t kMaxErasedRangeCount = 32;
-constexpr size_t kEntryOverheadBytes = 112;
+constexpr size_t kMinShardSize = size_t{256} << 10;
+constexpr size_t kMaxShardCount = 128;
+constexpr size_t kShardSizePerBucket = 1024;
+constexpr size_t kMaxErasureCount = 16;
+
+// The number of bytes that a shard had appended before an entry.
+using Position = uint64_t;
+
+// A slot has the low bits of an entry's hash, and its position in units of the entries' alignment.
+// Zero is an unused slot.
+constexpr int kTagBitCount = 12;
+using Bucket = std::array<uint64_t, 8>;
+
+// Followed by the key and the value.
+struct alignas(16) Entry {
+  static size_t compute_size(size_t byte_count) {
+    return (2 * sizeof(Entry) + byte_count - 1) / sizeof(Entry) * sizeof(Entry);
+  }
+
+  char* get_bytes() { return reinterpret_cast<char*>(this + 1); }
+  std::string_view get_key() { return {get_bytes(), key_size}; }
+  std::string_view get_value() { return {get_bytes() + key_size, value_size}; }
+
+  Sequence sequence;  // The oldest state that is known to have this value.
+  uint32_t key_size;
+  uint32_t value_size;
+};
+
+// Returns zeroed address space, of which only the touched pages use memory.
+std::shared_ptr<void> map_memory(size_t size) {
+  void* address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE,
+                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (address == MAP_FAILED) {
+    throw Error(sql_state::kOutOfMemory, "cannot map {} bytes for the row cache", size);
+  }
+  return {address, [size](void* unused_address) { ::munmap(unused_address, size); }};
+}
 
 }  // namespace
 
-ValueCache::ValueCache(size_t capacity_bytes)
-    : shards_(capacity_bytes / kShardBytes + 1),
-      generation_bytes_(capacity_bytes / shards_.size() / 2) {}
+// The methods require `mutex`, except get_bucket.
+class alignas(64) ValueCache::Shard {
+ public:
+  explicit Shard(std::span<char> memory)
+      : buckets_(reinterpret_cast<Bucket*>(memory.data()), memory.size() / kShardSizePerBucket),
+        ring_(memory.data() + buckets_.size_bytes()),
+        max_entry_size_(std::min(memory.size() / 16, size_t{64} << 10)),
+        // An entry that starts near the ring's end continues past it.
+        ring_size_(memory.size() - buckets_.size_bytes() - max_entry_size_) {}
 
-ValueCache::Shard& ValueCache::get_shard(std::string_view key) {
-  return shards_[((compute_checksum(key) >> 32) * shards_.size()) >> 32];
-}
-
-void ValueCache::Shard::remove_erased_keys() {
-  if (erased_ranges.empty()) {
-    return;
+  Bucket& get_bucket(uint64_t hash) const {
+    return buckets_[((hash >> 32) * buckets_.size()) >> 32];
   }
-  const auto is_erased = [&](const auto& entry) {
-    return std::ranges::any_of(erased_ranges, [&](const KeyRange& range) {
-      return entry.first >= range.begin && entry.first < range.end;
-    });
-  };
-  absl::erase_if(young, is_erased);
-  absl::erase_if(old, is_erased);
-  erased_ranges.clear();
-}
 
-void ValueCache::erase_ranges(std::span<const KeyRange> ranges) {
-  if (ranges.empty()) {
-    return;
+  Entry& get_entry(uint64_t slot) const {
+    return *reinterpret_cast<Entry*>(ring_ + get_position(slot) % ring_size_);
   }
-  for (Shard& shard : shards_) {
-    const std::lock_guard guard(shard.mutex);
-    ++shard.write_count;
-    shard.erased_ranges.insert(shard.erased_ranges.end(), ranges.begin(), ranges.end());
-    if (shard.erased_ranges.size() > kMaxErasedRangeCount) {
-      shard.remove_erased_keys();
+
+  // Returns null if `key` is not cached.
+  uint64_t* find_slot(uint64_t hash, std::string_view key) const {
+    if (begin_ == end_) {
+      return nullptr;
     }
+    for (uint64_t& slot : get_bucket(hash)) {
+      if (get_tag(slot) == get_tag(hash) && get_position(slot) >= begin_ &&
+          get_entry(slot).get_key() == key && !is_erased(key, get_position(slot))) {
+        return &slot;
+      }
+    }
+    return nullptr;
   }
-}
 
-void ValueCache::add_young_value(Shard& shard, std::string_view key, std::string value) const {
-  const size_t byte_count = kEntryOverheadBytes + key.size() + value.size();
-  if (byte_count <= generation_bytes_ / 8 &&
-      shard.young.try_emplace(key, std::move(value)).second) {
-    shard.young_bytes += byte_count;
+  bool is_near_eviction(uint64_t slot) const {
+    return end_ - get_position(slot) > ring_size_ / 4 * 3;
   }
-  if (shard.young_bytes > generation_bytes_) {
-    shard.old = std::exchange(shard.young, {});
-    shard.young_bytes = 0;
-  }
-}
 
-bool ValueCache::find_value(std::string_view key, std::string& value, uint64_t& write_count) {
-  Shard& shard = get_shard(key);
-  const std::lock_guard guard(shard.mutex);
-  shard.remove_erased_keys();
-  if (const auto found = shard.young.find(key); found != shard.young.end()) {
-    value = found->second;
-    return true;
-  }
-  if (auto entry = shard.old.extract(key)) {
-    value = entry.mapped();
-    add_young_value(shard, key, std::move(entry.mapped()));
-    return true;
-  }
-  write_count = shard.write_count;
-  return false;
-}
-
-void ValueCache::insert_value(std::string_view key, std::string_view value, uint64_t write_count) {
-  Shard& shard = get_shard(key);
-  const std::lock_guard guard(shard.mutex);
-  if (shard.write_count == write_count && !shard.old.contains(key)) {
-    add_young_value(shard, key, std::string(value));
-  }
-}
-
-void ValueCache::apply_mutations(std::span<const Mutation> mutations, ValuePatcher& patcher) {
-  const std::string_view key = mutations.front().key;
-  Shard& shard = get_shard(key);
-  const std::lock_guard guard(shard.mutex);
-  ++shard.write_count;
-  auto entry = shard.young.extract(key);
-  if (entry) {
-    shard.young_bytes -= kEntryOverheadBytes + key.size() + entry.mapped().size();
-  } else {
-    entry = shard.old.extract(key);
-  }
-  if (!entry) {
-    return;
-  }
-  // A reader may already have inserted the result of these mutations.
-  const Lsn cached_lsn = decode_versioned_value(entry.mapped()).lsn;
-  for (const Mutation& mutation : mutations) {
-    if (mutation.type != MutationType::kPatch) {
+  // `key` must not be cached.
+  void append_entry(uint64_t hash, std::string_view key, Sequence sequence,
+                    std::string_view value) {
+    const size_t size = Entry::compute_size(key.size() + value.size());
+    if (size > max_entry_size_) {
       return;
     }
-    if (mutation.lsn > cached_lsn) {
-      patcher.patch_value(entry.mapped(), {mutation.lsn, mutation.value});
+    uint64_t& oldest_slot = *std::ranges::min_element(get_bucket(hash));
+    oldest_slot = ((end_ / sizeof(Entry)) << kTagBitCount) | get_tag(hash);
+    end_ += size;
+    begin_ = std::max(begin_, end_ - std::min(end_, ring_size_));
+    write_entry(oldest_slot, key, sequence, value);
+  }
+
+  void replace_entry(uint64_t& slot, uint64_t hash, std::string_view key, Sequence sequence,
+                     std::string_view value) {
+    if (Entry::compute_size(key.size() + value.size()) <=
+        Entry::compute_size(key.size() + get_entry(slot).value_size)) {
+      write_entry(slot, key, sequence, value);
+    } else {
+      slot = 0;
+      append_entry(hash, key, sequence, value);
     }
   }
-  add_young_value(shard, key, std::move(entry.mapped()));
+
+  void erase_range(const KeyRange& range) {
+    erasures_.push_back({range, end_});
+    if (erasures_.size() > kMaxErasureCount) {
+      begin_ = std::max(begin_, erasures_.front().end);
+    }
+    std::erase_if(erasures_, [&](const Erasure& erasure) { return erasure.end <= begin_; });
+  }
+
+  std::mutex mutex;
+  std::atomic<Sequence> write_sequence = 0;  // Of the last batch that has begun to write a key.
+
+ private:
+  // Hides the entries in `range` that are before `end`.
+  struct Erasure {
+    KeyRange range;
+    Position end;
+  };
+
+  static uint64_t get_tag(uint64_t bits) { return bits % (uint64_t{1} << kTagBitCount); }
+  static Position get_position(uint64_t slot) { return (slot >> kTagBitCount) * sizeof(Entry); }
+
+  bool is_erased(std::string_view key, Position position) const {
+    return std::ranges::any_of(erasures_, [&](const Erasure& erasure) {
+      return position < erasure.end && key >= erasure.range.begin && key < erasure.range.end;
+    });
+  }
+
+  void write_entry(uint64_t slot, std::string_view key, Sequence sequence,
+                   std::string_view value) const {
+    Entry& entry = get_entry(slot);
+    entry = {sequence, static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size())};
+    std::ranges::copy(value, std::ranges::copy(key, entry.get_bytes()).out);
+  }
+
+  // The entries between these positions are intact. No entry has position 0.
+  Position begin_ = sizeof(Entry);
+  Position end_ = begin_;
+  const std::span<Bucket> buckets_;
+  char* const ring_;
+  const size_t max_entry_size_;
+  const size_t ring_size_;
+  std::vector<Erasure> erasures_;
+};
+
+ValueCache::ValueCache(size_t capacity_bytes) {
+  const size_t unit_count = std::max<size_t>(capacity_bytes / kMinShardSize, 1);
+  const size_t shard_count = std::min(unit_count, kMaxShardCount);
+  const size_t shard_size = unit_count * kMinShardSize / shard_count;
+  memory_ = map_memory(shard_count * shard_size);
+  for (size_t index = 0; index < shard_count; ++index) {
+    shards_.push_back(std::make_unique<Shard>(
+        std::span(static_cast<char*>(memory_.get()) + index * shard_size, shard_size)));
+  }
+}
+
+ValueCache::~ValueCache() = default;
+
+ValueCache::Shard& ValueCache::get_shard(uint64_t hash) const {
+  return *shards_[(static_cast<uint32_t>(hash) * shards_.size()) >> 32];
+}
+
+bool ValueCache::find_value(std::string_view key, Sequence sequence, std::string& value) {
+  const uint64_t hash = compute_checksum(key);
+  Shard& shard = get_shard(hash);
+  __builtin_prefetch(&shard.get_bucket(hash));
+  const std::lock_guard guard(shard.mutex);
+  if (sequence == shard.write_sequence && sequence > finished_sequence_) {
+    return false;  // The snapshot has a batch that the shard may lack.
+  }
+  uint64_t* slot = shard.find_slot(hash, key);
+  if (slot == nullptr) {
+    return false;
+  }
+  Entry& entry = shard.get_entry(*slot);
+  if (entry.sequence > sequence) {
+    return false;
+  }
+  value = entry.get_value();
+  if (shard.is_near_eviction(*slot)) {
+    *slot = 0;
+    shard.append_entry(hash, key, entry.sequence, value);
+  }
+  return true;
+}
+
+void ValueCache::insert_value(std::string_view key, Sequence sequence, std::string_view value) {
+  const uint64_t hash = compute_checksum(key);
+  Shard& shard = get_shard(hash);
+  const std::lock_guard guard(shard.mutex);
+  if (shard.write_sequence <= sequence && shard.find_slot(hash, key) == nullptr) {
+    shard.append_entry(hash, key, sequence, value);
+  }
+}
+
+void ValueCache::begin_write(const Batch& batch, Sequence sequence) {
+  for (const Mutation& mutation : batch.get_mutations()) {
+    const uint64_t hash = compute_checksum(mutation.key);
+    Shard& shard = get_shard(hash);
+    // RocksDB's publication of `sequence` makes this visible to those who read the batch.
+    shard.write_sequence.store(sequence, std::memory_order_relaxed);
+    __builtin_prefetch(&shard.get_bucket(hash));
+  }
+  if (!batch.get_erased_ranges().empty()) {
+    for (const auto& shard : shards_) {
+      shard->write_sequence = sequence;
+    }
+  }
+}
+
+void ValueCache::finish_write(const Batch& batch, Sequence sequence, ValuePatcher& patcher) {
+  batch.visit_keys([&](std::span<const Mutation> mutations) {
+    const std::string_view key = mutations.front().key;
+    const uint64_t hash = compute_checksum(key);
+    Shard& shard = get_shard(hash);
+    const std::lock_guard guard(shard.mutex);
+    uint64_t* slot = shard.find_slot(hash, key);
+    // A reader may already have inserted the result of this batch.
+    if (slot == nullptr || shard.get_entry(*slot).sequence == sequence) {
+      return;
+    }
+    write_buffer_ = shard.get_entry(*slot).get_value();
+    for (const Mutation& mutation : mutations) {
+      patcher.apply_mutation(write_buffer_, mutation);
+    }
+    if (!write_buffer_.empty()) {
+      shard.replace_entry(*slot, hash, key, sequence, write_buffer_);
+    } else {
+      *slot = 0;
+    }
+  });
+  for (const KeyRange& range : batch.get_erased_ranges()) {
+    for (const auto& shard : shards_) {
+      const std::lock_guard guard(shard->mutex);
+      shard->erase_range(range);
+    }
+  }
+  finished_sequence_ = sequence;
 }
 
 }  // namespace walshift::storage

@@ -1,13 +1,11 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <mutex>
+#include <atomic>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "common/checksum.h"
 #include "storage/batch.h"
 
 namespace walshift::storage {
@@ -15,47 +13,40 @@ namespace walshift::storage {
 class ValuePatcher;
 
 // The newest stored value of recently read keys, with their patches already folded. Unlike
-// RocksDB's row cache, it also saves the memtable search and survives compactions. Thread-safe.
+// RocksDB's row cache, it also saves the memtable search and survives compactions.
+//
+// Each shard appends values to a ring buffer, which overwrites the oldest, and finds them through a
+// hash index of fixed size. So nothing is allocated, freed or rehashed under a shard's mutex.
+// Thread-safe, with one writer.
 class ValueCache {
  public:
+  // For find_value: the newest state, with or without the batch that is being written.
+  static constexpr Sequence kNewestState = UINT64_MAX;
+
   explicit ValueCache(size_t capacity_bytes);
+  ~ValueCache();
 
-  // On a miss, returns false and sets `write_count`. The caller then reads the store.
-  bool find_value(std::string_view key, std::string& value, uint64_t& write_count);
+  // Returns false unless the cache has the value of `key` in the state `sequence`.
+  bool find_value(std::string_view key, Sequence sequence, std::string& value);
 
-  // Has no effect if `key` may have been written since find_value set `write_count`.
-  void insert_value(std::string_view key, std::string_view value, uint64_t write_count);
+  // `value` must be from the state `sequence` or a later one. Has no effect if `key` may have been
+  // written after `sequence`.
+  void insert_value(std::string_view key, Sequence sequence, std::string_view value);
 
-  // Call with the mutations of one key, after the store has them.
-  void apply_mutations(std::span<const Mutation> mutations, ValuePatcher& patcher);
-
-  // Each shard removes the keys at its next use, so the writer does not scan the whole cache.
-  void erase_ranges(std::span<const KeyRange> ranges);
+  // The writer calls these before and after it writes the sorted `batch`, with the state that
+  // results from it.
+  void begin_write(const Batch& batch, Sequence sequence);
+  void finish_write(const Batch& batch, Sequence sequence, ValuePatcher& patcher);
 
  private:
-  struct KeyHash {
-    using is_transparent = void;
-    size_t operator()(std::string_view key) const { return compute_checksum(key); }
-  };
-  using ValueMap = absl::flat_hash_map<std::string, std::string, KeyHash, std::equal_to<>>;
+  class Shard;
 
-  // Approximates LRU: a hit moves a value to `young`, which replaces `old` when it is full.
-  struct alignas(64) Shard {
-    void remove_erased_keys();
+  Shard& get_shard(uint64_t hash) const;
 
-    std::mutex mutex;
-    std::vector<KeyRange> erased_ranges;
-    uint64_t write_count = 0;
-    size_t young_bytes = 0;
-    ValueMap young;
-    ValueMap old;
-  };
-
-  Shard& get_shard(std::string_view key);
-  void add_young_value(Shard& shard, std::string_view key, std::string value) const;
-
-  std::vector<Shard> shards_;
-  const size_t generation_bytes_;
+  std::shared_ptr<void> memory_;
+  std::vector<std::unique_ptr<Shard>> shards_;
+  std::atomic<Sequence> finished_sequence_ = 0;
+  std::string write_buffer_;
 };
 
 }  // namespace walshift::storage

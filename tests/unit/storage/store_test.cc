@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "common/crypto.h"
+#include "common/memory_budget.h"
 #include "storage/batch.h"
 #include "tests/unit/common/test_support.h"
 
@@ -199,6 +200,11 @@ TEST_F(StoreTest, ConcurrentReaderNeverCachesAnOutdatedValue) {
   const std::jthread reader([&](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       read_key("key");
+      const SnapshotPtr snapshot = store->create_snapshot();
+      const std::optional<std::string> value = read_key("key", snapshot);
+      const auto iterator =
+          store->create_iterator(snapshot, make_prefix_range("k"), Direction::kBackward);
+      ASSERT_EQ(value.value_or(""), iterator->is_valid() ? iterator->get_value().bytes : "");
     }
   });
   for (int round = 0; round < 2000; ++round) {
@@ -271,6 +277,49 @@ TEST_F(StoreTest, ReaderSeesWholeSnapshotDuringInserts) {
   for (uint32_t index = 0; index < 20000; ++index) {
     write_key(MutationType::kPut, fmt::format("k{}", index * 2654435761U));
     ++written_count;
+  }
+}
+
+TEST_F(StoreTest, FreesErasedRangeAfterItsLastSnapshot) {
+  const std::string value = generate_random_bytes(size_t{1} << 20);
+  for (int index = 0; index < 20; ++index) {
+    write_key(MutationType::kPut, fmt::format("k{}", index), value);
+  }
+  SnapshotPtr snapshot = store->create_snapshot();
+  store->flush();
+  batch.erase_range(make_prefix_range("k"));
+  write_key(MutationType::kPut, "other", "x");
+  store->flush();
+  EXPECT_EQ(read_key("k7", snapshot), value);
+  snapshot.reset();
+  const auto is_large = [&](const Path& path) {
+    std::error_code error;  // The file may have been deleted.
+    return std::filesystem::file_size(path, error) > value.size();
+  };
+  while (std::ranges::any_of(std::filesystem::directory_iterator(directory.get_path() / "store"),
+                             is_large)) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  EXPECT_EQ(read_key("other"), "x");
+}
+
+TEST_F(StoreTest, ReadsAreCorrectWhileTheValueCacheEvicts) {
+  set_memory_budget(size_t{16} << 20);
+  reopen_store();
+  set_memory_budget(0);
+  std::mt19937 random(1);
+  std::vector<std::string> expected(6000);
+  for (int round = 0; round < 40000; ++round) {
+    const size_t index = random() % (round % 2 == 0 ? expected.size() : 50);
+    const std::string key = fmt::format("k{}", index);
+    ASSERT_EQ(read_key(key).value_or(""), expected[index]);
+    if (round % 500 == 0) {
+      batch.erase_range(make_prefix_range(key + '\0'));
+    }
+    if (expected[index].empty() || random() % 4 == 0) {
+      expected[index] = fmt::format("{:{}}", round, random() % 2000 + 1);
+      write_key(MutationType::kPut, key, expected[index]);
+    }
   }
 }
 

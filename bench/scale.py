@@ -1,0 +1,233 @@
+"""Measures T10 on a running Walshift or PostgreSQL cluster whose data exceeds its memory.
+
+Run it on the primary's machine. The parcels table grows to --parcels and stays for later runs.
+"""
+
+import argparse
+import signal
+import statistics
+import time
+from collections import Counter
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import psycopg
+
+from bench.checker import Violation
+from bench.checker.streams import read_transactions
+from bench.experiment import Experiment, wait_for_write
+from bench.program import add_count_option, print_progress, run_program
+from bench.server import BaseCluster, Server
+from bench.system import is_process_running, run_command, send_signal, wait_until
+from bench.targets import (PEAK_CONSUMER_COUNT, Figures, compute_throughput, measure_catch_up,
+                           switch_modes)
+from bench.workload import MIX_WEIGHTS, ORDER, SCAN, UNLIMITED_SECONDS, compute_latency_ms
+
+UNIFORM_SCAN = "scan_uniform_parcel"
+UNIFORM_WEIGHTS = {UNIFORM_SCAN if name == SCAN else name: weight
+                   for name, weight in MIX_WEIGHTS.items()}
+LOAD_BATCH_ROW_COUNT = 2000
+LOAD_SESSION_COUNT = 4
+INSERT_PARCELS = """
+    INSERT INTO parcels (parcel_id, depot_id, label)
+    SELECT i, i % 400, md5('a' || i) || md5('b' || i) || md5('c' || i) || md5('d' || i)
+        || md5('e' || i) || md5('f' || i)
+    FROM generate_series({}, {}) AS i"""
+# Each query's result grows by 1 with each commit of its scripts.
+TOTAL_QUERIES = {
+    "SELECT sum(scan_count) FROM parcels": {SCAN, UNIFORM_SCAN},
+    "SELECT count(*) FROM orders": {ORDER},
+    "SELECT count(*) FROM order_lines": {ORDER},
+    "SELECT (SELECT sum(reserved) FROM inventory) - coalesce(sum(quantity), 0) FROM order_lines":
+        set[str](),
+}
+REPLAY_TIMEOUT = 3600
+
+
+class ExternalCluster(BaseCluster):
+    """Nodes that the user has started. Only the first, local one is ever stopped or started."""
+
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.nodes = [Server(f"node{index + 1}", dsn) for index, dsn in enumerate(options.dsn)]
+        self._options = options
+
+    def start(self) -> None:
+        def is_ready() -> bool:
+            try:
+                return bool(self.nodes[0].execute("SELECT 1"))
+            except psycopg.OperationalError:
+                return False
+
+        run_command("sh", "-c", self._options.start_command)
+        wait_until(is_ready, "the first node to recover", REPLAY_TIMEOUT)
+
+    def stop(self) -> None:
+        [pid] = self.get_pids()
+        send_signal(pid, signal.SIGKILL)
+        wait_until(lambda: not is_process_running(pid), "the first node to exit")
+
+    def get_primary(self) -> Server:
+        return self.nodes[0]
+
+    def get_pids(self) -> list[int]:
+        return [int(self._options.pid_file.read_text().split()[0])]
+
+
+class ScaleExperiment(Experiment):
+    """Checks totals instead of single rows, so that it needs neither new tables nor much memory."""
+
+    def load_tables(self) -> None:
+        primary = self.cluster.get_primary()
+        if not primary.execute("SELECT 1 FROM pg_class WHERE relname = 'parcels'"):
+            Experiment(self.cluster, 1).load_tables()
+        first_ids = range(primary.fetch_value("SELECT max(parcel_id) FROM parcels") + 1,
+                          self.parcel_count + 1, LOAD_BATCH_ROW_COUNT)
+        remaining_ids = iter(first_ids)
+
+        def insert_batches(_: int) -> None:
+            with primary.connect() as connection:
+                for first_id in remaining_ids:
+                    last_id = min(first_id + LOAD_BATCH_ROW_COUNT - 1, self.parcel_count)
+                    connection.execute(INSERT_PARCELS.format(first_id, last_id))
+
+        with ThreadPoolExecutor(LOAD_SESSION_COUNT) as executor:
+            list(executor.map(insert_batches, range(LOAD_SESSION_COUNT)))
+        print_progress(f"loaded {len(first_ids):,} batches of parcels")
+        if first_ids:
+            primary.execute("VACUUM ANALYZE")
+            primary.execute("CHECKPOINT")
+
+    def fetch_totals(self) -> list[int]:
+        """Returns the results of TOTAL_QUERIES. Raises Violation unless all nodes agree."""
+        self.cluster.wait_for_replay(timeout=REPLAY_TIMEOUT)
+        with ThreadPoolExecutor() as executor:
+            totals, *others = executor.map(
+                lambda node: [int(node.fetch_value(query)) for query in TOTAL_QUERIES],
+                self.cluster.nodes)
+        if any(other != totals for other in others):
+            raise Violation(f"the primary's totals are {totals}, and the standbys' are {others}")
+        return totals
+
+    def check_totals(self, initial_totals: list[int]) -> None:
+        counts = Counter(entry.script for run in self.runs for entry in run.entries)
+        unknown_count = sum(run.session_count for run in self.runs if run.was_interrupted)
+        for (query, scripts), initial, final in zip(TOTAL_QUERIES.items(), initial_totals,
+                                                    self.fetch_totals()):
+            minimum = initial + sum(counts[script] for script in scripts)
+            maximum = minimum + (unknown_count if scripts else 0)
+            if not minimum <= final <= maximum:
+                raise Violation(f"{query} returned {final}, expected {minimum} to {maximum}")
+        print_progress(f"checked the totals of {counts.total():,} commits on every node")
+
+
+def measure_latency(weights: Mapping[str, int], experiment: Experiment,
+                    options: argparse.Namespace) -> Figures:
+    """T1. On Walshift, each slot's creation and drop switches the mode."""
+    traffic = experiment.start_traffic(options.sessions, options.warmup + options.seconds,
+                                       options.rate, weights)
+    creations = switch_modes(experiment.cluster, experiment, traffic)[::2]
+    entries = [entry for entry in traffic.wait_for_exit()
+               if entry.scheduled_time >= traffic.start_time + options.warmup]
+    creation_ms = [(end - start) * 1000 for start, end in creations]
+    return {"commits/s": compute_throughput(entries),
+            **{f"p{percent}, ms": compute_latency_ms(entries, percent)
+               for percent in (50, 99, 99.9, 100)},
+            "slot creation p50, ms": statistics.median(creation_ms),
+            "slot creation maximum, ms": max(creation_ms)}
+
+
+def measure_peak(weights: Mapping[str, int], experiment: Experiment,
+                 options: argparse.Namespace) -> Figures:
+    """T2."""
+    consumers = [experiment.attach_consumer(experiment.cluster.get_primary())
+                 for _ in range(PEAK_CONSUMER_COUNT)]
+    traffic = experiment.start_traffic(options.sessions, options.warmup + options.seconds,
+                                       weights=weights)
+    catch_up_seconds = measure_catch_up(experiment, traffic, consumers)
+    for consumer in consumers:
+        consumer.drop_slot()
+    entries = traffic.wait_for_exit()
+    expected = sum(entry.script in (ORDER, SCAN, UNIFORM_SCAN) for entry in entries)
+    change_count = sum(change[0] in ("orders", "parcels")
+                       for each in read_transactions(consumers[0].stream) for change in each.changes)
+    if change_count != expected:
+        raise Violation(f"the stream has {change_count} orders and scans, expected {expected}")
+    return {"commits/s": compute_throughput([entry for entry in entries if entry.start_time
+                                             >= traffic.start_time + options.warmup]),
+            "catch-up time, s": catch_up_seconds}
+
+
+def measure_duration_ms(action: Callable[[], object]) -> float:
+    start_time = time.monotonic()
+    action()
+    return (time.monotonic() - start_time) * 1000
+
+
+def measure_recovery(experiment: Experiment, options: argparse.Namespace) -> Figures:
+    """Under T1's traffic: a checkpoint, and --seconds later a crash of Walshift's primary."""
+    cluster = experiment.cluster
+    primary, *standbys = cluster.nodes
+    traffic = experiment.start_traffic(options.sessions, UNLIMITED_SECONDS, options.rate)
+    time.sleep(options.warmup)
+    figures = {"checkpoint, ms": measure_duration_ms(partial(primary.execute, "CHECKPOINT"))}
+    time.sleep(options.seconds)
+    figures["memory, MiB"] = cluster.measure_memory_kib() / 1024
+    figures["open files"] = sum(
+        path.is_file() for path in Path(f"/proc/{cluster.get_pids()[0]}/fd").iterdir())
+    figures["failover, ms"] = (measure_duration_ms(cluster.stop)
+                               + measure_duration_ms(partial(wait_for_write, standbys)))
+    figures["crash recovery, ms"] = measure_duration_ms(cluster.start)
+    figures["switchover, ms"] = (
+        measure_duration_ms(partial(primary.execute, "SELECT pg_promote()"))
+        + measure_duration_ms(partial(wait_for_write, [primary])))
+    traffic.wait_for_exit(allow_disconnect=True)
+    return figures
+
+
+MEASUREMENTS: dict[str, Callable[[Experiment, argparse.Namespace], Figures]] = {
+    "latency": partial(measure_latency, MIX_WEIGHTS),
+    "uniform-latency": partial(measure_latency, UNIFORM_WEIGHTS),
+    "peak": partial(measure_peak, MIX_WEIGHTS),
+    "uniform-peak": partial(measure_peak, UNIFORM_WEIGHTS),
+    "recovery": measure_recovery,
+}
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser("python3 -m bench.scale", description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--dsn", action="append", required=True,
+                        help="the connection string of each node, the primary's first")
+    parser.add_argument("--measure", nargs="*", choices=MEASUREMENTS, default=["peak"],
+                        help="what to measure; with no value, only loads the data")
+    parser.add_argument("--pid-file", type=Path, help="for recovery: has the primary's process id")
+    parser.add_argument("--start-command", help="for recovery: a shell command that starts the "
+                        "primary in the background and writes --pid-file")
+    add_count_option(parser, "--parcels", 65_000_000, "rows in the parcels table", minimum=2)
+    add_count_option(parser, "--sessions", 800, "pgbench sessions")
+    add_count_option(parser, "--rate", 20_000, "transactions per second, except at peak")
+    add_count_option(parser, "--seconds", 60, "duration of each measurement")
+    add_count_option(parser, "--warmup", 10, "seconds before each measurement", minimum=0)
+    options = parser.parse_args()
+    if "recovery" in options.measure and not (options.pid_file and options.start_command):
+        parser.error("recovery needs --pid-file and --start-command")
+    return options
+
+
+def main() -> None:
+    options = parse_options()
+    experiment = ScaleExperiment(ExternalCluster(options), options.parcels)
+    with experiment:
+        if options.measure:
+            initial_totals = experiment.fetch_totals()
+            for name in options.measure:
+                figures = MEASUREMENTS[name](experiment, options)
+                print_progress(f"{name}: " + "; ".join(
+                    f"{label}: {value:,.1f}" for label, value in figures.items()))
+            experiment.check_totals(initial_totals)
+
+
+if __name__ == "__main__":
+    run_program(main)
