@@ -135,6 +135,26 @@ class Cluster(BaseCluster):
     def switch_primary(self, node: Node) -> None:
         self.run_command("switchover", "--to", node.name)
 
+    def add_node(self, *arguments: object) -> Node:
+        self.run_command("add-node", *arguments)
+        names = {node.name for node in self.nodes}
+        self.nodes += [Node(self, entry) for name, entry in self.get_status().items()
+                       if name not in names]
+        return self.nodes[-1]
+
+    def remove_node(self, node: Node) -> None:
+        self._record_exits()
+        self.run_command("remove-node", "--node", node.name)
+        self.nodes.remove(node)
+
+    def restart_nodes(self) -> None:
+        """Runs a rolling restart with `binary`."""
+        self._record_exits()
+        self.run_command("restart")
+        status = self.get_status()
+        for node in self.nodes:
+            node.pid = status[node.name]["pid"]
+
     def get_primary(self) -> Node:
         """Returns the primary, waiting for an election if there is none."""
         return wait_until(lambda: self._find_nodes("primary"), "a primary")[0]

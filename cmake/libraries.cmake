@@ -1,5 +1,6 @@
 # Third-party libraries, linked statically where Debian ships an archive.
 
+find_package(PostgreSQL REQUIRED)  # Shared, because its Kerberos and LDAP libraries are.
 find_package(Threads REQUIRED)
 
 # Defines the target library::NAME, which links the listed libraries in order.

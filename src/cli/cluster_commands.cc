@@ -79,17 +79,6 @@ Json fetch_node_status(const NodeLayout& node) {
   return fetch_status({node})["clusters"][0]["nodes"][0];
 }
 
-NodeLayout select_one_node(const Path& data_directory, std::string_view node_name) {
-  const std::vector<NodeLayout> nodes = select_nodes(load_nodes(data_directory), node_name);
-  if (nodes.size() > 1) {
-    throw Error(sql_state::kAmbiguousParameter, "--to \"{}\" matches {} nodes", node_name,
-                nodes.size())
-        .with_hint(fmt::format("Name the cluster too, as in --to {}.",
-                               nodes.front().get_qualified_name()));
-  }
-  return nodes.front();
-}
-
 wal::LogPosition get_flush_position(const Json& node) {
   return {node["flush_term"], parse_lsn(node["flush_lsn"].get<std::string>()).value()};
 }
@@ -143,10 +132,7 @@ std::string divide_memory(const std::vector<NodeLayout>& all_nodes, const NodeLa
 }  // namespace
 
 void initialize_fleet(const Path& data_directory, const ClusterOptions& options) {
-  if (!list_cluster_directories(data_directory).empty()) {
-    throw Error(sql_state::kDuplicateObject, "\"{}\" already has clusters", data_directory.native())
-        .with_hint("Use another --data-directory.");
-  }
+  check_no_clusters(data_directory);
   create_missing_clusters(data_directory, options);
   if (std::cmp_less(options.hosts.size(), options.node_count)) {
     fmt::print(stderr,

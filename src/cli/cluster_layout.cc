@@ -20,6 +20,8 @@ namespace fs = std::filesystem;
 // With at least this many nodes, the last one cascades from the one before it.
 constexpr int kMinCascadingNodeCount = 4;
 
+constexpr std::string_view kBasePortFileName = "base_port";
+
 enum class PortKind { kClient, kPeer, kHttp };
 
 std::string format_node_name(int index) { return fmt::format("node{}", index + 1); }
@@ -60,9 +62,10 @@ std::string escape_dsn_value(const std::string& value) {
 
 void write_cluster_files(const Path& directory, const std::string& name, int cluster_index,
                          const ClusterOptions& options) {
+  const int base_port = options.base_port + cluster_index * kPortsPerCluster;
+  write_file_atomically(directory / kBasePortFileName, fmt::format("{}\n", base_port));
   const auto format_address = [&](PortKind kind, int index) {
-    const int port = options.base_port + cluster_index * kPortsPerCluster +
-                     static_cast<int>(kind) * kMaxNodeCount + index;
+    const int port = base_port + static_cast<int>(kind) * kMaxNodeCount + index;
     return runtime::format_address(
         {choose_host(options, cluster_index, index), static_cast<uint16_t>(port)});
   };
@@ -107,6 +110,15 @@ std::string NodeLayout::get_qualified_name() const {
 
 std::string NodeLayout::get_host() const {
   return runtime::parse_address(configuration.listen_address).host;
+}
+
+int NodeLayout::read_base_port() const {
+  const Path path = configuration_path.parent_path() / kBasePortFileName;
+  int port = 0;
+  if (!absl::SimpleAtoi(read_file(path), &port)) {
+    throw Error(sql_state::kConfigFileError, "\"{}\" must contain a port number", path.native());
+  }
+  return port;
 }
 
 std::string NodeLayout::format_dsn() const {
@@ -164,6 +176,13 @@ std::vector<Path> list_cluster_directories(const Path& data_directory) {
   return directories;
 }
 
+void check_no_clusters(const Path& data_directory) {
+  if (!list_cluster_directories(data_directory).empty()) {
+    throw Error(sql_state::kDuplicateObject, "\"{}\" already has clusters", data_directory.native())
+        .with_hint("Use another --data-directory.");
+  }
+}
+
 std::vector<NodeLayout> load_nodes(const Path& data_directory) {
   std::vector<NodeLayout> nodes;
   for (const Path& cluster : list_cluster_directories(data_directory)) {
@@ -195,6 +214,17 @@ std::vector<NodeLayout> select_nodes(std::vector<NodeLayout> nodes, std::string_
         .with_hint("walshift cluster status lists the nodes.");
   }
   return nodes;
+}
+
+NodeLayout select_one_node(const Path& data_directory, std::string_view node_name) {
+  const std::vector<NodeLayout> nodes = select_nodes(load_nodes(data_directory), node_name);
+  if (nodes.size() > 1) {
+    throw Error(sql_state::kAmbiguousParameter, "node name \"{}\" matches {} nodes", node_name,
+                nodes.size())
+        .with_hint(
+            fmt::format("Name the cluster too, as in {}.", nodes.front().get_qualified_name()));
+  }
+  return nodes.front();
 }
 
 std::vector<NodeLayout> select_host_nodes(std::vector<NodeLayout> nodes, std::string_view host) {

@@ -33,6 +33,9 @@ struct NodeLayout {
 
   std::string get_host() const;
 
+  // Returns the first of the cluster's ports.
+  int read_base_port() const;
+
   // Returns a libpq keyword string for the superuser.
   std::string format_dsn() const;
 };
@@ -43,12 +46,18 @@ void create_missing_clusters(const Path& data_directory, const ClusterOptions& o
 // Returns the directories of the clusters in `data_directory`, which need not exist.
 std::vector<Path> list_cluster_directories(const Path& data_directory);
 
+// Throws if `data_directory` has a cluster.
+void check_no_clusters(const Path& data_directory);
+
 // Returns the nodes, ordered by cluster and name. Throws if there is none.
 std::vector<NodeLayout> load_nodes(const Path& data_directory);
 
 // Returns the nodes whose name or qualified name is `name`, or all if it is empty. Throws if there
 // is none.
 std::vector<NodeLayout> select_nodes(std::vector<NodeLayout> nodes, std::string_view name);
+
+// Like select_nodes, but throws unless exactly one node matches.
+NodeLayout select_one_node(const Path& data_directory, std::string_view node_name);
 
 // Returns the nodes on `host`, or all if it is empty. Throws if there is none.
 std::vector<NodeLayout> select_host_nodes(std::vector<NodeLayout> nodes, std::string_view host);

@@ -2,8 +2,10 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/backup_commands.h"
 #include "cli/cluster_commands.h"
 #include "cli/hosts_file.h"
+#include "cli/membership_commands.h"
 #include "cli/wal_commands.h"
 #include "common/error.h"
 #include "server/run_server.h"
@@ -17,7 +19,10 @@ struct Arguments {
   std::string path;
   std::string node_name;
   std::string host;
+  std::string dsn;
+  std::string backup_directory;
   ClusterOptions cluster;
+  NodeAddition addition;
   bool as_json = false;
   bool accepts_data_loss = false;
 };
@@ -57,6 +62,12 @@ void add_creation_options(CLI::App& command, ClusterOptions& options) {
       ->each([&](const std::string& assignment) { add_setting(options, assignment); });
 }
 
+CLI::Option* add_hosts_option(CLI::App& command, ClusterOptions& options) {
+  return command.add_option("--hosts", "A file with one host name or IP address per line")
+      ->type_name("FILE")
+      ->each([&](const std::string& path) { options.hosts = read_hosts_file(path); });
+}
+
 void add_selection_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--node", arguments.node_name, "Only this node")->type_name("[CLUSTER/]NAME");
   command.add_option("--host", "Only the nodes of this machine, named as in the hosts file")
@@ -76,10 +87,7 @@ void add_cluster_commands(CLI::App& app, Arguments& arguments) {
 
   ClusterOptions& options = arguments.cluster;
   CLI::App* init = add_command("init", "Write the configuration of clusters on several hosts");
-  init->add_option("--hosts", "A file with one host name or IP address per line")
-      ->required()
-      ->type_name("FILE")
-      ->each([&](const std::string& path) { options.hosts = read_hosts_file(path); });
+  add_hosts_option(*init, options)->required();
   add_creation_options(*init, options);
   init->callback([&] { initialize_fleet(arguments.path, options); });
 
@@ -110,9 +118,61 @@ void add_cluster_commands(CLI::App& app, Arguments& arguments) {
   force->callback(
       [&] { force_primary(arguments.path, arguments.node_name, arguments.accepts_data_loss); });
 
+  CLI::App* restart =
+      add_command("restart", "Restart this machine's nodes one at a time, with this binary");
+  add_selection_options(*restart, arguments);
+  restart->callback([&] { restart_cluster(arguments.path, arguments.node_name, arguments.host); });
+
+  NodeAddition& addition = arguments.addition;
+  CLI::App* add = add_command("add-node", "Add a node to a running cluster");
+  add->add_option("--cluster", addition.cluster_name, "The cluster, if there are several")
+      ->type_name("NAME");
+  add->add_option("--host", "The node's machine; without it, the node is started on this one")
+      ->type_name("HOST")
+      ->each([&](const std::string& host) { addition.host = parse_host(host); });
+  add->add_option("--upstream", addition.upstream, "The standby to cascade from")
+      ->type_name("NAME");
+  add->callback([&] { add_node(arguments.path, addition); });
+
+  CLI::App* remove = add_command("remove-node", "Remove a node from a running cluster");
+  remove->add_option("--node", arguments.node_name, "The node to remove")
+      ->required()
+      ->type_name("[CLUSTER/]NAME");
+  remove->callback([&] { remove_node(arguments.path, arguments.node_name); });
+
   CLI::App* down = add_command("down", "Stop the nodes and keep their data");
   add_selection_options(*down, arguments);
   down->callback([&] { stop_cluster(arguments.path, arguments.node_name, arguments.host); });
+}
+
+void add_backup_commands(CLI::App& app, Arguments& arguments) {
+  CLI::App* backup =
+      app.add_subcommand("backup", "Create and restore backups")->require_subcommand(1);
+
+  CLI::App* create = backup->add_subcommand("create", "Copy a consistent state of a running node");
+  create
+      ->add_option("--dsn", arguments.dsn, "A libpq connection string, for a role with REPLICATION")
+      ->required()
+      ->type_name("DSN");
+  create->add_option("--output-directory", arguments.backup_directory, "An empty or new directory")
+      ->required()
+      ->type_name("DIRECTORY");
+  create->callback([&] { create_backup(arguments.dsn, arguments.backup_directory); });
+
+  CLI::App* restore =
+      backup->add_subcommand("restore", "Verify a backup and create a new cluster from it");
+  restore
+      ->add_option("--backup-directory", arguments.backup_directory, "The output of backup create")
+      ->required()
+      ->type_name("DIRECTORY");
+  restore->add_option("--data-directory", arguments.path, "A directory without clusters")
+      ->required()
+      ->type_name("DIRECTORY");
+  add_hosts_option(*restore, arguments.cluster);
+  add_creation_options(*restore, arguments.cluster);
+  restore->remove_option(restore->get_option("--clusters"));
+  restore->callback(
+      [&] { restore_backup(arguments.backup_directory, arguments.path, arguments.cluster); });
 }
 
 void add_wal_commands(CLI::App& app, Arguments& arguments) {
@@ -145,6 +205,7 @@ int run_command(int argument_count, char** argument_values) {
   Arguments arguments;
   add_serve_command(app, arguments);
   add_cluster_commands(app, arguments);
+  add_backup_commands(app, arguments);
   add_wal_commands(app, arguments);
   raise_file_limit();
   try {

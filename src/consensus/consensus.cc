@@ -17,18 +17,29 @@ Consensus::Consensus(Configuration configuration, Environment& environment, Dura
       timer_deadline_(now),
       started_at_(now) {
   WALSHIFT_CHECK(configuration_.election_timeout >= get_lease_duration());
-  for (const Configuration::Member& member : configuration_.members) {
-    members_.push_back({.id = member.id, .configured_upstream_id = member.upstream_id});
-  }
-  std::ranges::sort(members_, {}, &MemberState::id);
+  load_membership();
+  set_announced_membership(make_initial_membership(configuration_.initial_members));
+  observe_membership(membership_);
   state_.term = std::max(state_.term, environment_.get_insert_position().term);
-  if (state_.term > 0 && members_.size() > 1) {
-    // The previous process may have granted a lease just before it ended.
+  if (state_.term > 0 && (membership_.members.size() > 1 || !membership_.removed_ids.empty())) {
+    // The previous process may have granted a lease just before it ended, even to a removed node.
     granted_lease_expiry_ = primary_timeout_at_ = now + get_lease_duration();
   }
 }
 
 void Consensus::handle_message(NodeId sender_id, const Message& message, TimePoint now) {
+  if (is_removed_) {
+    return;
+  }
+  if (!is_primary()) {
+    load_membership();  // A stream may have extended the log.
+  }
+  // A primary that was elected during its own removal must still be able to transfer leadership.
+  if (is_membership_committed() && membership_.has_removed(sender_id) && sender_id != primary_id_ &&
+      !std::holds_alternative<Removal>(message)) {
+    send_message(sender_id, Removal{});
+    return;
+  }
   MemberState& sender = get_member(sender_id);
   std::visit([&](const auto& alternative) { process_message(sender, alternative, now); }, message);
 }
@@ -66,6 +77,7 @@ void Consensus::handle_timer(TimePoint now) {
   if (now >= primary_timeout_at_) {
     primary_id_ = kNoNode;
   }
+  load_membership();
   if (is_voter_) {
     start_pre_vote(now);
   } else {
@@ -82,10 +94,17 @@ void Consensus::advance_commit_lsn(Lsn commit_lsn) {
   }
 }
 
-size_t Consensus::get_member_index(NodeId id) const {
-  const auto member = std::ranges::find(members_, id, &MemberState::id);
-  WALSHIFT_CHECK(member != members_.end());
-  return member - members_.begin();
+MemberState& Consensus::get_member(NodeId id) {
+  MemberState& member = members_[id];
+  member.id = id;
+  return member;
+}
+
+bool Consensus::has_responsive_quorum(const Membership& membership, QuorumRule rule,
+                                      TimePoint now) const {
+  return has_quorum(membership, rule, [&](const MemberState& peer) {
+    return peer.is_responsive_voter(now - get_lease_duration());
+  });
 }
 
 void Consensus::save_state() {
@@ -102,9 +121,10 @@ void Consensus::send_message(NodeId recipient_id, Message message) {
 }
 
 void Consensus::broadcast_message(const Message& message) {
-  for (const MemberState& member : members_) {
-    if (member.id != configuration_.node_id) {
-      send_message(member.id, message);
+  for (const auto& [id, member] : members_) {
+    if (id != configuration_.node_id && (membership_.find_member(id) != nullptr ||
+                                         announced_membership_.find_member(id) != nullptr)) {
+      send_message(id, message);
     }
   }
 }

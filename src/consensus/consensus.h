@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <optional>
 #include <random>
 #include <vector>
@@ -8,21 +10,11 @@
 
 namespace walshift::consensus {
 
-constexpr size_t get_election_quorum(size_t member_count) { return member_count / 2 + 1; }
-
-// Intersects every election quorum, and survives the loss of one disk. Also the lease quorum.
-constexpr size_t get_commit_quorum(size_t member_count) {
-  return member_count == 2 ? 2 : (member_count + 1) / 2;
-}
-
 struct Configuration {
-  struct Member {
-    NodeId id = kNoNode;
-    NodeId upstream_id = kNoNode;  // kNoNode means the primary.
-  };
-
   NodeId node_id = kNoNode;
-  std::vector<Member> members;          // Includes this node. Lower ids stand for election earlier.
+  // Includes this node, and applies until the log has a membership record. Lower ids stand for
+  // election earlier.
+  std::vector<Member> initial_members;
   Duration heartbeat_interval = 100ms;  // A lease lasts three intervals.
   Duration election_timeout = 1200ms;   // At least the lease duration.
   uint64_t random_seed = 0;
@@ -54,6 +46,7 @@ class Environment {
   // Appends the term-start record and lets writers append until end_term.
   virtual void begin_term(Term term) = 0;
   virtual void end_term() = 0;
+  virtual void append_membership(Term term, std::string_view payload) = 0;
 
   // These two are durable when they return.
   virtual void truncate_log(Lsn end_lsn) = 0;
@@ -69,7 +62,6 @@ class Environment {
 // What a node knows about a member, which may be the node itself.
 struct MemberState {
   NodeId id = kNoNode;
-  NodeId configured_upstream_id = kNoNode;
   bool is_connected = false;
 
   // The committed WAL on the member's disk, by the latest report and by the highest one.
@@ -136,6 +128,14 @@ class Consensus {
   // From now on, this node wins no election. It still votes.
   void stop_candidacy() { can_be_elected_ = false; }
 
+  // Returns whether this node is the primary and its previous change of membership has committed.
+  bool can_change_membership(TimePoint now) const;
+
+  // Both require can_change_membership, and throw an Error, with no effect, to refuse. A new member
+  // is a learner until it has caught up. `id` must be a member.
+  void add_member(const Member& member, TimePoint now);
+  void remove_member(NodeId id, TimePoint now);
+
   // Returns the node to stream WAL from, or kNoNode.
   NodeId get_upstream_id() const;
 
@@ -150,7 +150,12 @@ class Consensus {
   bool is_primary() const { return primary_id_ == configuration_.node_id; }
   bool is_recovering() const { return state_.is_recovering; }
   bool is_voter() const { return is_voter_; }
-  const std::vector<MemberState>& get_members() const { return members_; }
+  bool is_removed() const { return is_removed_; }
+  std::string_view get_election_cause() const { return election_cause_; }
+
+  // Returns the primary's membership, or the newest one that this node has heard of.
+  const Membership& get_membership() const { return announced_membership_; }
+  const MemberState& get_member_state(NodeId id) const { return members_.at(id); }
 
   // Returns the first commit LSN that this node learned, as a voter, from a primary with a lease.
   // kInvalidLsn until then.
@@ -165,22 +170,32 @@ class Consensus {
   };
 
   // consensus.cc
-  MemberState& get_member(NodeId id) { return members_[get_member_index(id)]; }
-  size_t get_member_index(NodeId id) const;
+  MemberState& get_member(NodeId id);
   Duration get_lease_duration() const { return 3 * configuration_.heartbeat_interval; }
   void save_state();
   void send_message(NodeId recipient_id, Message message);
   void broadcast_message(const Message& message);
   void observe_term(Term term, TimePoint now);
 
+  // Returns whether this node and the peers that satisfy `predicate` are a quorum.
   template <typename Predicate>
-  size_t count_peers(Predicate predicate) const {
-    size_t peer_count = 0;
-    for (const MemberState& member : members_) {
-      peer_count += member.id != configuration_.node_id && predicate(member);
-    }
-    return peer_count;
+  bool has_quorum(const Membership& membership, QuorumRule rule, Predicate predicate) const {
+    return membership.find_quorum_value(rule, [&](NodeId id) {
+      return id == configuration_.node_id || std::invoke(predicate, members_.at(id));
+    });
   }
+  bool has_responsive_quorum(const Membership& membership, QuorumRule rule, TimePoint now) const;
+
+  // reconfiguration.cc
+  void process_message(MemberState& sender, const Removal& removal, TimePoint now);
+  void load_membership();
+  void set_announced_membership(const Membership& membership);
+  void observe_membership(const Membership& membership);
+  void append_membership(const Membership& membership, TimePoint now);
+  bool is_membership_committed() const { return commit_lsn_ > membership_lsn_; }
+  bool can_append_membership(TimePoint now) const;
+  bool is_available(const Membership& membership, TimePoint now) const;
+  void continue_membership_change(TimePoint now);
 
   // recovery.cc
   void process_message(MemberState& sender, const Probe& probe, TimePoint now);
@@ -211,7 +226,6 @@ class Consensus {
   void send_heartbeats(TimePoint now);
   void evaluate_quorum(TimePoint now);
   bool is_commit_current(TimePoint now) const;
-  uint32_t count_voters(TimePoint now) const;
   void begin_transfer(NodeId successor_id, TimePoint now);
   void continue_transfer(TimePoint now);
 
@@ -223,8 +237,13 @@ class Consensus {
 
   const Configuration configuration_;
   Environment& environment_;
-  std::vector<MemberState> members_;  // In ascending order of id.
+  std::map<NodeId, MemberState> members_;  // Includes former members.
   std::minstd_rand random_;
+
+  Membership membership_;         // The last one in the local log. It defines the quorums.
+  Lsn membership_lsn_ = kMaxLsn;  // The start of its record.
+  Membership announced_membership_;
+  bool is_removed_ = false;
 
   DurableState state_;
   DurableState saved_state_;
@@ -244,6 +263,7 @@ class Consensus {
 
   bool can_be_elected_ = true;
   bool is_candidate_ = false;
+  std::string_view election_cause_;
   std::optional<TimePoint> pre_vote_started_at_;
   Term deferred_term_ = 0;  // The latest term for which this node deferred to another candidate.
 

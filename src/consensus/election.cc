@@ -5,9 +5,14 @@
 namespace walshift::consensus {
 
 void Consensus::schedule_election(TimePoint earliest_time) {
-  const auto member_index = static_cast<int>(get_member_index(configuration_.node_id));
-  timer_deadline_ = std::max(earliest_time, primary_timeout_at_) +
-                    member_index * configuration_.heartbeat_interval / 10;
+  // A member without a vote stands too, but last, because it may have the only log that can win.
+  const NodeId node_id = configuration_.node_id;
+  const auto lower_id_count = std::ranges::count_if(
+      membership_.members, [&](const Member& member) { return member.id < node_id; });
+  timer_deadline_ =
+      std::max(earliest_time, primary_timeout_at_) +
+      (membership_.has_voter(node_id) ? lower_id_count * configuration_.heartbeat_interval / 10
+                                      : get_lease_duration());
 }
 
 void Consensus::start_pre_vote(TimePoint now) {
@@ -27,7 +32,10 @@ void Consensus::start_election(VoteKind kind, TimePoint now) {
   observe_term(state_.term + 1, now);
   state_.voted_for = configuration_.node_id;
   is_candidate_ = true;
-  for (MemberState& member : members_) {
+  election_cause_ = kind == VoteKind::kTransfer    ? "the previous primary transferred leadership"
+                    : catch_up_lsn_ == kInvalidLsn ? "no primary was found after startup"
+                                                   : "no heartbeat from the previous primary";
+  for (auto& [id, member] : members_) {
     member.pre_vote_requested_at = member.vote_requested_at = kNever;
   }
   schedule_election(now + configuration_.heartbeat_interval);
@@ -42,7 +50,6 @@ void Consensus::count_votes(TimePoint now) {
   }
   // Votes expire, so that a voter that loses its disk knows when they can no longer be counted.
   const TimePoint oldest_valid_time = now - configuration_.election_timeout * 9 / 10;
-  const size_t quorum = get_election_quorum(members_.size());
   const auto has_voted = [&](const MemberState& peer) {
     return peer.vote_requested_at >= oldest_valid_time;
   };
@@ -55,10 +62,10 @@ void Consensus::count_votes(TimePoint now) {
   const bool needs_unanimity =
       state_.term == 0 ||
       (catch_up_lsn_ == kInvalidLsn && now < became_voter_at_ + configuration_.election_timeout);
-  const size_t pre_vote_quorum = needs_unanimity ? members_.size() : quorum;
-  if (is_candidate_ && 1 + count_peers(has_voted) >= quorum) {
+  const QuorumRule pre_vote_rule = needs_unanimity ? get_unanimous_quorum : get_election_quorum;
+  if (is_candidate_ && has_quorum(membership_, get_election_quorum, has_voted)) {
     become_primary(now);
-  } else if (pre_vote_started_at_ && 1 + count_peers(has_pre_voted) >= pre_vote_quorum) {
+  } else if (pre_vote_started_at_ && has_quorum(membership_, pre_vote_rule, has_pre_voted)) {
     start_election(VoteKind::kVote, now);
   }
 }

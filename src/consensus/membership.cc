@@ -1,17 +1,26 @@
 #include "consensus/membership.h"
 
+#include <absl/strings/ascii.h>
+
 #include "common/bytes.h"
 
 namespace walshift::consensus {
 namespace {
+
+constexpr size_t kMaxNameLength = 63;
 
 Membership make_next_version(Membership membership) {
   ++membership.version;
   return membership;
 }
 
-Member& get_member(Membership& membership, NodeId id) {
+Member& get_mutable_member(Membership& membership, NodeId id) {
   return *std::ranges::find(membership.members, id, &Member::id);
+}
+
+void erase_member(Membership& membership, NodeId id) {
+  std::erase_if(membership.members, [&](const Member& member) { return member.id == id; });
+  membership.removed_ids.push_back(id);
 }
 
 }  // namespace
@@ -35,6 +44,14 @@ const Member* Membership::find_member(NodeId id) const {
   return member == members.end() ? nullptr : &*member;
 }
 
+const Member& Membership::get_member(std::string_view name) const {
+  const auto member = std::ranges::find(members, name, &Member::name);
+  if (member == members.end()) {
+    throw Error(sql_state::kUndefinedObject, "node \"{}\" is not a member of the cluster", name);
+  }
+  return *member;
+}
+
 bool Membership::has_voter(NodeId id) const {
   const Member* member = find_member(id);
   return member != nullptr &&
@@ -48,6 +65,15 @@ bool Membership::is_joint() const {
 }
 
 Membership Membership::add_learner(Member member) const {
+  const auto is_name_character = [](char character) {
+    return absl::ascii_isalnum(character) || character == '_' || character == '-';
+  };
+  if (member.name.empty() || member.name.size() > kMaxNameLength ||
+      !std::ranges::all_of(member.name, is_name_character)) {
+    throw Error(sql_state::kInvalidName,
+                "member name \"{}\" must have 1 to {} letters, digits, underscores or hyphens",
+                member.name, kMaxNameLength);
+  }
   for (const Member& other : members) {
     if (other.name == member.name || other.peer_address == member.peer_address) {
       throw Error(sql_state::kDuplicateObject, "member \"{}\" at {} has the same name or address",
@@ -75,20 +101,20 @@ Membership Membership::add_learner(Member member) const {
 
 Membership Membership::begin_promotion(NodeId learner_id) const {
   Membership next = make_next_version(*this);
-  get_member(next, learner_id).state = VotingState::kJoining;
+  get_mutable_member(next, learner_id).state = VotingState::kJoining;
   return next;
 }
 
 Membership Membership::begin_removal(NodeId id) const {
   Membership next = make_next_version(*this);
-  Member& removed_member = get_member(next, id);
+  Member& removed_member = get_mutable_member(next, id);
   for (Member& member : next.members) {
     if (member.upstream == id) {
       member.upstream = removed_member.upstream;
     }
   }
   if (removed_member.state == VotingState::kLearner) {
-    std::erase_if(next.members, [&](const Member& member) { return member.id == id; });
+    erase_member(next, id);
   } else {
     removed_member.state = VotingState::kLeaving;
   }
@@ -97,11 +123,11 @@ Membership Membership::begin_removal(NodeId id) const {
 
 Membership Membership::finish_change() const {
   Membership next = make_next_version(*this);
-  std::erase_if(next.members,
-                [](const Member& member) { return member.state == VotingState::kLeaving; });
-  for (Member& member : next.members) {
-    if (member.state == VotingState::kJoining) {
-      member.state = VotingState::kVoter;
+  for (const Member& member : members) {
+    if (member.state == VotingState::kLeaving) {
+      erase_member(next, member.id);
+    } else if (member.state == VotingState::kJoining) {
+      get_mutable_member(next, member.id).state = VotingState::kVoter;
     }
   }
   return next;
@@ -117,6 +143,10 @@ std::string encode_membership(const Membership& membership) {
   ByteWriter writer(bytes);
   writer.write_varint(membership.version);
   writer.write_fixed(membership.highest_id);
+  writer.write_varint(membership.removed_ids.size());
+  for (const NodeId id : membership.removed_ids) {
+    writer.write_fixed(id);
+  }
   for (const Member& member : membership.members) {
     writer.write_fixed(member.id);
     writer.write_string(member.name);
@@ -130,6 +160,9 @@ std::string encode_membership(const Membership& membership) {
 Membership decode_membership(std::string_view bytes) {
   ByteReader reader(bytes);
   Membership membership{reader.read_varint(), reader.read_fixed<NodeId>()};
+  for (uint64_t count = reader.read_varint(); count > 0; --count) {
+    membership.removed_ids.push_back(reader.read_fixed<NodeId>());
+  }
   while (!reader.is_at_end()) {
     membership.members.push_back({reader.read_fixed<NodeId>(), std::string(reader.read_string()),
                                   std::string(reader.read_string()), reader.read_fixed<NodeId>(),

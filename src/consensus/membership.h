@@ -54,16 +54,19 @@ struct Member {
 struct Membership {
   uint64_t version = 0;  // Counts the membership records; 0 for the configuration file's list.
   NodeId highest_id = kNoNode;  // Of all past members too. An id is never reused.
+  std::vector<NodeId> removed_ids;
   std::vector<Member> members;  // In ascending order of id.
 
   bool operator==(const Membership&) const = default;
 
   // Returns nullptr if there is no such member.
   const Member* find_member(NodeId id) const;
+  // Throws 42704 if there is no such member.
+  const Member& get_member(std::string_view name) const;
 
   // Returns whether `id` is in the new set of voters.
   bool has_voter(NodeId id) const;
-  bool has_removed(NodeId id) const { return id <= highest_id && find_member(id) == nullptr; }
+  bool has_removed(NodeId id) const { return std::ranges::count(removed_ids, id) > 0; }
   bool is_joint() const;
 
   // Returns the highest value that `get_value(id)` reaches for a quorum of each set of voters.
@@ -86,7 +89,7 @@ struct Membership {
 
   // These return the next membership.
 
-  // Throws 22023, 42710 or 54000 unless `member` can be added.
+  // Throws 22023, 42602, 42710 or 54000 unless `member` can be added.
   Membership add_learner(Member member) const;
   Membership begin_promotion(NodeId learner_id) const;
   // A learner is removed at once. Members that cascade from `id` inherit its upstream.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/clock.h"
+#include "consensus/membership.h"
 #include "wal/term_history.h"
 
 // The messages between members. A TimePoint is only ever interpreted by the node whose clock
@@ -28,9 +29,11 @@ struct ProbeReply {
   bool is_recovering = false;
   Lsn highest_durable_lsn = kInvalidLsn;  // Committed WAL that the recipient once had on disk.
   bool is_forced_primary = false;
+  Membership membership;  // The newest one that the sender has heard of.
 
   auto get_fields() {
-    return std::tie(probe_sent_at, term, is_recovering, highest_durable_lsn, is_forced_primary);
+    return std::tie(probe_sent_at, term, is_recovering, highest_durable_lsn, is_forced_primary,
+                    membership);
   }
 };
 
@@ -64,12 +67,13 @@ struct Heartbeat {
   Lsn commit_lsn = kInvalidLsn;
   bool is_commit_current = false;    // commit_lsn covers every commit acknowledged before sent_at.
   bool is_upstream_lagging = false;  // Refers to the recipient's configured upstream.
-  wal::TermHistory history;
-  std::vector<Lsn> durable_lsns;  // For each member, in ascending order of id.
+  wal::TermHistory history;          // Without its memberships.
+  Membership membership;
+  std::vector<Lsn> durable_lsns;  // For each member of `membership`.
 
   auto get_fields() {
     return std::tie(term, sent_at, end_lsn, commit_lsn, is_commit_current, is_upstream_lagging,
-                    history, durable_lsns);
+                    history, membership, durable_lsns);
   }
 };
 
@@ -101,9 +105,14 @@ struct Resignation {
   auto get_fields() { return std::tie(term, successor_id); }
 };
 
+// A committed membership has removed the recipient. It is the reply to any message of that node.
+struct Removal {
+  static auto get_fields() { return std::tie(); }
+};
+
 // The index of an alternative is its wire tag.
 using Message = std::variant<Probe, ProbeReply, VoteRequest, VoteReply, Heartbeat, Acknowledgment,
-                             TransferRequest, Resignation>;
+                             TransferRequest, Resignation, Removal>;
 
 // Appends `message` to `output`.
 void encode_message(Message message, std::string& output);

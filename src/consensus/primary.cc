@@ -1,35 +1,24 @@
 // The primary's duties: heartbeats, the commit LSN, the lease and leadership transfer.
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 
 #include "consensus/consensus.h"
 
 namespace walshift::consensus {
-namespace {
-
-// Returns the highest value that the acknowledgments of a commit quorum have reached.
-template <typename T, typename Projection>
-T find_quorum_value(const std::vector<MemberState>& members, T lowest_value, Projection get_value) {
-  absl::InlinedVector<T, 8> values;
-  for (const MemberState& member : members) {
-    const Acknowledgment& acknowledgment = member.progress.acknowledgment;
-    values.push_back(acknowledgment.is_voter ? get_value(acknowledgment) : lowest_value);
-  }
-  std::ranges::sort(values, std::greater());
-  return values[get_commit_quorum(members.size()) - 1];
-}
-
-}  // namespace
 
 void Consensus::become_primary(TimePoint now) {
   step_down(now);
   primary_id_ = configuration_.node_id;
   environment_.begin_term(state_.term);
   primary_history_ = environment_.get_term_history();
-  for (MemberState& member : members_) {
+  primary_history_.clear_memberships();
+  set_announced_membership(membership_);
+  for (auto& [id, member] : members_) {
     member.progress = {.acknowledged_at = now, .sampled_at = now};
+  }
+  if (membership_.version == 0) {
+    // From now on, an edit of a configuration file cannot change a quorum.
+    append_membership(membership_.finish_change(), now);
   }
   run_primary_timer(now);
 }
@@ -47,7 +36,7 @@ void Consensus::step_down(TimePoint now) {
   primary_id_ = kNoNode;
   transfer_.reset();
   is_forced_primary_ = false;
-  for (MemberState& member : members_) {
+  for (auto& [id, member] : members_) {
     member.progress = {};
   }
   schedule_election(now + get_lease_duration());
@@ -57,30 +46,33 @@ void Consensus::run_primary_timer(TimePoint now) {
   timer_deadline_ = now + configuration_.heartbeat_interval;
   // Safety rests on the lease, so this timeout can be long enough to outlast an overload.
   const TimePoint contact_threshold = now - 2 * configuration_.election_timeout;
-  const size_t responsive_peer_count = count_peers(
-      [&](const MemberState& peer) { return peer.progress.acknowledged_at > contact_threshold; });
-  is_forced_primary_ &= count_voters(now) < get_election_quorum(members_.size());
-  if (!is_forced_primary_ && 1 + responsive_peer_count < get_commit_quorum(members_.size())) {
+  const auto is_in_contact = [&](const MemberState& peer) {
+    return peer.progress.acknowledged_at > contact_threshold;
+  };
+  is_forced_primary_ &= !has_responsive_quorum(membership_, get_election_quorum, now);
+  if (!is_forced_primary_ && !has_quorum(membership_, get_commit_quorum, is_in_contact)) {
     step_down(now);
     return;
   }
   evaluate_quorum(now);
-  for (MemberState& member : members_) {
-    update_lag(member.progress, now);
+  continue_membership_change(now);
+  for (const Member& member : membership_.members) {
+    update_lag(get_member(member.id).progress, now);
   }
   // No commit is acknowledged before it is durable here.
   const bool is_disk_stalled =
       environment_.get_disk_wait_start() < now - 4 * configuration_.election_timeout;
-  if (is_disk_stalled || declines_leadership_) {
+  if (is_disk_stalled || declines_leadership_ || !membership_.has_voter(configuration_.node_id)) {
     // During a stall, only a successor that is ahead has shown that its own disk works.
     const Lsn required_lsn =
         is_disk_stalled ? environment_.get_flush_position().lsn + 1 : kInvalidLsn;
-    const auto successor = std::ranges::find_if(members_, [&](const MemberState& member) {
-      return member.is_responsive_voter(now - get_lease_duration()) &&
-             !member.progress.is_lagging &&
-             member.progress.acknowledgment.flush_position.lsn >= required_lsn;
+    const auto successor = std::ranges::find_if(membership_.members, [&](const Member& member) {
+      const MemberState& peer = get_member(member.id);
+      return membership_.has_voter(peer.id) &&
+             peer.is_responsive_voter(now - get_lease_duration()) && !peer.progress.is_lagging &&
+             peer.progress.acknowledgment.flush_position.lsn >= required_lsn;
     });
-    if (successor != members_.end()) {
+    if (successor != membership_.members.end()) {
       begin_transfer(successor->id, now);
     }
   }
@@ -106,14 +98,15 @@ void Consensus::send_heartbeats(TimePoint now) {
                       .end_lsn = environment_.get_insert_position().lsn,
                       .commit_lsn = commit_lsn_,
                       .is_commit_current = is_commit_current(now),
-                      .history = primary_history_};
-  for (const MemberState& member : members_) {
-    heartbeat.durable_lsns.push_back(member.durable_lsn);
+                      .history = primary_history_,
+                      .membership = membership_};
+  for (const Member& member : membership_.members) {
+    heartbeat.durable_lsns.push_back(get_member(member.id).durable_lsn);
   }
-  for (const MemberState& member : members_) {
+  for (const Member& member : membership_.members) {
     if (member.id != configuration_.node_id) {
-      heartbeat.is_upstream_lagging = member.configured_upstream_id != kNoNode &&
-                                      get_member(member.configured_upstream_id).progress.is_lagging;
+      heartbeat.is_upstream_lagging =
+          member.upstream != kNoNode && get_member(member.upstream).progress.is_lagging;
       send_message(member.id, heartbeat);
     }
   }
@@ -139,23 +132,27 @@ void Consensus::evaluate_quorum(TimePoint now) {
   get_member(configuration_.node_id).progress.acknowledgment = {
       state_.term, now, environment_.get_flush_position(), kNoNode, true};
 
-  const Lsn quorum_lsn = find_quorum_value(
-      members_, kInvalidLsn, [](const auto& report) { return report.flush_position.lsn; });
+  const Lsn quorum_lsn = membership_.find_quorum_value(get_commit_quorum, [&](NodeId id) {
+    const Acknowledgment& report = get_member(id).progress.acknowledgment;
+    return report.is_voter ? report.flush_position.lsn : kInvalidLsn;
+  });
   // Records of earlier terms commit only with one of this term (Raft, section 5.4.2).
   if (primary_history_.get_term_at(quorum_lsn) == state_.term) {
     advance_commit_lsn(quorum_lsn);
   }
-  for (MemberState& member : members_) {
+  for (auto& [id, member] : members_) {
     if (const Acknowledgment& report = member.progress.acknowledgment; report.term == state_.term) {
       member.record_durable_lsn(std::min(report.flush_position.lsn, commit_lsn_));
     }
   }
 
   // The lease ends a tenth earlier here than on the standbys, to allow for clock drift.
-  const TimePoint confirmed_at = find_quorum_value(
-      members_, kNever, [](const auto& report) { return report.heartbeat_sent_at; });
-  const TimePoint lease_expiry =
-      members_.size() == 1 ? kNoDeadline : confirmed_at + get_lease_duration() * 9 / 10;
+  const TimePoint lease_expiry = membership_.find_quorum_value(get_commit_quorum, [&](NodeId id) {
+    const Acknowledgment& report = get_member(id).progress.acknowledgment;
+    const TimePoint confirmed_at = report.is_voter ? report.heartbeat_sent_at : kNever;
+    return id == configuration_.node_id ? kNoDeadline
+                                        : confirmed_at + get_lease_duration() * 9 / 10;
+  });
   if (lease_expiry > lease_expiry_) {
     lease_expiry_ = lease_expiry;
     environment_.publish_lease_expiry(lease_expiry);
@@ -180,15 +177,10 @@ void Consensus::process_message(MemberState& sender, const TransferRequest& requ
   }
 }
 
-uint32_t Consensus::count_voters(TimePoint now) const {
-  return 1 + count_peers([&](const MemberState& peer) {
-           return peer.is_responsive_voter(now - get_lease_duration());
-         });
-}
-
 void Consensus::begin_transfer(NodeId successor_id, TimePoint now) {
   // A commit quorum can be too small to elect the successor. Resigning would then stop all writes.
-  if (!transfer_ && count_voters(now) >= get_election_quorum(members_.size())) {
+  if (!transfer_ && membership_.has_voter(successor_id) &&
+      has_responsive_quorum(membership_, get_election_quorum, now)) {
     transfer_ = {successor_id, environment_.get_insert_position().lsn, now + get_lease_duration()};
   }
 }

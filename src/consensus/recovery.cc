@@ -6,12 +6,14 @@
 namespace walshift::consensus {
 
 void Consensus::process_message(MemberState& sender, const Probe& probe, TimePoint /*now*/) {
-  send_message(sender.id, ProbeReply{probe.sent_at, state_.term, state_.is_recovering,
-                                     sender.highest_durable_lsn, is_forced_primary_});
+  send_message(sender.id,
+               ProbeReply{probe.sent_at, state_.term, state_.is_recovering,
+                          sender.highest_durable_lsn, is_forced_primary_, announced_membership_});
 }
 
 void Consensus::process_message(MemberState& sender, const ProbeReply& reply, TimePoint now) {
   observe_term(reply.term, now);
+  observe_membership(reply.membership);
   // Committed WAL is never truncated, so a shorter log means an older disk.
   if (reply.highest_durable_lsn > environment_.get_flush_position().lsn && !is_forced_primary_ &&
       !state_.is_recovering) {
@@ -34,9 +36,8 @@ void Consensus::process_message(MemberState& sender, const ProbeReply& reply, Ti
 }
 
 void Consensus::set_recovery_target(Lsn primary_end_lsn) {
-  const bool intersects_every_election =
-      count_peers([](const MemberState& peer) { return peer.has_confirmed_term; }) >
-      members_.size() - get_election_quorum(members_.size());
+  const bool intersects_every_election = announced_membership_.find_quorum_value(
+      get_recovery_quorum, [&](NodeId id) { return get_member(id).has_confirmed_term; });
   if (state_.is_recovering && !recovery_target_lsn_ &&
       (intersects_every_election || forced_term_ == state_.term)) {
     recovery_target_lsn_ = primary_end_lsn;
@@ -44,15 +45,14 @@ void Consensus::set_recovery_target(Lsn primary_end_lsn) {
 }
 
 bool Consensus::is_disk_verified() const {
-  if (!state_.is_recovering || members_.size() == 1) {
+  if (!state_.is_recovering || announced_membership_.members.size() == 1) {
     return forced_term_ == state_.term ||
-           1 + count_peers([](const MemberState& peer) { return peer.has_replied; }) >=
-               get_election_quorum(members_.size());
+           has_quorum(announced_membership_, get_election_quorum, &MemberState::has_replied);
   }
   if (state_.term == 0) {
     // In a new cluster there is nothing to forget. Only all members together can prove that.
-    return 1 + count_peers([](const MemberState& peer) { return peer.has_reported_term_zero; }) ==
-           members_.size();
+    return has_quorum(announced_membership_, get_unanimous_quorum,
+                      &MemberState::has_reported_term_zero);
   }
   return recovery_target_lsn_ && environment_.get_flush_position().lsn >= *recovery_target_lsn_;
 }
@@ -70,7 +70,7 @@ void Consensus::try_become_voter(TimePoint now) {
   }
   save_state();
   const bool defers_to_first_member =
-      state_.term == 0 && get_member_index(configuration_.node_id) > 0;
+      state_.term == 0 && membership_.members.front().id != configuration_.node_id;
   schedule_election(defers_to_first_member ? now + configuration_.election_timeout : now);
 }
 
@@ -82,13 +82,14 @@ void Consensus::become_forced_primary(TimePoint now) {
   save_state();
   is_voter_ = true;
   is_forced_primary_ = true;
+  election_cause_ = "forced by an operator";
   forget_lost_commits(environment_.get_insert_position().lsn);
   become_primary(now);
 }
 
 // Only a forced primary can lack WAL that was committed.
 void Consensus::forget_lost_commits(Lsn primary_end_lsn) {
-  for (MemberState& member : members_) {
+  for (auto& [id, member] : members_) {
     member.durable_lsn = std::min(member.durable_lsn, primary_end_lsn);
     member.highest_durable_lsn = std::min(member.highest_durable_lsn, primary_end_lsn);
   }

@@ -21,10 +21,10 @@ void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat,
   granted_lease_expiry_ = now + get_lease_duration();
   primary_timeout_at_ = now + configuration_.election_timeout;
   is_upstream_lagging_ = heartbeat.is_upstream_lagging;
-  if (heartbeat.durable_lsns.size() == members_.size()) {
-    for (size_t index = 0; index < members_.size(); ++index) {
-      members_[index].record_durable_lsn(heartbeat.durable_lsns[index]);
-    }
+  set_announced_membership(heartbeat.membership);
+  const std::vector<Member>& members = announced_membership_.members;
+  for (size_t index = 0; index < std::min(members.size(), heartbeat.durable_lsns.size()); ++index) {
+    get_member(members[index].id).record_durable_lsn(heartbeat.durable_lsns[index]);
   }
   advance_commit_lsn(std::min(heartbeat.commit_lsn, environment_.get_insert_position().lsn));
 
@@ -55,6 +55,7 @@ void Consensus::follow_primary(NodeId primary_id, const wal::TermHistory& histor
           format_lsn(common_end_lsn), format_lsn(commit_lsn_));
     }
     environment_.truncate_log(common_end_lsn);
+    load_membership();
   }
 }
 
@@ -87,10 +88,10 @@ NodeId Consensus::get_upstream_id() const {
   if (primary_id_ == kNoNode || is_primary()) {
     return kNoNode;
   }
-  const NodeId configured_id =
-      members_[get_member_index(configuration_.node_id)].configured_upstream_id;
-  const bool can_cascade = configured_id != kNoNode && !is_upstream_lagging_ &&
-                           members_[get_member_index(configured_id)].is_connected;
+  const Member* member = announced_membership_.find_member(configuration_.node_id);
+  const NodeId configured_id = member == nullptr ? kNoNode : member->upstream;
+  const bool can_cascade =
+      configured_id != kNoNode && !is_upstream_lagging_ && members_.at(configured_id).is_connected;
   return can_cascade ? configured_id : primary_id_;
 }
 

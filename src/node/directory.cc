@@ -76,7 +76,9 @@ Directory::Directory(Path path, uint64_t system_identifier, NodeId node_id)
       system_identifier_(system_identifier),
       node_id_(node_id),
       lock_file_(lock_directory(path_)) {
-  replication::install_seed(path_);
+  if (replication::install_seed(path_)) {
+    log_info("installed the seed");
+  }
   const std::optional<Control> control = read_control(path_);
   if (!control) {
     save_checkpoint({});

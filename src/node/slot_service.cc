@@ -216,6 +216,7 @@ slot::Limits SlotService::compute_limits() {
   }
 
   const replication::Status status = replicator_.get_status();
+  limits.lost_node_ids = status.membership.removed_ids;
   const TimePoint now = get_monotonic_time();
   const std::lock_guard lock(mutex_);
   for (const replication::PeerStatus& peer : status.peers) {

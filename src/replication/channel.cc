@@ -111,8 +111,7 @@ std::string Channel::read_hello(const Options& options) {
   const auto sender_id = reader.read_fixed<NodeId>();
   const auto recipient_id = reader.read_fixed<NodeId>();
   if (recipient_id != options.node_id || sender_id == options.node_id ||
-      (peer_id_ != kNoNode && sender_id != peer_id_) ||
-      std::ranges::count(options.members, sender_id, &Member::id) == 0) {
+      (peer_id_ != kNoNode && sender_id != peer_id_)) {
     throw Error(sql_state::kInvalidAuthorizationSpecification,
                 "node id {} received an unexpected handshake from node id {} to node id {}",
                 options.node_id, sender_id, recipient_id);

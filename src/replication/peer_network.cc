@@ -1,5 +1,7 @@
 #include "replication/peer_network.h"
 
+#include <algorithm>
+
 namespace walshift::replication {
 namespace {
 
@@ -24,17 +26,17 @@ PeerNetwork::PeerNetwork(runtime::EventLoop& loop, const Options& options, Incar
                          Callbacks callbacks)
     : loop_(loop), options_(options), incarnation_(incarnation), callbacks_(std::move(callbacks)) {}
 
-void PeerNetwork::start() {
+void PeerNetwork::update_connectors() {
   for (const Member& member : options_.members) {
-    if (member.id > options_.node_id) {
-      loop_.spawn([this, &member] { run_connector(member); });
+    if (member.id < options_.node_id && connector_ids_.insert(member.id).second) {
+      loop_.spawn([this, member] { run_connector(member); });
     }
   }
 }
 
 void PeerNetwork::run_connector(const Member& peer) {
   FailureLog failure_log;
-  while (true) {
+  while (std::ranges::count(options_.members, peer.id, &Member::id) > 0) {
     try {
       serve_channel(
           Channel::connect(loop_, options_, incarnation_, peer.id, ChannelPurpose::kControl));
@@ -43,6 +45,7 @@ void PeerNetwork::run_connector(const Member& peer) {
     }
     runtime::sleep_for(options_.heartbeat_interval / 2);
   }
+  connector_ids_.erase(peer.id);
 }
 
 void PeerNetwork::serve_channel(Channel channel) {

@@ -3,13 +3,15 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "replication/channel.h"
 
 namespace walshift::replication {
 
-// Keeps one control channel to each peer; the member with the lower id connects. Use it only on
-// the thread of its event loop, and stop that loop before destroying it.
+// Keeps one control channel to each peer; the member with the higher id connects, because it was
+// added later and so knows the other's address. Use it only on the thread of its event loop, and
+// stop that loop before destroying it.
 class PeerNetwork {
  public:
   struct Callbacks {
@@ -22,8 +24,8 @@ class PeerNetwork {
   PeerNetwork(runtime::EventLoop& loop, const Options& options, Incarnation incarnation,
               Callbacks callbacks);
 
-  // Starts connecting to peers. Any thread may call it.
-  void start();
+  // Starts connecting to peers. Call it again when the members of `options` have changed.
+  void update_connectors();
 
   // Uses `channel` in place of the peer's previous one. Ends by throwing the channel's failure.
   void serve_channel(Channel channel);
@@ -43,6 +45,7 @@ class PeerNetwork {
   const Incarnation incarnation_;
   const Callbacks callbacks_;
   std::map<NodeId, Connection*> connections_;
+  std::set<NodeId> connector_ids_;
 };
 
 }  // namespace walshift::replication

@@ -92,7 +92,10 @@ void Receiver::run_reseed() {
       try {
         Channel channel =
             Channel::connect(loop_, options_, incarnation_, source.id, ChannelPurpose::kSeed);
-        receive_seed(channel, options_.directory, std::bind_front(&Receiver::accept_seed, this));
+        const ReceivedSeed seed = receive_seed(make_seed_transport(channel), options_.directory,
+                                               std::bind_front(&Receiver::accept_seed, this));
+        log_info("received a seed up to {} ({} bytes reused)", format_lsn(seed.end_lsn),
+                 seed.reused_size);
         listener_.on_seed_received();
         return;
       } catch (const Error& error) {

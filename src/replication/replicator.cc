@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "common/crypto.h"
 #include "common/log.h"
 #include "replication/peer_network.h"
@@ -13,6 +14,7 @@ namespace walshift::replication {
 namespace {
 
 constexpr size_t kMaxHandshakeCount = 64;
+constexpr Duration kMembershipChangeTimeout = 10s;
 constexpr uint64_t kMinPeerWalKeepSize = uint64_t{16} << 20;
 
 // The first byte of a frame on a control channel.
@@ -31,19 +33,19 @@ consensus::Configuration make_configuration(const Options& options, uint64_t ran
                 "election_timeout ({} ms)",
                 options.heartbeat_interval / 1ms, options.election_timeout / 1ms);
   }
-  consensus::Configuration configuration{
-      options.node_id, {}, options.heartbeat_interval, options.election_timeout, random_seed};
   for (const Member& member : options.members) {
     if (member.id == kNoNode || std::ranges::count(options.members, member.id, &Member::id) > 1) {
       throw Error(sql_state::kConfigFileError, "member id {} must be positive and unique",
                   member.id);
     }
     runtime::parse_address(member.peer_address);
-    configuration.members.push_back({member.id, member.upstream == kNoNode
-                                                    ? kNoNode
-                                                    : get_member(options, member.upstream).id});
+    if (member.upstream != kNoNode) {
+      get_member(options, member.upstream);
+    }
   }
-  return configuration;
+  get_member(options, options.node_id);
+  return {options.node_id, options.members, options.heartbeat_interval, options.election_timeout,
+          random_seed};
 }
 
 consensus::DurableState load_durable_state(const Path& directory, wal::Wal& wal) {
@@ -78,11 +80,7 @@ class Replicator::Implementation final : private consensus::Environment {
                  {std::bind_front(&Implementation::handle_connection_change, this),
                   std::bind_front(&Implementation::handle_control_frame, this)}),
         receiver_(loop_, options_, incarnation_, wal, listener, consensus_) {
-    for (const consensus::MemberState& member : consensus_.get_members()) {
-      if (member.id != options_.node_id) {
-        status_.peers.push_back({.id = member.id});
-      }
-    }
+    publish_membership();
   }
 
  private:
@@ -91,7 +89,7 @@ class Replicator::Implementation final : private consensus::Environment {
   void start() {
     loop_.spawn([this] { run_timer(); });
     loop_.spawn([this] { run_acceptor(); });
-    network_.start();
+    loop_.post([this] { network_.update_connectors(); });
   }
 
   void stop() {
@@ -113,6 +111,11 @@ class Replicator::Implementation final : private consensus::Environment {
   void begin_term(Term term) override { wal_.begin_term(term); }
   void end_term() override { wal_.end_term(); }
   void publish_commit_lsn(Lsn commit_lsn) override { commit_watermark_.advance_to(commit_lsn); }
+
+  void append_membership(Term term, std::string_view payload) override {
+    const wal::AppendResult result = wal_.append(wal::RecordType::kMembership, payload, term);
+    WALSHIFT_CHECK(result.status == wal::AppendStatus::kAppended);
+  }
 
   void truncate_log(Lsn end_lsn) override {
     log_info("truncating uncommitted WAL from {} to {}", format_lsn(end_lsn),
@@ -196,7 +199,8 @@ class Replicator::Implementation final : private consensus::Environment {
           return send_wal_stream(*channel, wal_, commit_watermark_, options_.election_timeout);
         case ChannelPurpose::kSeed:
           check_caught_up();
-          return send_seed(*channel, options_, wal_, commit_watermark_, listener_);
+          return send_seed(make_seed_transport(*channel), channel->get_peer_id(), options_, wal_,
+                           commit_watermark_, listener_);
       }
     } catch (const Error& error) {
       handshake_count_ -= channel ? 0 : 1;
@@ -212,19 +216,16 @@ class Replicator::Implementation final : private consensus::Environment {
   }
 
   void handle_connection_change(NodeId peer_id, Incarnation incarnation, bool is_connected) {
-    PeerStatus& peer = *std::ranges::find(status_.peers, peer_id, &PeerStatus::id);
-    {
-      const std::lock_guard lock(mutex_);
-      peer.is_reachable = is_connected;
-      peer.incarnation = incarnation;
-    }
+    peer_incarnations_[peer_id] = incarnation;
     consensus_.handle_connection_change(peer_id, is_connected, get_monotonic_time());
     publish_changes();
   }
 
   void handle_control_frame(NodeId peer_id, std::string_view frame) {
     if (static_cast<ControlTag>(frame.front()) == ControlTag::kApplication) {
-      listener_.on_message_received(peer_id, frame.substr(1));
+      if (!consensus_.get_membership().has_removed(peer_id)) {
+        listener_.on_message_received(peer_id, frame.substr(1));
+      }
       return;
     }
     consensus_.handle_message(peer_id, consensus::decode_message(frame.substr(1)),
@@ -240,10 +241,62 @@ class Replicator::Implementation final : private consensus::Environment {
     }
   }
 
+  // Runs `change` on the loop, and blocks the calling task until its records have committed.
+  void change_membership(std::function<void(TimePoint now)> change) {
+    const auto result = std::make_shared<std::optional<std::exception_ptr>>();
+    loop_.spawn([this, result, change = std::move(change)] {
+      std::exception_ptr exception;
+      try {
+        run_membership_change(change);
+      } catch (const Error&) {
+        exception = std::current_exception();
+      }
+      const std::lock_guard lock(mutex_);
+      *result = exception;
+      status_changed_.notify_all();
+    });
+    std::unique_lock lock(mutex_);
+    status_changed_.wait_until(lock, [&] { return result->has_value(); });
+    if (**result) {
+      std::rethrow_exception(**result);
+    }
+  }
+
+  void run_membership_change(const std::function<void(TimePoint now)>& change) {
+    const Leadership leadership = status_.leadership;
+    if (!leadership.is_primary) {
+      throw Error(sql_state::kReadOnlySqlTransaction, "only the primary can change the membership");
+    }
+    const auto wait_for_committed_membership = [&](SqlState state, std::string_view message) {
+      const TimePoint deadline = make_deadline(kMembershipChangeTimeout);
+      while (!consensus_.can_change_membership(get_monotonic_time())) {
+        runtime::sleep_for(options_.heartbeat_interval / 20);
+        if (status_.leadership != leadership || get_monotonic_time() > deadline) {
+          throw Error(state, "{}: the primary has no quorum or has stepped down", message);
+        }
+      }
+    };
+    wait_for_committed_membership(sql_state::kObjectNotInPrerequisiteState,
+                                  "cannot change the membership");
+    change(get_monotonic_time());
+    publish_changes();
+    wait_for_committed_membership(sql_state::kTransactionResolutionUnknown,
+                                  "the outcome of the membership change is unknown");
+  }
+
   // Effects
 
   // Runs after each consensus event.
   void publish_changes() {
+    if (consensus_.get_membership() != status_.membership) {
+      publish_membership();
+      network_.update_connectors();
+      log_info("members are {}", format_membership(status_.membership));
+    }
+    if (consensus_.is_removed() && !std::exchange(is_removed_, true)) {
+      log_warning("this node has been removed from the cluster");
+      options_.on_removed();
+    }
     const Leadership leadership{consensus_.get_term(), consensus_.get_primary_id(),
                                 consensus_.is_primary()};
     const NodeId upstream_id = consensus_.get_upstream_id();
@@ -267,6 +320,10 @@ class Replicator::Implementation final : private consensus::Environment {
       timer_task_->unpark();
     }
     if (has_leadership_changed) {
+      if (leadership.is_primary) {
+        log_info("elected primary in term {}: {}", leadership.term,
+                 consensus_.get_election_cause());
+      }
       log_info("term {}: primary is {}", leadership.term,
                leadership.primary_id == kNoNode ? "unknown"
                                                 : get_member(options_, leadership.primary_id).name);
@@ -281,12 +338,26 @@ class Replicator::Implementation final : private consensus::Environment {
     }
     status_.upstream_id = upstream_id;
     status_.is_voter = consensus_.is_voter();
-    auto peer = status_.peers.begin();
-    for (const consensus::MemberState& member : consensus_.get_members()) {
+    for (PeerStatus& peer : status_.peers) {
+      peer = make_peer_status(peer.id);
+    }
+  }
+
+  PeerStatus make_peer_status(NodeId id) {
+    const consensus::MemberState& member = consensus_.get_member_state(id);
+    const consensus::Acknowledgment& report = member.progress.acknowledgment;
+    return {id, member.is_connected, peer_incarnations_[id], report.flush_position.lsn,
+            report.upstream_id};
+  }
+
+  void publish_membership() {
+    options_.members = consensus_.get_membership().members;
+    const std::lock_guard lock(mutex_);
+    status_.membership = consensus_.get_membership();
+    status_.peers.clear();
+    for (const Member& member : options_.members) {
       if (member.id != options_.node_id) {
-        peer->flush_lsn = member.progress.acknowledgment.flush_position.lsn;
-        peer->upstream_id = member.progress.acknowledgment.upstream_id;
-        ++peer;
+        status_.peers.push_back(make_peer_status(member.id));
       }
     }
   }
@@ -295,14 +366,14 @@ class Replicator::Implementation final : private consensus::Environment {
   void advance_peer_hold() {
     const Lsn commit_lsn = commit_watermark_.get_lsn();
     Lsn needed_lsn = commit_lsn;
-    for (const consensus::MemberState& member : consensus_.get_members()) {
-      needed_lsn = std::min(needed_lsn, member.durable_lsn);
+    for (const Member& member : status_.membership.members) {
+      needed_lsn = std::min(needed_lsn, consensus_.get_member_state(member.id).durable_lsn);
     }
     peer_hold_->advance_to(commit_lsn -
                            std::min(commit_lsn - needed_lsn, options_.max_peer_wal_keep_size));
   }
 
-  const Options options_;
+  Options options_;  // Only the loop may use `members`, which it keeps current.
   const Incarnation incarnation_ = generate_incarnation();
   wal::Wal& wal_;
   Listener& listener_;
@@ -327,6 +398,8 @@ class Replicator::Implementation final : private consensus::Environment {
   TimePoint timer_deadline_ = consensus::kNever;  // When timer_task_ wakes by itself.
   Lsn handled_flush_lsn_ = kInvalidLsn;
   bool is_recovering_ = false;
+  bool is_removed_ = false;
+  std::map<NodeId, Incarnation> peer_incarnations_;
   size_t handshake_count_ = 0;
   FailureLog accept_failure_log_;
   std::string frame_buffer_;
@@ -396,6 +469,26 @@ bool Replicator::promote(TimePoint deadline) {
         std::min(deadline, make_deadline(state.options_.heartbeat_interval / 2)));
   } while (!is_finished() && get_monotonic_time() < deadline);
   return state.status_.leadership.is_primary;
+}
+
+void Replicator::send_backup(std::function<void(std::string_view frame)> write_frame) {
+  Implementation& state = *implementation_;
+  send_seed({.write_frame = std::move(write_frame)}, kNoNode, state.options_, state.wal_,
+            state.commit_watermark_, state.listener_);
+}
+
+void Replicator::add_member(Member member) {
+  runtime::parse_address(member.peer_address);
+  implementation_->change_membership([this, member = std::move(member)](TimePoint now) {
+    implementation_->consensus_.add_member(member, now);
+  });
+}
+
+void Replicator::remove_member(std::string name) {
+  implementation_->change_membership([this, name = std::move(name)](TimePoint now) {
+    consensus::Consensus& consensus = implementation_->consensus_;
+    consensus.remove_member(consensus.get_membership().get_member(name).id, now);
+  });
 }
 
 void Replicator::send_message(NodeId recipient_id, std::string payload) {

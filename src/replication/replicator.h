@@ -9,6 +9,7 @@
 #include "common/clock.h"
 #include "common/file.h"
 #include "common/identifiers.h"
+#include "consensus/membership.h"
 
 namespace walshift::runtime {
 class TlsContext;
@@ -20,16 +21,12 @@ class Wal;
 
 namespace walshift::replication {
 
-struct Member {
-  NodeId id = kNoNode;
-  std::string name;
-  std::string peer_address;   // host:port
-  NodeId upstream = kNoNode;  // The standby that it cascades from; kNoNode means the primary.
-};
+using consensus::Member;
 
 struct Options {
   NodeId node_id = kNoNode;
-  std::vector<Member> members;  // Includes this node. The first is the preferred first primary.
+  // Includes this node, and applies until the WAL or a peer supplies the membership.
+  std::vector<Member> members;
   uint64_t system_identifier = 0;
   std::string peer_secret;
   std::shared_ptr<const runtime::TlsContext> tls;  // If null, all members must be on loopback.
@@ -39,6 +36,9 @@ struct Options {
   Duration election_timeout = 1200ms;
   uint64_t max_peer_wal_keep_size = uint64_t{4} << 30;  // Retained for members that lag.
   uint64_t max_seed_rate = uint64_t{256} << 20;  // Bytes per second to a member that reseeds.
+
+  // Called when the node learns that it is no longer a member. Must not block.
+  std::function<void()> on_removed = [] {};
 };
 
 struct Leadership {
@@ -65,7 +65,8 @@ struct Status {
   Leadership leadership;
   NodeId upstream_id = kNoNode;  // The node that this one receives WAL from.
   bool is_voter = false;         // False until peers have confirmed that the local disk is current.
-  std::vector<PeerStatus> peers;
+  consensus::Membership membership;
+  std::vector<PeerStatus> peers;  // The other members.
 };
 
 // Callbacks run one at a time on the replication thread, with no lock held. They may call the
@@ -131,6 +132,14 @@ class Replicator {
   // Makes this node the primary by leadership transfer, after an election if there is no
   // primary. Blocks the calling task; returns false if `deadline` passes first.
   bool promote(TimePoint deadline);
+
+  // Passes a seed (reseed.h) to `write_frame`. Blocks the calling task.
+  void send_backup(std::function<void(std::string_view frame)> write_frame);
+
+  // Both block the calling task until the change has committed. They throw 25006 on a standby, and
+  // 08007 if the outcome is unknown. The primary gives a new member its vote when it has caught up.
+  void add_member(Member member);
+  void remove_member(std::string name);
 
   // Sends without blocking. Messages to one node, which may be this one, can be lost but are
   // neither reordered nor duplicated.

@@ -7,11 +7,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <map>
 
 #include "common/check.h"
 #include "common/checksum.h"
-#include "common/log.h"
 
 namespace walshift::replication {
 namespace {
@@ -29,6 +27,7 @@ constexpr Duration kIdleTimeout = 60s;
 struct Manifest {
   Lsn start_lsn = kInvalidLsn;
   wal::TermHistory history;
+  uint64_t wal_size = 0;                // At the time of the export.
   std::map<Path, uint64_t> file_sizes;  // By relative path.
 };
 
@@ -37,6 +36,7 @@ std::string encode_manifest(const Manifest& manifest) {
   ByteWriter writer(bytes);
   writer.write_fixed(manifest.start_lsn);
   manifest.history.encode(writer);
+  writer.write_varint(manifest.wal_size);
   for (const auto& [path, size] : manifest.file_sizes) {
     writer.write_string(path.native());
     writer.write_varint(size);
@@ -46,13 +46,11 @@ std::string encode_manifest(const Manifest& manifest) {
 
 Manifest decode_manifest(std::string_view bytes) {
   ByteReader reader(bytes, sql_state::kProtocolViolation);
-  Manifest manifest{reader.read_fixed<Lsn>(), wal::TermHistory::decode(reader)};
+  Manifest manifest{reader.read_fixed<Lsn>(), wal::TermHistory::decode(reader),
+                    reader.read_varint()};
   while (!reader.is_at_end()) {
     const Path path = reader.read_string();
-    if (path.is_absolute() || std::ranges::count(path, Path("..")) > 0) {
-      throw Error(sql_state::kProtocolViolation, "seed file \"{}\" is outside the seed directory",
-                  path.native());
-    }
+    check_seed_path(path);
     manifest.file_sizes[path] = reader.read_varint();
   }
   return manifest;
@@ -65,16 +63,6 @@ void run_file_operation(const std::function<void()>& function) {
   } catch (const fs::filesystem_error& error) {
     throw Error(sql_state::kIoError, "{}", error.what());
   }
-}
-
-std::map<Path, uint64_t> list_file_sizes(const Path& directory) {
-  std::map<Path, uint64_t> file_sizes;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(directory)) {
-    if (entry.is_regular_file()) {
-      file_sizes[entry.path().lexically_relative(directory)] = entry.file_size();
-    }
-  }
-  return file_sizes;
 }
 
 // Returns the checksum of the chunk.
@@ -91,15 +79,15 @@ uint64_t read_chunk(const File& file, uint64_t offset, std::string& chunk) {
 
 class SeedSender {
  public:
-  SeedSender(Channel& channel, const Options& options, const wal::Wal& wal)
-      : channel_(channel),
+  SeedSender(const SeedTransport& transport, const Options& options, const wal::Wal& wal)
+      : transport_(transport),
         options_(options),
         wal_(wal),
         initial_end_lsn_(wal.get_insert_watermark().get_lsn()) {}
 
   void send_file(const Path& path, uint64_t size) {
     const File file(path, File::Mode::kRead);
-    ByteReader checksums(channel_.read_frame(kIdleTimeout), sql_state::kProtocolViolation);
+    ByteReader checksums(transport_.read_frame(), sql_state::kProtocolViolation);
     std::string chunk;
     for (uint64_t offset = 0; offset < size; offset += kChunkSize) {
       const uint64_t checksum = read_chunk(file, offset, chunk);
@@ -133,19 +121,19 @@ class SeedSender {
   void send_throttled(std::string_view bytes) {
     const TimePoint next_send_time =
         make_deadline(std::chrono::microseconds(bytes.size() * 1'000'000 / options_.max_seed_rate));
-    channel_.write_frame({}, bytes, kIdleTimeout);
+    transport_.write_frame(bytes);
     runtime::Task::get_current().yield();
     runtime::sleep_for(next_send_time - get_monotonic_time());
   }
 
-  Channel& channel_;
+  const SeedTransport& transport_;
   const Options& options_;
   const wal::Wal& wal_;
   const Lsn initial_end_lsn_;
 };
 
 // Returns the number of bytes that were already present.
-uint64_t receive_file(Channel& channel, const Path& path, uint64_t size) {
+uint64_t receive_file(const SeedTransport& transport, const Path& path, uint64_t size) {
   std::optional<File> file;
   run_file_operation([&] {
     fs::create_directories(path.parent_path());
@@ -157,11 +145,11 @@ uint64_t receive_file(Channel& channel, const Path& path, uint64_t size) {
   for (uint64_t offset = 0; offset < file->get_size(); offset += kChunkSize) {
     ByteWriter(checksums).write_fixed(read_chunk(*file, offset, existing_chunk));
   }
-  channel.write_frame({}, checksums, kIdleTimeout);
+  transport.write_frame(checksums);
   uint64_t received_size = 0;
   for (uint64_t offset = 0; offset < size; offset += kChunkSize) {
     runtime::check_interrupts();
-    const std::string_view chunk = channel.read_frame(kIdleTimeout);
+    const std::string_view chunk = transport.read_frame();
     run_blocking([&] { file->write_at(offset, chunk); });
     received_size += chunk.size();
   }
@@ -173,7 +161,8 @@ uint64_t receive_file(Channel& channel, const Path& path, uint64_t size) {
 }
 
 // Returns the end of the received WAL.
-Lsn receive_wal(Channel& channel, const Path& wal_directory, const Manifest& manifest) {
+Lsn receive_wal(const SeedTransport& transport, const Path& wal_directory,
+                const Manifest& manifest) {
   std::optional<wal::Wal> wal;
   const absl::Cleanup wal_closer = [&] { run_blocking([&] { wal.reset(); }); };
   run_file_operation([&] {
@@ -184,7 +173,7 @@ Lsn receive_wal(Channel& channel, const Path& wal_directory, const Manifest& man
   while (true) {
     runtime::check_interrupts();
     const wal::LogPosition end = wal->get_insert_position();
-    const std::string_view records = channel.read_frame(kIdleTimeout);
+    const std::string_view records = transport.read_frame();
     wal->get_flush_watermark().wait_for(end.lsn);
     if (records.empty()) {
       return end.lsn;
@@ -196,12 +185,42 @@ Lsn receive_wal(Channel& channel, const Path& wal_directory, const Manifest& man
 
 }  // namespace
 
-void send_seed(Channel& channel, const Options& options, wal::Wal& wal,
-               const runtime::Watermark& commit_watermark, Listener& listener) {
+std::map<Path, uint64_t> list_file_sizes(const Path& directory) {
+  std::map<Path, uint64_t> file_sizes;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(directory)) {
+    if (entry.is_regular_file()) {
+      file_sizes[entry.path().lexically_relative(directory)] = entry.file_size();
+    }
+  }
+  return file_sizes;
+}
+
+void check_seed_path(const Path& relative_path) {
+  if (relative_path.is_absolute() || std::ranges::count(relative_path, Path("..")) > 0) {
+    throw Error(sql_state::kProtocolViolation, "seed file \"{}\" is outside the seed directory",
+                relative_path.native());
+  }
+}
+
+uint64_t estimate_seed_size(std::string_view first_frame) {
+  const Manifest manifest = decode_manifest(first_frame);
+  uint64_t total_size = manifest.wal_size;
+  for (const auto& [path, size] : manifest.file_sizes) {
+    total_size += size;
+  }
+  return total_size;
+}
+
+SeedTransport make_seed_transport(Channel& channel) {
+  return {[&channel] { return channel.read_frame(kIdleTimeout); },
+          [&channel](std::string_view frame) { channel.write_frame({}, frame, kIdleTimeout); }};
+}
+
+void send_seed(const SeedTransport& transport, NodeId recipient_id, const Options& options,
+               wal::Wal& wal, const runtime::Watermark& commit_watermark, Listener& listener) {
   std::unique_ptr<wal::RetentionHold> hold;
   while (!hold) {  // A checkpoint can remove the oldest segment between the two calls.
-    hold = wal.get_retention().acquire_hold(wal::HolderKind::kBaseBackup,
-                                            get_member(options, channel.get_peer_id()).name,
+    hold = wal.get_retention().acquire_hold(wal::HolderKind::kBaseBackup, "seed",
                                             wal.get_retention().get_oldest_lsn());
   }
   static std::atomic<uint64_t> export_count = 0;
@@ -214,11 +233,12 @@ void send_seed(Channel& channel, const Options& options, wal::Wal& wal,
   Manifest manifest{hold->get_lsn(), wal.get_term_history()};
   run_file_operation([&] {
     fs::create_directories(output_directory);
-    listener.export_seed(output_directory, channel.get_peer_id());
+    listener.export_seed(output_directory, recipient_id);
     manifest.file_sizes = list_file_sizes(output_directory);
   });
-  channel.write_frame({}, encode_manifest(manifest), kIdleTimeout);
-  SeedSender sender(channel, options, wal);
+  manifest.wal_size = commit_watermark.get_lsn() - manifest.start_lsn;
+  transport.write_frame(encode_manifest(manifest));
+  SeedSender sender(transport, options, wal);
   for (const auto& [relative_path, size] : manifest.file_sizes) {
     const Path path = output_directory / relative_path;
     run_blocking([&] { listener.verify_seed_file(path); });
@@ -231,9 +251,9 @@ void send_seed(Channel& channel, const Options& options, wal::Wal& wal,
   sender.send_wal(*hold, commit_watermark);
 }
 
-void receive_seed(Channel& channel, const Path& directory,
-                  const std::function<void(Lsn end_lsn)>& accept_seed) {
-  const Manifest manifest = decode_manifest(channel.read_frame(kIdleTimeout));
+ReceivedSeed receive_seed(const SeedTransport& transport, const Path& directory,
+                          const std::function<void(Lsn end_lsn)>& accept_seed) {
+  const Manifest manifest = decode_manifest(transport.read_frame());
   const Path seed_directory = directory / kPartialSeedDirectory;
   run_file_operation([&] {
     fs::create_directories(seed_directory);
@@ -245,24 +265,22 @@ void receive_seed(Channel& channel, const Path& directory,
   });
   uint64_t reused_size = 0;
   for (const auto& [path, size] : manifest.file_sizes) {
-    reused_size += receive_file(channel, seed_directory / path, size);
+    reused_size += receive_file(transport, seed_directory / path, size);
   }
-  const Lsn end_lsn = receive_wal(channel, seed_directory / "wal", manifest);
+  const Lsn end_lsn = receive_wal(transport, seed_directory / "wal", manifest);
   accept_seed(end_lsn);
   run_file_operation([&] {
     fs::rename(seed_directory, directory / kCompleteSeedDirectory);
     sync_directory(directory);
   });
-  log_info("received a seed of {} files ({} bytes reused) and the WAL from {} to {}",
-           manifest.file_sizes.size(), reused_size, format_lsn(manifest.start_lsn),
-           format_lsn(end_lsn));
+  return {end_lsn, reused_size};
 }
 
-void install_seed(const Path& directory) {
+bool install_seed(const Path& directory) {
   fs::remove_all(directory / kExportDirectory);
   const Path seed_directory = directory / kCompleteSeedDirectory;
   if (!fs::exists(seed_directory)) {
-    return;
+    return false;
   }
   const std::vector<Path> sources(fs::directory_iterator(seed_directory), {});
   for (const Path& source : sources) {
@@ -273,7 +291,7 @@ void install_seed(const Path& directory) {
   }
   fs::remove(seed_directory);
   sync_directory(directory);
-  log_info("installed the seed");
+  return true;
 }
 
 }  // namespace walshift::replication

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "replication/channel.h"
 #include "wal/wal.h"
 
@@ -8,18 +10,43 @@
 // runs, and installed when it next opens. The node's WAL must be in the subdirectory "wal".
 namespace walshift::replication {
 
-// Runs in a coroutine of the source.
-void send_seed(Channel& channel, const Options& options, wal::Wal& wal,
-               const runtime::Watermark& commit_watermark, Listener& listener);
+// Carries a seed's frames. The defaults serve a one-way transport, which reuses no earlier
+// download.
+struct SeedTransport {
+  // The result is valid until the next call.
+  std::function<std::string_view()> read_frame = [] { return std::string_view(); };
+  std::function<void(std::string_view)> write_frame = [](std::string_view) {};
+};
 
-// Runs in a coroutine of the recipient, and returns when the seed is durable. Reuses the unchanged
-// parts of an interrupted download. `accept_seed` runs just before the seed becomes installable,
+// `channel` must outlive the result.
+SeedTransport make_seed_transport(Channel& channel);
+
+// Runs in a coroutine of the source. `recipient_id` is kNoNode for a backup.
+void send_seed(const SeedTransport& transport, NodeId recipient_id, const Options& options,
+               wal::Wal& wal, const runtime::Watermark& commit_watermark, Listener& listener);
+
+struct ReceivedSeed {
+  Lsn end_lsn = kInvalidLsn;
+  uint64_t reused_size = 0;  // The bytes that an interrupted download already had.
+};
+
+// Returns when the seed is durable. `accept_seed` runs just before the seed becomes installable,
 // and refuses it by throwing.
-void receive_seed(Channel& channel, const Path& directory,
-                  const std::function<void(Lsn end_lsn)>& accept_seed);
+ReceivedSeed receive_seed(const SeedTransport& transport, const Path& directory,
+                          const std::function<void(Lsn end_lsn)>& accept_seed);
+
+// Returns the size of the seed that begins with `first_frame`, without the WAL written meanwhile.
+uint64_t estimate_seed_size(std::string_view first_frame);
+
+// Returns the sizes of the files under `directory`, by relative path.
+std::map<Path, uint64_t> list_file_sizes(const Path& directory);
+
+// Throws 08P01 if `relative_path` could leave the directory of its seed.
+void check_seed_path(const Path& relative_path);
 
 // Moves a complete seed, if there is one, into `directory`, and removes leftover exports. Call it
 // with the directory locked, before anything in it is opened. Safe to repeat after a crash.
-void install_seed(const Path& directory);
+// Returns whether there was a seed.
+bool install_seed(const Path& directory);
 
 }  // namespace walshift::replication

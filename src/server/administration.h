@@ -1,6 +1,7 @@
 #pragma once
 
 namespace walshift::sql {
+class Engine;
 class FunctionRegistry;
 class VirtualTableRegistry;
 }  // namespace walshift::sql
@@ -11,6 +12,9 @@ namespace walshift::server {
 void register_administration_functions(sql::FunctionRegistry& functions);
 // The part of register_administration_functions that adds pg_advisory_lock and its variants.
 void register_advisory_lock_functions(sql::FunctionRegistry& functions);
+
+// Adds walshift_members and the functions that change the membership.
+void register_membership_functions(sql::Engine& engine);
 
 // Adds pg_settings, pg_stat_activity and pg_stat_replication.
 void register_statistics_views(sql::VirtualTableRegistry& tables);

@@ -256,6 +256,16 @@ const MemberConfiguration& get_member(const Configuration& configuration, std::s
   return *member;
 }
 
+std::vector<consensus::Member> list_members(const Configuration& configuration) {
+  std::vector<consensus::Member> members;
+  for (const MemberConfiguration& member : configuration.members) {
+    const NodeId upstream =
+        member.upstream.empty() ? kNoNode : get_member(configuration, member.upstream).id;
+    members.push_back({member.id, member.name, member.peer_address, upstream});
+  }
+  return members;
+}
+
 std::string read_secret_file(const Path& path) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   std::string secret = read_file(path);

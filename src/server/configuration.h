@@ -8,6 +8,7 @@
 
 #include "common/file.h"
 #include "common/identifiers.h"
+#include "consensus/membership.h"
 #include "server/setting_definitions.h"
 
 namespace walshift::server {
@@ -61,6 +62,8 @@ void validate_setting(std::string_view name, std::string_view value);
 
 // Throws F0000 if no member is named `name`.
 const MemberConfiguration& get_member(const Configuration& configuration, std::string_view name);
+
+std::vector<consensus::Member> list_members(const Configuration& configuration);
 
 // Returns the contents of a password or secret file without surrounding white space. Throws F0000
 // if that is empty.

@@ -96,15 +96,13 @@ std::optional<bool> HttpServer::evaluate_health_check(std::string_view path) con
 
 HttpResponse HttpServer::report_status() const {
   const replication::Status replication = node_.get_replicator().get_status();
-  const auto upstream =
-      std::ranges::find(configuration_.members, replication.upstream_id, &MemberConfiguration::id);
+  const replication::Member* upstream = replication.membership.find_member(replication.upstream_id);
   const nlohmann::json status = {
       {"name", configuration_.node_name},
       {"system_identifier", std::to_string(configuration_.system_identifier)},
       {"pid", ::getpid()},
       {"role", node::get_role_name(node_.get_role())},
-      {"upstream",
-       upstream == configuration_.members.end() ? nullptr : nlohmann::json(upstream->name)},
+      {"upstream", upstream == nullptr ? nullptr : nlohmann::json(upstream->name)},
       {"effective_wal_level", node_.get_effective_wal_level()},
       {"term", replication.leadership.term},
       {"oldest_lsn", format_lsn(node_.get_wal().get_retention().get_oldest_lsn())},

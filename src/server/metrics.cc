@@ -109,9 +109,7 @@ void collect_replication_metrics(const ServerContext& server, const SampleWriter
   const Lsn flush_lsn = node.get_wal().get_flush_watermark().get_lsn();
   for (const replication::PeerStatus& peer : status.peers) {
     const SampleWriter standby =
-        writer.extend_labels({{"standby", std::ranges::find(server.configuration.members, peer.id,
-                                                            &MemberConfiguration::id)
-                                              ->name}});
+        writer.extend_labels({{"standby", status.membership.find_member(peer.id)->name}});
     standby.add_gauge("walshift_standby_reachable", peer.is_reachable,
                       "1 if the standby answers the primary.");
     if (peer.flush_lsn != kInvalidLsn) {

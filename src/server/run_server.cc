@@ -68,11 +68,8 @@ node::NodeOptions make_node_options(const Configuration& configuration, const Se
   options.replication.peer_secret = read_secret_file(configuration.peer_secret_file);
   options.replication.tls =
       runtime::load_certificate_directory(configuration.certificate_directory);
-  for (const MemberConfiguration& member : configuration.members) {
-    const NodeId upstream =
-        member.upstream.empty() ? kNoNode : get_member(configuration, member.upstream).id;
-    options.replication.members.push_back({member.id, member.name, member.peer_address, upstream});
-  }
+  options.replication.members = list_members(configuration);
+  options.replication.on_removed = [] { kill(getpid(), SIGTERM); };
   set_memory_budget(settings.get_number(Setting::kMemoryBudget));
   options.checkpoint = make_checkpoint_options(settings);
   options.spill.threshold_size = settings.get_number(Setting::kTransactionSpillThreshold);
@@ -117,6 +114,7 @@ int serve_until_signal(SettingService& settings, const sigset_t& signals) {
   register_administration_functions(engine.get_functions());
   register_statistics_views(engine.get_virtual_tables());
   register_logical_replication(engine);
+  register_membership_functions(engine);
   restrict_privileged_functions(engine.get_functions());
   DurationHistogram commit_durations;
   const ServerContext server{configuration, *node, engine, sessions, settings, commit_durations};

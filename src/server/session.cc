@@ -58,8 +58,9 @@ bool Session::can_read_setting(Setting setting) const {
          is_superuser();
 }
 
-void Session::refresh_primary_term() {
-  const Term term = get_node().get_writable_term();
+void Session::refresh_primary_term() { set_primary_term(get_node().get_writable_term()); }
+
+void Session::set_primary_term(Term term) {
   if (term == status_.primary_term) [[likely]] {
     return;
   }
@@ -71,13 +72,9 @@ void Session::refresh_primary_term() {
 }
 
 void Session::wait_for_lease() {
-  constexpr Duration kMaxPollInterval = 32ms;
   refresh_primary_term();
-  for (Duration interval = 1ms;
-       status_.primary_term != 0 && !get_node().get_replicator().has_lease();
-       interval = std::min(2 * interval, kMaxPollInterval)) {
-    runtime::sleep_for(interval);
-    refresh_primary_term();
+  if (status_.primary_term != 0 && !get_node().get_replicator().wait_for_lease()) {
+    set_primary_term(0);
   }
 }
 

@@ -116,6 +116,7 @@ class Session final : public sql::SessionContext {
   // Returns the value of the setting "role" for `name`. Its number is the OID, or 0 for "none".
   SettingValue resolve_role(const catalog::Catalog& catalog, const std::string& name) const;
   void refresh_primary_term();
+  void set_primary_term(Term term);
   void report_changed_settings();
 
   const ServerContext& server_;

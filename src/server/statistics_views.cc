@@ -83,8 +83,7 @@ void append_standby_rows(const ServerContext& server, sql::VirtualRows& rows) {
     if (!status.leadership.is_primary || !peer.is_reachable) {
       continue;
     }
-    const auto member =
-        std::ranges::find(server.configuration.members, peer.id, &MemberConfiguration::id);
+    const replication::Member* member = status.membership.find_member(peer.id);
     const runtime::Address address = runtime::parse_address(member->peer_address);
     const Value flush_lsn = make_lsn_or_null(peer.flush_lsn);
     rows.push_back({{},

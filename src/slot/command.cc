@@ -9,8 +9,8 @@ namespace {
 
 constexpr std::array kOperationNames = {"create",      "persist", "acquire",    "advance",
                                         "release",     "drop",    "invalidate", "end_session",
-                                        "revoke_node", "join",    "sync"};
-static_assert(kOperationNames.size() == static_cast<size_t>(Operation::kSync) + 1);
+                                        "revoke_node", "join",    "sync",       "restore"};
+static_assert(kOperationNames.size() == static_cast<size_t>(Operation::kRestore) + 1);
 
 auto tie_fields(auto& command) {
   return std::tie(command.operation, command.session.node_id, command.session.process_id,
@@ -32,8 +32,10 @@ Error make_invalidation_error(const Slot& slot) {
           fmt::format("This replication slot has been invalidated due to \"{}\" at LSN {}.",
                       get_invalidation_name(slot.invalidation), format_lsn(slot.invalidation_lsn)))
       .with_hint(fmt::format("Drop the slot, create it again and reload the consumer from a new "
-                             "snapshot. To prevent this, {}.",
-                             prevention));
+                             "snapshot.{}",
+                             slot.invalidation == Invalidation::kRestored
+                                 ? ""
+                                 : fmt::format(" To prevent this, {}.", prevention)));
 }
 
 }  // namespace
@@ -49,7 +51,7 @@ Command decode_command(std::string_view payload) {
   Command command;
   ByteReader reader(payload);
   read_fields(reader, tie_fields(command));
-  if (command.operation > Operation::kSync) {
+  if (command.operation > Operation::kRestore) {
     throw Error(sql_state::kDataCorrupted, "unknown slot operation {}",
                 static_cast<int>(command.operation));
   }

@@ -19,7 +19,8 @@ enum class Operation : uint8_t {
   kEndSession,  // Removes what `session` owns and releases what it holds.
   kRevokeNode,  // kEndSession for every session of `session.node_id`.
   kJoin,        // The first command of an incarnation. Acts as kRevokeNode.
-  kSync,  // No effect. Is logged after the primary has reacted to the log up to `confirmed_lsn`.
+  kSync,     // No effect. Is logged after the primary has reacted to the log up to `confirmed_lsn`.
+  kRestore,  // Begins a cluster restored from a backup: ends all sessions, invalidates all slots.
 };
 
 // A slot operation. It is the payload of a kSlot record and of a message to the primary.

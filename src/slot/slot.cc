@@ -24,6 +24,8 @@ std::string_view get_invalidation_name(Invalidation invalidation) {
       return "wal_removed";
     case Invalidation::kIdleTimeout:
       return "idle_timeout";
+    case Invalidation::kRestored:
+      return "restored_from_backup";
     case Invalidation::kNone:
       break;
   }

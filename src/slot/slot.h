@@ -21,7 +21,13 @@ enum class State : uint8_t {
   kReady,
 };
 
-enum class Invalidation : uint8_t { kNone, kWalLevelInsufficient, kWalRemoved, kIdleTimeout };
+enum class Invalidation : uint8_t {
+  kNone,
+  kWalLevelInsufficient,
+  kWalRemoved,
+  kIdleTimeout,
+  kRestored
+};
 
 // Returns the value of pg_replication_slots.invalidation_reason; empty for kNone.
 std::string_view get_invalidation_name(Invalidation invalidation);

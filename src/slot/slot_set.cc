@@ -69,6 +69,15 @@ Result SlotSet::apply_command(const Command& command, LogPosition position) {
     case Operation::kJoin:
       end_sessions(command);
       return {};
+    case Operation::kRestore:
+      end_sessions(command);
+      for (auto& [name, slot] : slots_) {
+        if (slot.is_valid()) {
+          slot.invalidation = Invalidation::kRestored;
+          slot.invalidation_lsn = position.lsn;
+        }
+      }
+      return {};
     case Operation::kSync:
       return {};
     default:
@@ -153,6 +162,9 @@ Result SlotSet::create_slot(const Command& command, LogPosition position) {
 
 void SlotSet::end_sessions(const Command& command) {
   const auto has_ended = [&](SessionId session) {
+    if (command.operation == Operation::kRestore) {
+      return session.is_set();
+    }
     return command.operation == Operation::kEndSession ? session == command.session
                                                        : session.node_id == command.session.node_id;
   };

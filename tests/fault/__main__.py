@@ -7,7 +7,7 @@ from pathlib import Path
 from bench.cluster import RELEASE_BINARY
 from bench.postgres import DEBIAN_BINARY_DIRECTORY
 from bench.program import add_count_option, run_program
-from tests.fault import scenarios
+from tests.fault import maintenance, scenarios
 from tests.fault.faults import FAULT_NAMES
 from tests.fault.network import enter_private_namespaces
 
@@ -49,6 +49,10 @@ def parse_options():
     add_local_command("standby-faults", scenarios.measure_standby_faults, 1, session_count=256,
                       rate=10000)
     add_local_command("write-gaps", scenarios.measure_write_gaps, 5, session_count=800, rate=20000)
+    add_count_option(
+        add_local_command("maintenance", maintenance.run_maintenance, 3, session_count=256,
+                          rate=10000),
+        "--max-write-gap", 200, "the limit in milliseconds, or 0 for none", 0)
     record = add_command("record", scenarios.record_history)
     record.add_argument("dsn", nargs="+", help="a connection string with host and port per node")
     record.add_argument("--replaced-node", type=int, action="append", default=[], metavar="INDEX",

@@ -17,7 +17,7 @@ import psycopg
 
 from bench.checker import Violation
 from bench.system import wait_until
-from tests.fault import network
+from tests.fault import membership, network
 from tests.fault.table_clients import compute_digests, format_padding_update
 from tests.fault.testbed import MIB, kill_nodes, wait_for_roles
 
@@ -234,6 +234,25 @@ def interrupt_reseed(trial, targets):
             yield
 
 
+@contextlib.contextmanager
+def rejoin_node(trial, targets):
+    inject_fault = functools.partial(inject_second_fault, trial)
+    membership.remove_member(trial, targets[0], inject_fault)
+    yield
+    membership.add_member(trial, targets[0], inject_fault)
+
+
+@contextlib.contextmanager
+def add_fifth_node(trial, targets):
+    inject_fault = functools.partial(inject_second_fault, trial)
+    with targets[0].create_spare_node() as node:
+        trial.nodes.append(node)
+        membership.add_member(trial, node, inject_fault)
+        yield
+        membership.remove_member(trial, node, inject_fault)
+        trial.nodes.remove(node)
+
+
 bind = functools.partial
 # Each kind of fault with its possible targets.
 FAULTS = {
@@ -245,6 +264,8 @@ FAULTS = {
     "interrupted_election": (interrupt_election, ["primary"]),
     "interrupted_switchover": (interrupt_switchover, ROLES[1:]),
     "interrupted_reseed": (interrupt_reseed, ROLES),
+    "rejoin": (rejoin_node, ROLES),
+    "fifth_node": (add_fifth_node, ["all"]),
     "partition": (partition_nodes, [*ROLES, "two"]),
     "outgoing_partition": (bind(partition_nodes, is_incoming=False), [*ROLES, "two"]),
     "incoming_partition": (bind(partition_nodes, is_outgoing=False), ROLES),
@@ -270,5 +291,5 @@ FAULTS = {
 }
 FAULT_NAMES = [f"{kind}:{target}" for kind, (_, targets) in FAULTS.items() for target in targets]
 DISK_REPLACING_KINDS = {"interrupted_reseed", "wipe", "rollback", "flip_wal", "flip_store",
-                        "flip_metadata"}
+                        "flip_metadata", "rejoin"}
 DISK_FILLING_KINDS = {"full_disk", "abandoned_slot"}

@@ -15,7 +15,7 @@ from bench.server import Server, parse_lsn
 from bench.system import run_command, wait_until
 from tests.fault.network import create_namespace
 
-ADDRESSES = [f"192.0.2.{number}" for number in range(1, 5)]
+ADDRESSES = [f"192.0.2.{number}" for number in range(1, 6)]  # The last one is a spare.
 MIB = 1 << 20
 # The open segment, and the one before it in which the redo LSN may lie.
 MAX_IDLE_WAL_SIZE = 34 * MIB
@@ -40,6 +40,8 @@ class Node(Server):
         self.process = None
         # Set by a bit flip, which the node may detect at any later time.
         self.may_be_corrupt = False
+        self.may_be_removed = False
+        self.peer_address = f"{self.address}:{local_node.port + 6}"
         self._local_node = local_node
         self._configuration_path = self.disk.with_suffix(".toml")
         self._fault_path = self.disk.with_suffix(".faults")
@@ -51,6 +53,31 @@ class Node(Server):
         text = self._configuration_path.read_text()
         self._configuration_path.write_text(
             re.sub(r"(?m)^data_directory = .*", f"data_directory = '{self.directory}'", text))
+
+    def configure_members(self, members):
+        """Replaces the list in the node's file with (id, name, peer_address) rows."""
+        text = re.sub(r"(?m)^\[\[members]]\n(?:\w.*\n)+", "", self._configuration_path.read_text())
+        self._configuration_path.write_text(text + "".join(
+            "[[members]]\nid = {}\nname = '{}'\npeer_address = '{}'\n".format(*member)
+            for member in members))
+
+    @contextlib.contextmanager
+    def create_spare_node(self):
+        """Yields a stopped fifth node of this node's cluster, which is not yet a member."""
+        local_node, address = self._local_node, ADDRESSES[-1]
+        directory = local_node.directory.with_name("node5")
+        directory.with_suffix(".toml").write_text(self._configuration_path.read_text().replace(
+            self.name, directory.name).replace(self.address, address))
+        node = Node(len(ADDRESSES) - 1, LocalNode(local_node.cluster, {
+            "name": directory.name, "directory": directory, "pid": None,
+            "dsn": self.dsn.replace(self.address, address),
+            "listen_address": f"{address}:{local_node.port}",
+            "http_address": local_node.http_address.replace(self.address, address)}))
+        with create_namespace(node.name, address):
+            try:
+                yield node
+            finally:
+                kill_nodes([node])
 
     def start(self):
         binary = self._local_node.cluster.binary
@@ -70,6 +97,8 @@ class Node(Server):
     def check_process(self):
         """Raises Violation after an unexpected exit. Restarts a node that found corruption."""
         if self.process and self.process.poll() is not None:
+            if self.may_be_removed and self.process.returncode == 0:
+                return
             log_tail = self._local_node.read_log()[-1500:]
             if not (self.may_be_corrupt and "corrupt" in log_tail.lower()):
                 raise Violation(f"{self.name} exited with {self.process.returncode}:\n{log_tail}")
@@ -142,7 +171,7 @@ def start_nodes(binary, directory, settings=None, disk_size=None):
     """Yields four running nodes. Without `disk_size`, they share the file system of `directory`."""
     binary.with_name("libfault_preload.so").stat()  # The loader would only warn of its absence.
     cluster = Cluster(binary, directory, base_port=5440)
-    (directory / "hosts").write_text("\n".join(ADDRESSES))
+    (directory / "hosts").write_text("\n".join(ADDRESSES[:-1]))
     # Clients use no TLS, because their handshakes would take processor time from the nodes.
     settings = {"ssl_cert_file": "", "ssl_key_file": "", "require_ssl": "off", **(settings or {})}
     cluster.run_command("init", "--hosts", directory / "hosts",

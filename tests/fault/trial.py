@@ -70,7 +70,7 @@ class Trial:
                 node.check_process()
             return condition()
 
-        wait_until(check_condition, description, timeout)
+        return wait_until(check_condition, description, timeout)
 
     def wait_for_clients(self, timeout):
         """Waits for a commit, and a creation and a delivery on each node. Returns the seconds."""

@@ -44,20 +44,56 @@ bool SlotSimulator::Node::is_held(std::string_view) {
   return simulator->are_faults_enabled_ && simulator->draw_chance(40);
 }
 
+slot::Limits SlotSimulator::Node::make_limits() const {
+  return {.lost_node_ids = member->consensus->get_membership().removed_ids};
+}
+
 SlotSimulator::SlotSimulator(uint64_t seed, Coverage& coverage)
     : random_(seed), coverage_(coverage) {
-  NodeId id = kNoNode;
-  for (Node& node : nodes_) {
-    node.simulator = this;
-    node.id = ++id;
-    node.member = &cluster_.get_node(id);
-    start_node(node);
+  update_nodes();
+}
+
+void SlotSimulator::update_nodes() {
+  const consensus::Membership& membership = cluster_.get_committed_membership();
+  // A removed node serves its sessions until it learns of its removal.
+  std::erase_if(nodes_, [&](const Node& node) {
+    return membership.has_removed(node.id) &&
+           (!are_faults_enabled_ || (node.machine && node.member->consensus->is_removed()));
+  });
+  const NodeId id = nodes_.empty() ? 1 : nodes_.back().id + 1;
+  for (const consensus::Member& member : membership.members) {
+    if (member.id >= id) {
+      Node& node = nodes_.emplace_back();
+      node.simulator = this;
+      node.id = member.id;
+      node.member = &cluster_.get_node(member.id);
+      start_node(node);
+    }
+  }
+}
+
+void SlotSimulator::change_membership() {
+  const Node* primary = find_primary();
+  if (primary == nullptr) {
+    return;
+  }
+  const size_t member_count = primary->member->consensus->get_membership().members.size();
+  if (member_count < 4 + draw_number(2)) {
+    cluster_.add_member(primary->id);
+  } else if (const NodeId id = draw_node().id; cluster_.remove_member(primary->id, id)) {
+    for (const auto& [name, slot] : primary->machine->get_slot_set(Scope::kCluster).get_slots()) {
+      count_event("removal of a node that uses a slot", slot.get_active_session().node_id == id);
+    }
   }
 }
 
 void SlotSimulator::run_simulation() {
   for (int step = 0; step < kStepCount; ++step) {
     cluster_.run_for(1ms);
+    update_nodes();
+    if (changes_membership_ && draw_number(600) == 0) {
+      change_membership();
+    }
     if (draw_number(150) == 0 && draw_chance(fault_percent_)) {
       inject_fault();
     } else if (draw_number(500) == 0) {
@@ -81,13 +117,13 @@ std::optional<Lsn> SlotSimulator::append_record(const Node& node, const Record& 
 }
 
 SlotSimulator::Node* SlotSimulator::find_primary() {
-  const NodeId id = cluster_.find_primary();
-  return id != kNoNode && nodes_[id - 1].is_running() ? &nodes_[id - 1] : nullptr;
+  const auto node = std::ranges::find(nodes_, cluster_.find_primary(), &Node::id);
+  return node != nodes_.end() && node->is_running() ? &*node : nullptr;
 }
 
 void SlotSimulator::run_random_step() {
   ++time_;
-  Node& node = nodes_[draw_number(nodes_.size())];
+  Node& node = draw_node();
   if (!node.is_running()) {
     return;
   }
@@ -115,7 +151,7 @@ void SlotSimulator::run_random_step() {
 }
 
 void SlotSimulator::inject_fault() {
-  Node& random_node = nodes_[draw_number(nodes_.size())];
+  Node& random_node = draw_node();
   Node& node = find_primary() != nullptr && draw_chance(40) ? *find_primary() : random_node;
   switch (draw_number(10)) {
     case 0:
@@ -322,13 +358,13 @@ void SlotSimulator::write_checkpoint(Node& node) {
 }
 
 void SlotSimulator::run_maintenance(Node& node) {
-  slot::Limits limits;
+  slot::Limits limits = node.make_limits();
   if (draw_chance(3)) {
     limits.minimum_restart_lsn = draw_number(node.applied_lsn + 1);
   } else if (draw_chance(3)) {
     limits.idle_timeout = 100us;
-  } else if (const NodeId id = 1 + draw_number(nodes_.size()); id != node.id && draw_chance(10)) {
-    limits.lost_node_ids = {id};
+  } else if (const NodeId id = draw_node().id; id != node.id && draw_chance(10)) {
+    limits.lost_node_ids.push_back(id);
   }
   node.machine->run_maintenance(limits);
 }
@@ -396,6 +432,7 @@ void SlotSimulator::step_session(Node& node, Session& session) {
                   result->slot.restart_lsn < result->slot.confirmed_lsn);
       count_event("slot restarts before its on record",
                   result->slot.restart_lsn < result->slot.activation_lsn);
+      count_event("creation on an added node", node.id > 4);
       count_event("copy", !session.command.source_name.empty());
       creations_[session.command.plugin].is_permanent_success =
           !is_local && !session.command.is_temporary;
@@ -431,17 +468,20 @@ void SlotSimulator::run_until_quiescent() {
   for (int round = 0, idle_round_count = 0; idle_round_count < kIdleRoundCount; ++round) {
     check_invariant(round < kMaxRoundCount, "the cluster does not become quiescent");
     cluster_.run_for(20ms);
+    update_nodes();
     Node* primary = find_primary();
-    const bool was_busy = primary == nullptr ||
-                          primary->writable_term != primary->member->open_term ||
-                          !uncommitted_records_.empty();
+    const bool was_busy =
+        primary == nullptr || primary->writable_term != primary->member->open_term ||
+        !uncommitted_records_.empty() ||
+        primary->member->consensus->get_membership() != cluster_.get_committed_membership() ||
+        cluster_.get_committed_membership().is_joint();
     for (Node& node : nodes_) {
       report_leadership(node);
       if (!node.chunked_commits.empty()) {
         end_chunked_transaction(node);
       }
       apply_records(node, node.member->committed_count);
-      node.machine->run_maintenance({});
+      node.machine->run_maintenance(node.make_limits());
       step_local_save(node);
     }
     if (was_busy || !uncommitted_records_.empty() || !messages_.empty()) {
@@ -465,7 +505,12 @@ void SlotSimulator::check_convergence() {
   run_until_quiescent();
 
   const slot::SlotSet::Map cluster_slots =
-      nodes_[0].machine->get_slot_set(Scope::kCluster).get_slots();
+      nodes_.front().machine->get_slot_set(Scope::kCluster).get_slots();
+  for (const auto& [name, slot] : cluster_slots) {
+    check_invariant(!slot.is_active() || !cluster_.get_committed_membership().has_removed(
+                                             slot.get_active_session().node_id),
+                    "a removed node still uses a slot");
+  }
   for (const auto& creation : creations_) {
     check_invariant(!creation.second.is_permanent_success || creation.second.is_dropped ||
                         std::ranges::any_of(cluster_slots,
@@ -475,9 +520,9 @@ void SlotSimulator::check_convergence() {
                     "a created cluster slot disappeared without a drop");
   }
   for (Node& node : nodes_) {
-    check_invariant(
-        node.machine->encode_replicated_state() == nodes_[0].machine->encode_replicated_state(),
-        "the nodes do not converge");
+    check_invariant(node.machine->encode_replicated_state() ==
+                        nodes_.front().machine->encode_replicated_state(),
+                    "the nodes do not converge");
     for (Session& session : node.sessions) {
       check_invariant(!session.result || *session.result, "a command never completed");
       for (const Scope scope : kScopes) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <list>
 #include <map>
 #include <memory>
 #include <random>
@@ -15,8 +16,8 @@ namespace walshift::simulation {
 // How often each race was reached.
 using Coverage = std::map<std::string_view, uint64_t>;
 
-// Runs the production consensus and slot state machines on four nodes. The network, disks, clock,
-// writers and sessions are simulated, and drawn from the seed.
+// Runs the production consensus and slot state machines on three to five nodes. The network, disks,
+// clock, writers and sessions are simulated, and drawn from the seed.
 class SlotSimulator {
  public:
   SlotSimulator(uint64_t seed, Coverage& coverage);
@@ -56,6 +57,7 @@ class SlotSimulator {
     Lsn get_applied_lsn() override { return applied_lsn; }
     WallTime get_current_time() override { return simulator->time_; }
     bool is_held(std::string_view) override;
+    slot::Limits make_limits() const;
     bool is_running() const { return machine && !member->is_paused; }
 
     SlotSimulator* simulator = nullptr;
@@ -82,6 +84,9 @@ class SlotSimulator {
 
   std::optional<Lsn> append_record(const Node& node, const Record& record);
   Node* find_primary();
+  Node& draw_node() { return *std::next(nodes_.begin(), draw_number(nodes_.size())); }
+  void change_membership();
+  void update_nodes();
   void run_random_step();
   void inject_fault();
   void heal_faults();
@@ -114,8 +119,9 @@ class SlotSimulator {
   const uint64_t request_percent_ = 100 >> draw_number(3);
   bool are_faults_enabled_ = true;
   WallTime time_ = 0;
-  std::array<Node, 4> nodes_;
-  consensus::SimulatedCluster cluster_{nodes_.size(), random_()};
+  const bool changes_membership_ = draw_chance(50);
+  std::list<Node> nodes_;  // The members, and the removed nodes that have not yet noticed it.
+  consensus::SimulatedCluster cluster_{4, random_()};
 
   // The simulated disks hold only terms. By log matching, an LSN and a term identify a record.
   std::map<std::pair<Lsn, Term>, Record> uncommitted_records_;

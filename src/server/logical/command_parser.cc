@@ -12,10 +12,12 @@ namespace {
 using Kind = ReplicationCommand::Kind;
 using SnapshotAction = ReplicationCommand::SnapshotAction;
 
-constexpr std::array<std::string_view, 9> kCommandKeywords = {
-    "identify_system",       "create_replication_slot", "alter_replication_slot",
-    "drop_replication_slot", "read_replication_slot",   "start_replication",
-    "base_backup",           "timeline_history",        "upload_manifest"};
+constexpr std::array<std::string_view, 10> kCommandKeywords = {
+    "identify_system",        "create_replication_slot",
+    "alter_replication_slot", "drop_replication_slot",
+    "read_replication_slot",  "start_replication",
+    "walshift_backup",        "base_backup",
+    "timeline_history",       "upload_manifest"};
 
 class Lexer {
  public:
@@ -208,6 +210,8 @@ ReplicationCommand parse_replication_command(std::string_view text) {
   } else if (lexer.accept_keyword("start_replication")) {
     command.kind = Kind::kStartReplication;
     parse_start_replication(lexer, command);
+  } else if (lexer.accept_keyword("walshift_backup")) {
+    command.kind = Kind::kBackup;
   } else if (!lexer.accept_keyword("identify_system")) {
     throw_unsupported(absl::AsciiStrToUpper(lexer.peek_word()));
   }

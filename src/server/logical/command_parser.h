@@ -14,7 +14,8 @@ struct ReplicationCommand {
     kAlterSlot,
     kDropSlot,
     kReadSlot,
-    kStartReplication
+    kStartReplication,
+    kBackup
   };
   enum class SnapshotAction { kExport, kUse, kNothing };
 

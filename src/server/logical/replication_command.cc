@@ -2,6 +2,7 @@
 
 #include "node/node.h"
 #include "protocol/backend_messages.h"
+#include "server/logical/backup_sender.h"
 #include "server/logical/slot_creation.h"
 #include "server/logical/wal_sender.h"
 #include "server/session.h"
@@ -107,6 +108,9 @@ std::string_view dispatch_command(Session& session, const ReplicationCommand& co
       // PostgreSQL's subscribers expect two CommandComplete messages.
       protocol::write_command_complete(session.get_connection().get_output(), "COPY 0");
       return "START_REPLICATION";
+    case Kind::kBackup:
+      send_backup(session);
+      return "WALSHIFT_BACKUP";
     case Kind::kIdentifySystem:
       break;
   }

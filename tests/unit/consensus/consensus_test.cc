@@ -42,9 +42,15 @@ class ScenarioTest : public testing::TestWithParam<int> {
 
   void replace_disk(NodeId id, SimulatedDisk disk) {
     cluster.crash_node(id);
-    disk.record_terms.resize(disk.flushed_count);
+    disk.truncate_records(disk.flushed_count);
     cluster.get_node(id).disk = std::move(disk);
     cluster.start_node(id);
+  }
+
+  // Returns whether the members that node `id` knows become `expected`.
+  bool run_until_members(NodeId id, std::string_view expected, Duration timeout) {
+    return cluster.run_until(
+        [&] { return format_membership(get_consensus(id).get_membership()) == expected; }, timeout);
   }
 
   SimulatedCluster cluster{4, static_cast<uint64_t>(GetParam())};
@@ -190,6 +196,51 @@ TEST_P(ScenarioTest, NodeThatDeclinesLeadershipPassesOnItsLog) {
   cluster.crash_node(1);
   cluster.blocked_links.clear();
   EXPECT_TRUE(cluster.run_until([&] { return cluster.find_primary() == 2; }, 2s));
+}
+
+TEST_P(ScenarioTest, NewMemberVotesOnlyAfterItHasCaughtUp) {
+  ASSERT_TRUE(cluster.add_member(1));
+  cluster.get_node(5).is_disk_stalled = true;
+  EXPECT_FALSE(run_until_members(1, "node1, node2, node3, node4, node5 (joining)", 5s));
+  cluster.get_node(5).is_disk_stalled = false;
+  ASSERT_TRUE(run_until_members(2, "node1, node2, node3, node4, node5", 2s));
+  cluster.run_for(200ms);
+  cluster.crash_node(1);
+  cluster.crash_node(2);
+  EXPECT_TRUE(cluster.run_until_commit(1s));
+}
+
+// Nodes 3, 4 and 5 are a majority of five, but nodes 1 and 2 can commit as two of four.
+TEST_P(ScenarioTest, JointMembershipNeedsAnElectionQuorumOfTheOldVoters) {
+  ASSERT_TRUE(cluster.add_member(1));
+  ASSERT_TRUE(run_until_members(1, "node1, node2, node3, node4, node5 (joining)", 3s));
+  cluster.run_for(90ms);
+  cluster.crash_node(1);
+  cluster.crash_node(2);
+  EXPECT_FALSE(cluster.run_until_commit(5s));
+  cluster.start_node(2);
+  EXPECT_TRUE(run_until_members(3, "node1, node2, node3, node4, node5", 3s));
+}
+
+TEST_P(ScenarioTest, RemovedMemberStopsWithoutDisruption) {
+  cluster.isolate_node(2);
+  ASSERT_TRUE(cluster.remove_member(1, 2));
+  ASSERT_TRUE(run_until_members(4, "node1, node3, node4", 1s));
+  EXPECT_EQ(get_consensus(4).get_upstream_id(), 1);
+  cluster.run_for(3s);
+  cluster.blocked_links.clear();
+  EXPECT_TRUE(cluster.run_until([&] { return get_consensus(2).is_removed(); }, 1s));
+  EXPECT_TRUE(cluster.run_until_commit(200ms));
+  EXPECT_EQ(get_consensus(1).get_term(), 1);
+}
+
+TEST_P(ScenarioTest, RefusesARemovalThatLeavesNoResponsiveMajority) {
+  EXPECT_FALSE(cluster.remove_member(1, 1));
+  cluster.crash_node(3);
+  cluster.crash_node(4);
+  EXPECT_FALSE(cluster.remove_member(1, 2));
+  EXPECT_TRUE(cluster.remove_member(1, 3));
+  EXPECT_TRUE(run_until_members(2, "node1, node2, node4", 1s));
 }
 
 }  // namespace

@@ -5,6 +5,17 @@
 #include <algorithm>
 
 namespace walshift::consensus {
+namespace {
+
+Member make_member(NodeId id) {
+  return {id, fmt::format("node{}", id), fmt::format("host:{}", id), id == 4 ? NodeId{2} : kNoNode};
+}
+
+bool is_electable(const Membership& membership, const std::function<bool(NodeId)>& can_vote) {
+  return membership.find_quorum_value(get_election_quorum, can_vote);
+}
+
+}  // namespace
 
 wal::LogPosition SimulatedCluster::Node::get_insert_position() const {
   return disk.get_position(disk.record_terms.size());
@@ -21,7 +32,27 @@ wal::TermHistory SimulatedCluster::Node::get_term_history() const {
        term = std::ranges::upper_bound(terms, *term)) {
     history.add_term(*term, SimulatedDisk::kFirstLsn + (term - terms.begin()));
   }
+  for (const auto& [index, payload] : disk.memberships) {
+    history.add_membership(SimulatedDisk::kFirstLsn + index, payload);
+  }
   return history;
+}
+
+Membership SimulatedCluster::Node::get_logged_membership() const {
+  return disk.memberships.empty() ? make_initial_membership(cluster_.make_initial_members(id))
+                                  : decode_membership(disk.memberships.rbegin()->second);
+}
+
+void SimulatedCluster::Node::append_membership(Term term, std::string_view payload) {
+  EXPECT_EQ(open_term, term);
+  ++cluster_.membership_record_count_;
+  disk.memberships[disk.record_terms.size()] = payload;
+  disk.record_terms.push_back(term);
+}
+
+void SimulatedCluster::Node::publish_lease_expiry(TimePoint expiry) {
+  lease_expiry = expiry;
+  cluster_.check_lease(*this);
 }
 
 void SimulatedCluster::Node::begin_term(Term term) {
@@ -36,14 +67,20 @@ void SimulatedCluster::Node::begin_term(Term term) {
 }
 
 void SimulatedCluster::Node::truncate_log(Lsn end_lsn) {
-  disk.record_terms.resize(end_lsn - SimulatedDisk::kFirstLsn);
-  disk.flushed_count = std::min(disk.flushed_count, disk.record_terms.size());
+  disk.truncate_records(end_lsn - SimulatedDisk::kFirstLsn);
 }
 
 void SimulatedCluster::Node::send_message(NodeId recipient_id, Message message) {
+  const bool is_heartbeat = std::holds_alternative<Heartbeat>(message);
+  if (is_heartbeat) {
+    cluster_.check_lease(*this);
+  }
   std::string bytes;
   encode_message(std::move(message), bytes);
-  cluster_.transmit({id, recipient_id, [this, bytes](Node& recipient) {
+  cluster_.transmit({id, recipient_id, [this, bytes, is_heartbeat](Node& recipient) {
+                       if (is_heartbeat) {
+                         recipient.heartbeat_received_at = cluster_.now_;
+                       }
                        recipient.consensus->handle_message(id, decode_message(bytes),
                                                            cluster_.now_);
                      }});
@@ -55,6 +92,9 @@ void SimulatedCluster::Node::publish_commit_lsn(Lsn commit_lsn) {
   for (; SimulatedDisk::kFirstLsn + committed_count < commit_lsn; ++committed_count) {
     if (committed_count == committed_terms.size()) {
       committed_terms.push_back(disk.record_terms[committed_count]);
+      if (disk.memberships.contains(committed_count)) {
+        cluster_.committed_membership_ = decode_membership(disk.memberships[committed_count]);
+      }
       cluster_.check_electable_nodes();
     }
     ASSERT_EQ(disk.record_terms[committed_count], committed_terms[committed_count])
@@ -68,17 +108,29 @@ void SimulatedCluster::check_electable_nodes() const {
   for (const Node& candidate : nodes_) {
     const std::vector<Term>& terms = candidate.disk.record_terms;
     if (index >= terms.size() || terms[index] != committed_terms_[index]) {
-      const size_t vote_count = std::ranges::count_if(nodes_, [&](const Node& voter) {
-        return !voter.disk.state.is_recovering &&
-               voter.get_flush_position() <= candidate.get_insert_position();
-      });
-      EXPECT_LT(vote_count, get_election_quorum(nodes_.size()))
+      EXPECT_FALSE(is_electable(candidate.get_logged_membership(),
+                                [&](NodeId id) {
+                                  const Node& voter = nodes_[id - 1];
+                                  return !voter.disk.state.is_recovering &&
+                                         voter.get_flush_position() <=
+                                             candidate.get_insert_position();
+                                }))
           << "node " << candidate.id << " is electable without the record at index " << index;
     }
   }
 }
 
-SimulatedCluster::SimulatedCluster(size_t member_count, uint64_t seed) : random_(seed) {
+void SimulatedCluster::check_lease(const Node& primary) const {
+  const auto can_vote_during_lease = [&](NodeId id) {
+    return id != primary.id && nodes_[id - 1].heartbeat_received_at + 300ms < primary.lease_expiry;
+  };
+  EXPECT_FALSE(primary.lease_expiry > now_ &&
+               is_electable(primary.get_logged_membership(), can_vote_during_lease))
+      << "the lease of node " << primary.id << " does not prevent an election";
+}
+
+SimulatedCluster::SimulatedCluster(size_t member_count, uint64_t seed)
+    : initial_member_count_(member_count), random_(seed) {
   for (NodeId id = 1; id <= member_count; ++id) {
     nodes_.emplace_back(*this, id);
   }
@@ -87,14 +139,58 @@ SimulatedCluster::SimulatedCluster(size_t member_count, uint64_t seed) : random_
   }
 }
 
-void SimulatedCluster::start_node(NodeId id) {
-  Configuration configuration{.node_id = id, .random_seed = random_()};
-  for (const Node& member : nodes_) {
-    configuration.members.push_back({member.id, member.id == 4 ? NodeId{2} : kNoNode});
+// A node's configuration file is never updated, and can list members that were already removed.
+std::vector<Member> SimulatedCluster::make_initial_members(NodeId id) const {
+  std::vector<Member> members;
+  for (NodeId member_id = 1; member_id <= std::max(id, initial_member_count_); ++member_id) {
+    members.push_back(make_member(member_id));
   }
+  return members;
+}
+
+bool SimulatedCluster::add_member(NodeId primary_id) {
+  std::optional<Consensus>& primary = get_node(primary_id).consensus;
+  if (!primary || !primary->can_change_membership(now_)) {
+    return false;
+  }
+  const NodeId id = primary->get_membership().highest_id + 1;
+  if (id > nodes_.size()) {  // Otherwise its earlier addition was truncated.
+    start_node(nodes_.emplace_back(*this, id).id);
+  }
+  Member member = make_member(id);
+  member.upstream = random_() % 2 == 0 ? kNoNode : primary->get_membership().members.back().id;
+  primary->add_member(member, now_);
+  return true;
+}
+
+bool SimulatedCluster::remove_member(NodeId primary_id, NodeId id) {
+  std::optional<Consensus>& primary = get_node(primary_id).consensus;
+  if (!primary || !primary->can_change_membership(now_) ||
+      primary->get_membership().find_member(id) == nullptr) {
+    return false;
+  }
+  try {
+    primary->remove_member(id, now_);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+void SimulatedCluster::start_node(NodeId id) {
+  const Configuration configuration{
+      .node_id = id, .initial_members = make_initial_members(id), .random_seed = random_()};
   Node& node = get_node(id);
   node.committed_count = 0;
   node.consensus.emplace(configuration, node, node.disk.state, kInvalidLsn, now_);
+  restore_connections(id);
+}
+
+void SimulatedCluster::restore_connections(NodeId id) {
+  Node& node = get_node(id);
+  if (std::exchange(node.has_connections, true)) {
+    return;
+  }
   for (Node& peer : nodes_) {
     if (peer.id != id && peer.consensus) {
       peer.consensus->handle_connection_change(id, true, now_);
@@ -108,12 +204,13 @@ void SimulatedCluster::crash_node(NodeId id) {
   node.consensus.reset();
   node.open_term = 0;
   node.lease_expiry = kNever;
-  node.disk.record_terms.resize(node.disk.flushed_count);
+  node.disk.truncate_records(node.disk.flushed_count);
   std::erase_if(deliveries_, [&](const auto& entry) { return entry.second.recipient_id == id; });
   reset_connections(id);
 }
 
 void SimulatedCluster::reset_connections(NodeId id) {
+  get_node(id).has_connections = false;
   for (Node& peer : nodes_) {
     if (peer.id != id && peer.consensus) {
       peer.consensus->handle_connection_change(id, false, now_);
@@ -153,12 +250,16 @@ void SimulatedCluster::stream_records(Node& node) {
   }
   const size_t end_index = std::min(terms.size(), start_index + 1 + random_() % 20);
   const std::vector<Term> batch(terms.data() + start_index, terms.data() + end_index);
+  const std::map<size_t, std::string> memberships(
+      upstream.disk.memberships.lower_bound(start_index),
+      upstream.disk.memberships.lower_bound(end_index));
   const wal::LogPosition end = upstream.disk.get_position(end_index);
   const Lsn commit_lsn = SimulatedDisk::kFirstLsn + std::min(upstream.committed_count, end_index);
   transmit({upstream_id, node.id, [=](Node& recipient) {
               if (recipient.get_insert_position() == start &&
                   recipient.consensus->can_replicate(end)) {
                 std::ranges::copy(batch, std::back_inserter(recipient.disk.record_terms));
+                recipient.disk.memberships.insert(memberships.begin(), memberships.end());
                 recipient.consensus->advance_commit_lsn(commit_lsn);
               }
             }});

@@ -15,7 +15,14 @@ struct SimulatedDisk {
 
   DurableState state;
   std::vector<Term> record_terms;
+  std::map<size_t, std::string> memberships;  // The payloads of membership records, by index.
   size_t flushed_count = 0;
+
+  void truncate_records(size_t record_count) {
+    record_terms.resize(record_count);
+    memberships.erase(memberships.lower_bound(record_count), memberships.end());
+    flushed_count = std::min(flushed_count, record_count);
+  }
 
   wal::LogPosition get_position(size_t record_count) const {
     return {record_count == 0 ? 0 : record_terms[record_count - 1], kFirstLsn + record_count};
@@ -37,15 +44,20 @@ class SimulatedCluster {
     TimePoint get_disk_wait_start() const override { return disk_progress_at; }
     void begin_term(Term term) override;
     void end_term() override { open_term = 0; }
+    void append_membership(Term term, std::string_view payload) override;
     void truncate_log(Lsn end_lsn) override;
     void save_state(const DurableState& state) override { disk.state = state; }
     void send_message(NodeId recipient_id, Message message) override;
     void publish_commit_lsn(Lsn commit_lsn) override;
-    void publish_lease_expiry(TimePoint expiry) override { lease_expiry = expiry; }
+    void publish_lease_expiry(TimePoint expiry) override;
+
+    // Returns the membership that the node's log implies, independently of Consensus.
+    Membership get_logged_membership() const;
 
     const NodeId id;
     SimulatedDisk disk;
     std::optional<Consensus> consensus;  // nullopt while the node is down.
+    bool has_connections = false;
     bool is_paused = false;
     bool is_disk_stalled = false;
     bool is_writing_large_record = false;  // The disk works, but the flush position stays.
@@ -53,6 +65,7 @@ class SimulatedCluster {
     Term open_term = 0;
     size_t committed_count = 0;
     TimePoint lease_expiry = kNever;
+    TimePoint heartbeat_received_at = kNever;
 
    private:
     SimulatedCluster& cluster_;
@@ -61,12 +74,24 @@ class SimulatedCluster {
   SimulatedCluster(size_t member_count, uint64_t seed);
 
   Node& get_node(NodeId id) { return nodes_[id - 1]; }
+  // Includes former members.
+  NodeId get_node_count() const { return nodes_.size(); }
+
+  const Membership& get_committed_membership() const { return committed_membership_; }
+  size_t get_membership_record_count() const { return membership_record_count_; }
+
+  // Both ask the node `primary_id` for the change, and return false if it refuses.
+  bool add_member(NodeId primary_id);
+  bool remove_member(NodeId primary_id, NodeId id);
+
   void start_node(NodeId id);
   // Loses the unflushed records and closes the node's connections.
   void crash_node(NodeId id);
   void isolate_node(NodeId id);
   // Tells the peers that their connections to the node have closed.
   void reset_connections(NodeId id);
+  // Does nothing unless they were reset.
+  void restore_connections(NodeId id);
 
   void run_for(Duration duration);
   // Returns false if `timeout` passes first.
@@ -88,16 +113,21 @@ class SimulatedCluster {
     std::function<void(Node& recipient)> deliver;
   };
 
+  std::vector<Member> make_initial_members(NodeId id) const;
   void check_electable_nodes() const;
+  void check_lease(const Node& primary) const;
   void run_step();
   void stream_records(Node& node);
   void transmit(const Delivery& delivery);
 
+  const NodeId initial_member_count_;
   std::mt19937_64 random_;
   TimePoint now_ = TimePoint(1h);
   std::deque<Node> nodes_;
   std::multimap<TimePoint, Delivery> deliveries_;
   std::vector<Term> committed_terms_;
+  Membership committed_membership_ = make_initial_membership(make_initial_members(1));
+  size_t membership_record_count_ = 0;
   std::set<Term> started_terms_;
   wal::LogPosition highest_position_;
 };

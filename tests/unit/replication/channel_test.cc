@@ -118,9 +118,9 @@ TEST_F(ChannelTest, RefusesAnotherCluster) {
   EXPECT_EQ(connect_as_member(), sql_state::kInvalidAuthorizationSpecification);
 }
 
-TEST_F(ChannelTest, RefusesAnUnknownNodeId) {
+TEST_F(ChannelTest, AcceptsAMemberThatWasAddedLater) {
   client_options.node_id = 3;
-  EXPECT_EQ(connect_as_member(), sql_state::kInvalidAuthorizationSpecification);
+  EXPECT_EQ(connect_as_member(), sql_state::kSuccessfulCompletion);
 }
 
 TEST_F(ChannelTest, RefusesAnotherProtocol) {

@@ -1,0 +1,220 @@
+#include "cli/backup_commands.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "cli/progress_bar.h"
+#include "cli/sql_connection.h"
+#include "common/checksum.h"
+#include "node/directory.h"
+#include "replication/reseed.h"
+#include "replication/vote_file.h"
+#include "slot/command.h"
+
+namespace walshift::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kManifestFileName = "backup_manifest";
+constexpr uint32_t kManifestFormatVersion = 1;
+constexpr size_t kChecksumChunkSize = size_t{1} << 20;
+
+struct ManifestEntry {
+  Path relative_path;
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+};
+
+// Returns the checksum of the file, and passes each chunk with its offset to `consume_chunk`.
+uint64_t scan_file(const Path& path,
+                   const std::function<void(uint64_t, std::string_view)>& consume_chunk) {
+  const File file(path, File::Mode::kRead);
+  std::string buffer(kChecksumChunkSize, '\0');
+  uint64_t checksum = 0;
+  uint64_t offset = 0;
+  while (const size_t size = file.read_at(offset, buffer.data(), buffer.size())) {
+    checksum = compute_checksum({buffer.data(), size}, checksum);
+    consume_chunk(std::exchange(offset, offset + size), {buffer.data(), size});
+  }
+  return checksum;
+}
+
+void write_manifest(const Path& directory) {
+  std::string payload;
+  ByteWriter writer(payload);
+  for (const auto& [relative_path, size] : replication::list_file_sizes(directory)) {
+    writer.write_string(relative_path.native());
+    writer.write_varint(size);
+    writer.write_fixed(scan_file(directory / relative_path, [](uint64_t, std::string_view) {}));
+  }
+  write_state_file(directory / kManifestFileName, kManifestFormatVersion, payload);
+}
+
+Error make_damage_error(const Path& path, std::string_view cause) {
+  return Error(sql_state::kDataCorrupted, "the backup is damaged: \"{}\" {}", path.native(), cause)
+      .with_hint("Restore another backup, or another copy of this one.");
+}
+
+// Also checks the presence and size of each file, which takes no time compared with the copy.
+std::vector<ManifestEntry> read_manifest(const Path& directory) {
+  const auto payload = read_state_file(directory / kManifestFileName, kManifestFormatVersion);
+  if (!payload) {
+    throw Error(sql_state::kUndefinedFile, "\"{}\" is not a complete backup: it has no {}",
+                directory.native(), kManifestFileName);
+  }
+  std::vector<ManifestEntry> entries;
+  for (ByteReader reader(*payload); !reader.is_at_end();) {
+    const ManifestEntry entry{reader.read_string(), reader.read_varint(),
+                              reader.read_fixed<uint64_t>()};
+    replication::check_seed_path(entry.relative_path);
+    const Path path = directory / entry.relative_path;
+    if (!fs::is_regular_file(path)) {
+      throw make_damage_error(path, "is missing");
+    }
+    if (const uint64_t size = fs::file_size(path); size != entry.size) {
+      throw make_damage_error(path, fmt::format("has {} bytes, expected {}", size, entry.size));
+    }
+    entries.push_back(entry);
+  }
+  return entries;
+}
+
+// Returns the end of the backup's WAL.
+Lsn download_seed(SqlConnection& connection, const Path& directory) {
+  uint64_t checksum = 0;
+  std::optional<ProgressBar> progress_bar;
+  const auto read_frame = [&] {
+    const std::optional<std::string_view> message = connection.read_copy_data();
+    if (!message) {
+      throw Error(sql_state::kProtocolViolation, "the server ended the backup early");
+    }
+    const std::string_view frame = message->substr(1);
+    checksum = compute_checksum(frame, checksum);
+    if (progress_bar) {
+      progress_bar->add_bytes(frame.size());
+    } else {
+      progress_bar.emplace(replication::estimate_seed_size(frame));
+    }
+    return frame;
+  };
+  const Lsn end_lsn =
+      replication::receive_seed({.read_frame = read_frame}, directory, [](Lsn) {}).end_lsn;
+  const std::string expected_checksum = std::to_string(checksum);
+  if (read_frame() != expected_checksum || connection.read_copy_data()) {
+    throw Error(sql_state::kDataCorrupted, "the backup was corrupted in transit");
+  }
+  replication::install_seed(directory);
+  return end_lsn;
+}
+
+void copy_files(const std::vector<ManifestEntry>& entries, const Path& backup_directory,
+                const Path& node_directory) {
+  uint64_t total_size = 0;
+  for (const ManifestEntry& entry : entries) {
+    total_size += entry.size;
+  }
+  ProgressBar progress_bar(total_size);
+  for (const ManifestEntry& entry : entries) {
+    const Path source_path = backup_directory / entry.relative_path;
+    const Path target_path = node_directory / entry.relative_path;
+    fs::create_directories(target_path.parent_path());
+    File target(target_path, File::Mode::kOverwrite);
+    const uint64_t checksum = scan_file(source_path, [&](uint64_t offset, std::string_view chunk) {
+      target.write_at(offset, chunk);
+      progress_bar.add_bytes(chunk.size());
+    });
+    if (checksum != entry.checksum) {
+      throw make_damage_error(source_path, "has a wrong checksum");
+    }
+    target.sync();
+    sync_directory(target_path.parent_path());
+  }
+}
+
+// Turns the copy in the first node's directory into the first primary of the cluster of `nodes`.
+void adopt_data(std::vector<NodeLayout> nodes) {
+  const server::Configuration& first = nodes.front().configuration;
+  wal::Wal wal({.directory = node::get_wal_directory(first.data_directory)});
+  const consensus::Membership previous =
+      consensus::decode_membership(wal.get_term_history().get_memberships().back().payload);
+  // The WAL still has the old memberships, in which a reused id could be that of a removed node.
+  for (NodeLayout& node : nodes) {
+    for (server::MemberConfiguration& member : node.configuration.members) {
+      member.id += previous.highest_id;
+    }
+    save_node(node);
+  }
+  consensus::Membership membership =
+      consensus::make_initial_membership(server::list_members(first));
+  membership.version = previous.version + 1;
+  const NodeId node_id = membership.members.front().id;
+
+  const Term term = wal.get_insert_position().term + 1;
+  const slot::Command restore{.operation = slot::Operation::kRestore, .time = get_wall_time()};
+  wal.begin_term(term);
+  std::ignore = wal.append(wal::RecordType::kMembership, encode_membership(membership), term);
+  wal.get_flush_watermark().wait_for(
+      wal.append(wal::RecordType::kSlot, encode_command(restore), term).end_lsn);
+
+  node::write_control(first.data_directory,
+                      {first.system_identifier, node_id,
+                       node::read_control(first.data_directory).value().checkpoint});
+  // The other nodes are empty, so they cannot vote until they have copied the data.
+  replication::save_vote_file(first.data_directory,
+                              {.term = term, .is_recovering = false, .is_primary_forced = true});
+}
+
+}  // namespace
+
+void create_backup(const std::string& dsn, const Path& output_directory) {
+  if (fs::exists(output_directory) &&
+      !(fs::is_directory(output_directory) && fs::is_empty(output_directory))) {
+    throw Error(sql_state::kDuplicateObject, "--output-directory \"{}\" is not an empty directory",
+                output_directory.native());
+  }
+  SqlConnection connection(dsn, /*is_replication=*/true);
+  connection.execute_query("SET statement_timeout = 0");
+  connection.execute_query("WALSHIFT_BACKUP");
+  fs::create_directories(output_directory);
+  fs::permissions(output_directory, fs::perms::owner_all);
+  sync_directory(output_directory / "..");
+  absl::Cleanup output_remover = [&] {
+    std::error_code error;
+    fs::remove_all(output_directory, error);
+  };
+  const Lsn end_lsn = download_seed(connection, output_directory);
+  write_manifest(output_directory);
+  std::move(output_remover).Cancel();
+  fmt::print("The backup in \"{}\" has every commit up to LSN {}.\n", output_directory.native(),
+             format_lsn(end_lsn));
+}
+
+void restore_backup(const Path& backup_directory, const Path& data_directory,
+                    const ClusterOptions& options) {
+  check_no_clusters(data_directory);
+  const std::vector<ManifestEntry> entries = read_manifest(backup_directory);
+  const Path staging_directory = data_directory / "restore.tmp";
+  fs::remove_all(staging_directory);
+  const absl::Cleanup staging_remover = [&] {
+    std::error_code error;
+    fs::remove_all(staging_directory, error);
+  };
+  create_missing_clusters(staging_directory, options);
+  const std::vector<NodeLayout> nodes = load_nodes(staging_directory);
+  const server::Configuration& first = nodes.front().configuration;
+  copy_files(entries, backup_directory, first.data_directory);
+  adopt_data(nodes);
+  sync_directory(staging_directory / first.cluster_name);
+  fs::rename(staging_directory / first.cluster_name, data_directory / first.cluster_name);
+  sync_directory(data_directory);
+  fmt::print(
+      "Restored the backup into {} with system identifier {}. Its slots are invalidated.\n"
+      "{} walshift cluster up --data-directory {}{}\n",
+      nodes.front().get_qualified_name(), first.system_identifier,
+      options.hosts.empty() ? "Start it with:" : "Copy the directory to each host, and run there:",
+      data_directory.native(), options.hosts.empty() ? "" : " --host HOST");
+}
+
+}  // namespace walshift::cli

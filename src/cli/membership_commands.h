@@ -1,0 +1,21 @@
+#pragma once
+
+#include "cli/cluster_layout.h"
+
+// The `walshift cluster` commands that change a running cluster one node at a time. Each can be
+// repeated after an interruption.
+namespace walshift::cli {
+
+struct NodeAddition {
+  std::string cluster_name;  // May be empty if there is one cluster.
+  std::string host;          // Empty for this machine, on which the node is also started.
+  std::string upstream;      // Empty for the primary.
+};
+
+void add_node(const Path& data_directory, const NodeAddition& addition);
+void remove_node(const Path& data_directory, std::string_view node_name);
+
+// Restarts the selected nodes that run on this machine, with this program's binary.
+void restart_cluster(const Path& data_directory, std::string_view node_name, std::string_view host);
+
+}  // namespace walshift::cli

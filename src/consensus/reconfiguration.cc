@@ -1,0 +1,118 @@
+// Membership changes. A membership takes effect on each node when its log has the record, committed
+// or not, and the primary appends the next one only after the previous one has committed.
+
+#include "consensus/consensus.h"
+
+namespace walshift::consensus {
+
+void Consensus::load_membership() {
+  const wal::TermHistory history = environment_.get_term_history();
+  if (history.get_memberships().empty()) {
+    membership_ = make_initial_membership(configuration_.initial_members);
+    membership_lsn_ = kMaxLsn;
+  } else {
+    membership_ = decode_membership(history.get_memberships().back().payload);
+    membership_lsn_ = history.get_memberships().back().start_lsn;
+  }
+  for (const Member& member : membership_.members) {
+    get_member(member.id);
+  }
+}
+
+void Consensus::set_announced_membership(const Membership& membership) {
+  if (membership != announced_membership_) {
+    announced_membership_ = membership;
+    for (const Member& member : membership.members) {
+      get_member(member.id);
+    }
+  }
+}
+
+// A membership from before this node's addition is older than its configuration file.
+void Consensus::observe_membership(const Membership& membership) {
+  if (primary_id_ == kNoNode && membership.version > announced_membership_.version &&
+      membership.highest_id >= configuration_.node_id) {
+    set_announced_membership(membership);
+  }
+}
+
+void Consensus::append_membership(const Membership& membership, TimePoint now) {
+  environment_.append_membership(state_.term, encode_membership(membership));
+  load_membership();
+  set_announced_membership(membership_);
+  // The members that granted the current lease need not be a quorum of this membership.
+  lease_expiry_ = kNever;
+  evaluate_quorum(now);
+}
+
+// An earlier primary's uncommitted membership could otherwise still be elected beside the next one.
+bool Consensus::can_append_membership(TimePoint now) const {
+  return is_primary() && !transfer_ && is_commit_current(now) && is_membership_committed() &&
+         membership_.has_voter(configuration_.node_id);
+}
+
+bool Consensus::can_change_membership(TimePoint now) const {
+  return can_append_membership(now) && !membership_.is_joint();
+}
+
+void Consensus::add_member(const Member& member, TimePoint now) {
+  const Membership next = membership_.add_learner(member);
+  get_member(member.id).progress = {.acknowledged_at = now, .sampled_at = now};
+  append_membership(next, now);
+}
+
+void Consensus::remove_member(NodeId id, TimePoint now) {
+  const std::string& name = membership_.find_member(id)->name;
+  if (id == configuration_.node_id) {
+    throw Error(sql_state::kObjectInUse, "cannot remove member \"{}\": it is the primary", name)
+        .with_hint("Switch over to another node first.");
+  }
+  const Membership next = membership_.begin_removal(id);
+  if (!is_available(next, now)) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "cannot remove member \"{}\": the remaining responsive voters are not a majority",
+                name)
+        .with_hint("Start the members that are down, or remove them first.");
+  }
+  append_membership(next, now);
+}
+
+// Returns whether the responsive voters can commit `membership` and elect a primary after it.
+bool Consensus::is_available(const Membership& membership, TimePoint now) const {
+  return has_responsive_quorum(membership, get_commit_quorum, now) &&
+         has_responsive_quorum(membership.finish_change(), get_election_quorum, now);
+}
+
+void Consensus::continue_membership_change(TimePoint now) {
+  if (!can_append_membership(now)) {
+    return;
+  }
+  if (membership_.is_joint()) {
+    append_membership(membership_.finish_change(), now);
+    return;
+  }
+  for (const Member& member : membership_.members) {
+    const MemberState& learner = get_member(member.id);
+    const MemberState::Progress& progress = learner.progress;
+    if (member.state == VotingState::kLearner &&
+        learner.is_responsive_voter(now - get_lease_duration()) &&
+        progress.acknowledgment.flush_position.lsn >= progress.sampled_lsn &&
+        now - progress.sampled_at <= 2 * configuration_.heartbeat_interval) {
+      if (const Membership next = membership_.begin_promotion(member.id); is_available(next, now)) {
+        append_membership(next, now);
+      }
+      return;
+    }
+  }
+}
+
+void Consensus::process_message(MemberState& /*sender*/, const Removal& /*removal*/,
+                                TimePoint now) {
+  step_down(now);
+  primary_id_ = kNoNode;
+  is_removed_ = true;
+  is_voter_ = false;
+  timer_deadline_ = kNoDeadline;
+}
+
+}  // namespace walshift::consensus

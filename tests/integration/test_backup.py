@@ -1,0 +1,146 @@
+"""`walshift backup create` and `walshift backup restore`."""
+
+import itertools
+import shutil
+import subprocess
+import threading
+from concurrent import futures
+
+import psycopg
+import pytest
+
+from bench.cluster import Cluster
+from bench.system import run_command, wait_until
+
+WRITER_COUNT = 4
+ROWS_PER_COMMIT = 5
+
+
+def format_create_command(node, output_directory, dsn_suffix=""):
+    return [node.cluster.binary, "backup", "create", "--dsn", node.dsn + dsn_suffix,
+            "--output-directory", output_directory]
+
+
+@pytest.fixture
+def restore_backup(walshift_binary, tmp_path, base_port):
+    """restore_backup(backup_directory, node_count) returns the command's result and the cluster."""
+    def run_restore(backup_directory, node_count=1):
+        result = run_command(
+            walshift_binary, "backup", "restore", "--backup-directory", backup_directory,
+            "--data-directory", tmp_path / "data", "--base-port", base_port, "--nodes", node_count,
+            check=False)
+        return result, Cluster(walshift_binary, tmp_path / "data", base_port, node_count)
+
+    return run_restore
+
+
+def test_backup_under_load_restores_to_a_transaction_boundary(cluster, tmp_path, restore_backup):
+    primary, acknowledged_counts, is_stopping = cluster.nodes[0], {}, threading.Event()
+    primary.execute("CREATE TABLE items (id serial PRIMARY KEY, writer int, number int, data text)")
+    primary.execute("SELECT pg_create_logical_replication_slot('search', 'test_decoding')")
+    cluster.remove_node(cluster.nodes[1])
+
+    def write_items(writer):
+        with primary.connect() as connection:
+            for number in itertools.takewhile(lambda _: not is_stopping.is_set(),
+                                              itertools.count(1)):
+                connection.execute(
+                    "INSERT INTO items (writer, number, data) SELECT %s, %s, repeat('x', 200) "
+                    "FROM generate_series(1, %s)", [writer, number, ROWS_PER_COMMIT])
+                acknowledged_counts[writer] = number
+
+    with futures.ThreadPoolExecutor(WRITER_COUNT) as executor, primary.connect() as connection:
+        connection.execute("SELECT pg_create_logical_replication_slot('brief', 'pgoutput', true)")
+        writers = executor.map(write_items, range(WRITER_COUNT))
+        try:
+            wait_until(lambda: len(acknowledged_counts) == WRITER_COUNT, "commits")
+            cluster.nodes[-1].execute("CHECKPOINT")
+            expected_counts = dict(acknowledged_counts)
+            run_command(*format_create_command(cluster.nodes[-1], tmp_path / "backup"))
+        finally:
+            is_stopping.set()
+        list(writers)
+
+    result, restored = restore_backup(tmp_path / "backup", 4)
+    assert result.returncode == 0 and "100%" in result.stderr, result.stderr
+    with restored:
+        assert (restored.nodes[0].get_status()["system_identifier"]
+                != primary.get_status()["system_identifier"])
+        restored.wait_for_wal_level("replica")
+        restored.nodes[0].kill()
+        with restored.get_primary().connect() as connection:
+            for writer, expected_count in expected_counts.items():
+                commit_count, row_count = connection.execute(
+                    "SELECT max(number), count(*) FROM items WHERE writer = %s",
+                    [writer]).fetchone()
+                assert commit_count >= expected_count
+                assert row_count == commit_count * ROWS_PER_COMMIT
+            assert connection.execute(
+                "SELECT slot_name, invalidation_reason FROM pg_replication_slots").fetchall() == [
+                    ("search", "restored_from_backup")]
+            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+                connection.execute("SELECT pg_logical_slot_get_changes('search', NULL, NULL)")
+            connection.execute("INSERT INTO items DEFAULT VALUES")
+        assert not restored.find_aborts()
+    restored.verify_wal()
+
+
+def test_lagging_standby_includes_acknowledged_commits(cluster, tmp_path, restore_backup):
+    primary, standby = cluster.nodes[:2]
+    standby.execute("SELECT injection_points_attach('wal_before_sync', 'hold')")
+    primary.execute("CREATE TABLE items (id int PRIMARY KEY)")
+    primary.execute("INSERT INTO items VALUES (1)")
+    with subprocess.Popen(format_create_command(standby, tmp_path / "backup")) as process:
+        try:
+            with pytest.raises(subprocess.TimeoutExpired):
+                process.wait(0.5)
+        finally:
+            standby.execute("SELECT injection_points_detach('wal_before_sync')")
+    assert process.returncode == 0
+    with restore_backup(tmp_path / "backup")[1] as restored:
+        assert restored.nodes[0].fetch_value("SELECT count(*) FROM items") == 1
+
+
+@pytest.fixture(scope="module")
+def intact_backup(shared_node, tmp_path_factory):
+    shared_node.execute("CREATE TABLE items (id int PRIMARY KEY)")
+    shared_node.execute("INSERT INTO items SELECT generate_series(1, 1000)")
+    directory = tmp_path_factory.mktemp("backup")
+    run_command(*format_create_command(shared_node, directory))
+    return directory
+
+
+def flip_bit(path):
+    contents = bytearray(path.read_bytes())
+    contents[len(contents) // 2] ^= 1
+    path.write_bytes(contents)
+
+
+@pytest.mark.parametrize("damage_file", [
+    flip_bit, lambda path: path.unlink(), lambda path: path.write_bytes(path.read_bytes()[:-1])],
+    ids=["flipped", "missing", "truncated"])
+def test_damage_to_any_file_is_refused(intact_backup, tmp_path, restore_backup, damage_file):
+    paths = [path for path in intact_backup.rglob("*") if path.is_file() and path.stat().st_size]
+    assert {".sst", ".wal"} <= {path.suffix for path in paths}
+    for path in paths:
+        shutil.copytree(intact_backup, tmp_path / "backup", dirs_exist_ok=True)
+        damage_file(tmp_path / "backup" / path.relative_to(intact_backup))
+        result, restored = restore_backup(tmp_path / "backup")
+        assert result.returncode == 1 and path.name in result.stderr
+        assert not list(restored.directory.glob("*"))
+
+
+def test_existing_data_is_never_overwritten(shared_node, intact_backup, restore_backup):
+    result = run_command(*format_create_command(shared_node, intact_backup), check=False)
+    assert "not an empty directory" in result.stderr
+    assert restore_backup(intact_backup)[0].returncode == 0
+    assert "already has clusters" in restore_backup(intact_backup)[0].stderr
+
+
+def test_backup_needs_the_replication_attribute(shared_node, tmp_path):
+    shared_node.execute("CREATE ROLE archiver LOGIN PASSWORD 'secret'")
+    command = format_create_command(shared_node, tmp_path, " user=archiver password=secret")
+    assert "permission denied" in run_command(*command, check=False).stderr
+    shared_node.execute("ALTER ROLE archiver REPLICATION")
+    run_command(*command)
+    assert tmp_path.stat().st_mode & 0o077 == 0
