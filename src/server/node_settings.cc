@@ -19,6 +19,9 @@ void reload_settings(const ServerContext& server) {
   server.settings.reload_files([&server](const Settings& settings) {
     server.node.set_checkpoint_options(make_checkpoint_options(settings));
     server.node.get_slot_service().set_limits(make_slot_limits(settings));
+    server.node.get_database().get_spill_directory().set_limits(
+        settings.get_number(Setting::kTransactionSpillThreshold),
+        settings.get_number(Setting::kMaxTransactionSize));
   });
 }
 

@@ -13,16 +13,21 @@ SpillDirectory::SpillDirectory(SpillOptions options) : options_(std::move(option
 
 SpillDirectory::~SpillDirectory() = default;
 
+void SpillDirectory::set_limits(size_t threshold_size, uint64_t max_transaction_size) {
+  threshold_size_ = threshold_size;
+  max_transaction_size_ = max_transaction_size;
+}
+
 size_t SpillDirectory::get_threshold_size() const {
-  return std::min(options_.threshold_size, get_work_memory_limit() / 8);
+  return std::min(threshold_size_.load(), get_work_memory_limit() / 8);
 }
 
 void SpillDirectory::check_transaction_size(uint64_t size) const {
-  if (size > options_.max_transaction_size) {
+  if (const uint64_t max_size = max_transaction_size_; size > max_size) {
     throw Error(
         sql_state::kProgramLimitExceeded,
         "the changes and row locks of this transaction exceed max_transaction_size ({} bytes)",
-        options_.max_transaction_size)
+        max_size)
         .with_hint("Divide the changes among several transactions.");
   }
 }

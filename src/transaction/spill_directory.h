@@ -37,6 +37,9 @@ class SpillDirectory {
   explicit SpillDirectory(SpillOptions options);
   ~SpillDirectory();
 
+  // Replaces two of the options, also for running transactions.
+  void set_limits(size_t threshold_size, uint64_t max_transaction_size);
+
   // Returns threshold_size, or less if the memory budget is small.
   size_t get_threshold_size() const;
 
@@ -62,6 +65,8 @@ class SpillDirectory {
   void run_jobs();
 
   const SpillOptions options_;
+  std::atomic<size_t> threshold_size_ = options_.threshold_size;
+  std::atomic<uint64_t> max_transaction_size_ = options_.max_transaction_size;
   std::atomic<uint64_t> last_id_ = 0;
 
   std::mutex index_mutex_;

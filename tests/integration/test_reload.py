@@ -1,9 +1,11 @@
 """ALTER SYSTEM, pg_reload_conf() and SIGHUP."""
 
+import contextlib
 import shutil
 import signal
 
 import psycopg
+import psycopg2.extras
 import pytest
 
 from bench.system import send_signal, wait_until
@@ -160,3 +162,24 @@ def test_reload_changes_checkpoint_schedule(node, name):
     previous_control = control_path.read_bytes()
     alter_system(node, **{name: 1})
     wait_until(lambda: control_path.read_bytes() != previous_control)
+
+
+def test_reload_changes_transaction_size_limit(node):
+    statement = "INSERT INTO notes SELECT repeat('x', 1000) FROM generate_series(1, 3000)"
+    node.execute("CREATE TABLE notes (content text)")
+    node.execute(statement)
+    alter_system(node, transaction_spill_threshold="64kB", max_transaction_size="1MB")
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        node.execute(statement)
+
+
+def test_reload_changes_timeout_of_running_stream(node):
+    node.execute("SELECT pg_create_logical_replication_slot('silent', 'test_decoding')")
+    alter_system(node, wal_sender_timeout=0)
+    with contextlib.closing(psycopg2.extras.LogicalReplicationConnection(node.dsn)) as consumer:
+        cursor = consumer.cursor()
+        cursor.start_replication("silent")
+        assert node.fetch_value("SELECT active FROM pg_replication_slots")
+        alter_system(node, wal_sender_timeout="100ms")
+        node.execute("SELECT pg_logical_emit_message(true, 'prefix', 'content')")
+        wait_until(lambda: not node.fetch_value("SELECT active FROM pg_replication_slots"))
