@@ -45,6 +45,9 @@ int compare_values(const Value& left, const Value& right, Oid type) {
   if (has_sort_integer(left, type)) {
     return compare_integers(get_sort_integer(left, type), get_sort_integer(right, type));
   }
+  if (type == kNumeric) {
+    return compare_numerics(left, right);
+  }
   if (left.get_kind() == Value::Kind::kBytes) {
     std::string left_buffer;
     std::string right_buffer;

@@ -1,7 +1,11 @@
 #include "types/numeric.h"
 
+#include <absl/container/inlined_vector.h>
+
+#include <array>
 #include <boost/multiprecision/cpp_int.hpp>
 #include <cmath>
+#include <optional>
 
 #include "types/text.h"
 #include "types/type.h"
@@ -25,28 +29,79 @@ constexpr std::pair<std::string_view, uint16_t> kSpecialSignCodes[] = {
     {kNan, 0xC000}, {kInfinity, 0xD000}, {kNegativeInfinity, 0xF000}};
 
 struct DigitGroups {
-  int weight = 0;               // The first group is multiplied by 10000^weight.
-  std::vector<int16_t> groups;  // Without leading or trailing zeros.
+  int weight = 0;                           // The first group is multiplied by 10000^weight.
+  absl::InlinedVector<int16_t, 12> groups;  // Without leading or trailing zeros.
 };
 
 DigitGroups split_into_groups(const NumericParts& parts) {
-  std::string digits(kGroupSize - parts.integer_digits.size() % kGroupSize, '0');
-  digits.append(parts.integer_digits).append(parts.fraction_digits);
-  digits.resize(digits.find_last_not_of('0') + 1);
-  if (digits.empty()) {
-    return {};
-  }
-  digits.append(kGroupSize - 1, '0');
   DigitGroups result{static_cast<int>(parts.integer_digits.size()) / kGroupSize};
-  for (size_t offset = 0; offset + kGroupSize <= digits.size(); offset += kGroupSize) {
-    const auto group = static_cast<int16_t>(std::stoi(digits.substr(offset, kGroupSize)));
+  int group = 0;
+  size_t missing_digit_count = parts.integer_digits.size() % kGroupSize + 1;
+  const auto add_digit = [&](char digit) {
+    group = group * 10 + (digit - '0');
+    if (--missing_digit_count > 0) {
+      return;
+    }
+    missing_digit_count = kGroupSize;
     if (group == 0 && result.groups.empty()) {
       --result.weight;
     } else {
-      result.groups.push_back(group);
+      result.groups.push_back(static_cast<int16_t>(std::exchange(group, 0)));
+    }
+  };
+  for (const std::string_view digits : std::initializer_list<std::string_view>{
+           "0", parts.integer_digits, parts.fraction_digits, "000"}) {
+    std::ranges::for_each(digits, add_digit);
+  }
+  while (!result.groups.empty() && result.groups.back() == 0) {
+    result.groups.pop_back();
+  }
+  return result.groups.empty() ? DigitGroups() : result;
+}
+
+// Values of up to this many digits use machine integers: __int128 holds the product of any two.
+constexpr int kMaxSmallDigitCount = 18;
+constexpr auto kPowersOfTen = [] {
+  std::array<int64_t, kMaxSmallDigitCount + 1> powers{1};
+  for (size_t index = 1; index < powers.size(); ++index) {
+    powers[index] = powers[index - 1] * 10;
+  }
+  return powers;
+}();
+
+// `coefficient` / 10^`scale`.
+struct SmallNumeric {
+  int64_t coefficient;
+  int scale;
+
+  __int128 get_coefficient(int new_scale) const {
+    return __int128{coefficient} * kPowersOfTen[new_scale - scale];
+  }
+};
+
+// Returns nullopt unless `text` is a short number such as "-12.50".
+std::optional<SmallNumeric> parse_small_numeric(std::string_view text) {
+  const bool is_negative = text.starts_with('-');
+  text.remove_prefix(is_negative ? 1 : 0);
+  if (text.empty() || text.size() > kMaxSmallDigitCount) {
+    return std::nullopt;
+  }
+  int64_t magnitude = 0;
+  int scale = 0;
+  for (size_t index = 0; index < text.size(); ++index) {
+    if (absl::ascii_isdigit(text[index])) {
+      magnitude = magnitude * 10 + (text[index] - '0');
+    } else if (text[index] == '.' && scale == 0 && index + 1 < text.size()) {
+      scale = static_cast<int>(text.size() - index - 1);
+    } else {
+      return std::nullopt;
     }
   }
-  return result;
+  return SmallNumeric{is_negative ? -magnitude : magnitude, scale};
+}
+
+auto parse_small_operands(const Value& left, const Value& right) {
+  return std::pair(parse_small_numeric(left.get_text()), parse_small_numeric(right.get_text()));
 }
 
 [[noreturn]] void throw_overflow() {
@@ -71,34 +126,27 @@ Value make_from_digits(bool is_negative, std::string digits, int64_t scale) {
 
 Value make_from_coefficient(const BigInteger& coefficient, int64_t scale) {
   const BigInteger magnitude = abs(coefficient);
-  return make_from_digits(
-      coefficient < 0,
-      magnitude <= UINT64_MAX ? fmt::to_string(magnitude.convert_to<uint64_t>()) : magnitude.str(),
-      scale);
+  return make_from_digits(coefficient < 0,
+                          magnitude <= ~__uint128_t{0}
+                              ? fmt::format("{}", magnitude.convert_to<__uint128_t>())
+                              : magnitude.str(),
+                          scale);
 }
 
 BigInteger compute_power_of_ten(int64_t exponent) {
-  return pow(BigInteger(10), static_cast<unsigned>(exponent));
+  return exponent <= kMaxSmallDigitCount ? BigInteger(kPowersOfTen[exponent])
+                                         : pow(BigInteger(10), static_cast<unsigned>(exponent));
 }
 
 int64_t get_scale(const Value& value) { return std::ssize(split_numeric(value).fraction_digits); }
 
 // Returns `value` * 10^`scale`. `scale` must be at least that of `value`.
 BigInteger get_coefficient(const Value& value, int64_t scale) {
-  const NumericParts parts = split_numeric(value);
   // Boost's string conversions would dominate the arithmetic of small values.
-  if (std::ssize(parts.integer_digits) + scale <= std::numeric_limits<int64_t>::digits10) {
-    int64_t magnitude = 0;
-    for (const char digit : parts.integer_digits) {
-      magnitude = magnitude * 10 + (digit - '0');
-    }
-    for (int64_t index = 0; index < scale; ++index) {
-      magnitude =
-          magnitude * 10 +
-          (index < std::ssize(parts.fraction_digits) ? parts.fraction_digits[index] - '0' : 0);
-    }
-    return parts.is_negative ? -magnitude : magnitude;
+  if (const auto small = parse_small_numeric(value.get_text())) {
+    return small->coefficient * compute_power_of_ten(scale - small->scale);
   }
+  const NumericParts parts = split_numeric(value);
   std::string digits(parts.integer_digits);
   digits.append(parts.fraction_digits).append(scale - parts.fraction_digits.size(), '0');
   // Boost reads a leading zero as an octal prefix.
@@ -106,12 +154,15 @@ BigInteger get_coefficient(const Value& value, int64_t scale) {
   return parts.is_negative ? -magnitude : magnitude;
 }
 
-BigInteger divide_and_round(const BigInteger& dividend, const BigInteger& divisor,
-                            Rounding rounding) {
-  BigInteger quotient;
-  BigInteger remainder;
-  divide_qr(dividend, divisor, quotient, remainder);
-  const int direction = remainder.sign() * divisor.sign();
+template <typename Integer>
+Integer divide_and_round(const Integer& dividend, const Integer& divisor, Rounding rounding) {
+  using std::abs;
+  Integer quotient = dividend / divisor;
+  const Integer remainder = dividend - quotient * divisor;
+  if (remainder == 0) {
+    return quotient;
+  }
+  const int direction = (remainder < 0) == (divisor < 0) ? 1 : -1;
   const bool is_rounded_away =
       rounding == Rounding::kHalfAwayFromZero
           ? abs(remainder) * 2 >= abs(divisor)
@@ -199,6 +250,9 @@ int get_numeric_sign(const Value& value) {
 }
 
 Value parse_numeric(std::string_view text) {
+  if (const auto small = parse_small_numeric(text)) {
+    return make_numeric(small->coefficient, small->scale);
+  }
   Scanner scanner(trim_spaces(text));
   const bool is_negative = scanner.read_sign() < 0;
   const int base = scanner.read_base_prefix();
@@ -229,8 +283,23 @@ Value parse_numeric(std::string_view text) {
 }
 
 Value make_numeric(__int128 coefficient, int scale) {
-  return make_from_digits(coefficient < 0,
-                          fmt::format("{}", coefficient < 0 ? -coefficient : coefficient), scale);
+  const __uint128_t magnitude = coefficient < 0 ? -coefficient : coefficient;
+  if (magnitude > UINT64_MAX || scale < 0 || scale > kMaxSmallDigitCount) {
+    return make_from_digits(coefficient < 0, fmt::format("{}", magnitude), scale);
+  }
+  char buffer[32];
+  char* start = std::end(buffer);
+  auto remaining = static_cast<uint64_t>(magnitude);
+  for (int digit_count = 0; remaining != 0 || digit_count <= scale; remaining /= 10) {
+    *--start = static_cast<char>('0' + remaining % 10);
+    if (++digit_count == scale) {
+      *--start = '.';
+    }
+  }
+  if (coefficient < 0) {
+    *--start = '-';
+  }
+  return Value::from_text({start, std::end(buffer)});
 }
 
 __int128 convert_numeric_to_integer(const Value& value) {
@@ -249,6 +318,10 @@ Value negate_numeric(const Value& value) {
 }
 
 Value add_numerics(const Value& left, const Value& right) {
+  if (const auto [first, second] = parse_small_operands(left, right); first && second) {
+    const int scale = std::max(first->scale, second->scale);
+    return make_numeric(first->get_coefficient(scale) + second->get_coefficient(scale), scale);
+  }
   if (!are_finite(left, right)) {
     return convert_from_ieee_result(convert_to_ieee_operand(left) + convert_to_ieee_operand(right));
   }
@@ -256,11 +329,27 @@ Value add_numerics(const Value& left, const Value& right) {
   return make_from_coefficient(get_coefficient(left, scale) + get_coefficient(right, scale), scale);
 }
 
+void NumericSum::add_value(const Value& value) {
+  const auto small = parse_small_numeric(value.get_text());
+  if (small && coefficient_ == 0) {
+    scale_ = std::max(scale_, small->scale);
+  }
+  if (small && small->scale == scale_) {
+    coefficient_ += small->coefficient;
+  } else {
+    rest_ = add_numerics(rest_, value);
+  }
+}
+
 Value subtract_numerics(const Value& left, const Value& right) {
   return add_numerics(left, negate_numeric(right));
 }
 
 Value multiply_numerics(const Value& left, const Value& right) {
+  if (const auto [first, second] = parse_small_operands(left, right); first && second) {
+    return make_numeric(__int128{first->coefficient} * second->coefficient,
+                        first->scale + second->scale);
+  }
   if (!are_finite(left, right)) {
     return convert_from_ieee_result(convert_to_ieee_operand(left) * convert_to_ieee_operand(right));
   }
@@ -296,6 +385,12 @@ Value compute_numeric_remainder(const Value& left, const Value& right) {
 }
 
 Value round_numeric(const Value& value, int64_t scale, Rounding rounding) {
+  if (const auto small = parse_small_numeric(value.get_text());
+      small && scale >= 0 && scale < small->scale) {
+    return make_numeric(
+        divide_and_round(small->coefficient, kPowersOfTen[small->scale - scale], rounding),
+        static_cast<int>(scale));
+  }
   if (!is_finite_numeric(value) || scale == get_scale(value)) {
     return value;
   }
@@ -341,6 +436,15 @@ std::string make_numeric_sort_bytes(const Value& value) {
   return static_cast<char>(3 + sign) + bytes;
 }
 
+int compare_numerics(const Value& left, const Value& right) {
+  if (const auto [first, second] = parse_small_operands(left, right); first && second) {
+    const int scale = std::max(first->scale, second->scale);
+    const __int128 difference = first->get_coefficient(scale) - second->get_coefficient(scale);
+    return (difference > 0) - (difference < 0);
+  }
+  return make_numeric_sort_bytes(left).compare(make_numeric_sort_bytes(right));
+}
+
 void append_numeric_binary(std::string& output, const Value& value) {
   const NumericParts parts = split_numeric(value);
   const DigitGroups digits = split_into_groups(parts);
@@ -371,7 +475,9 @@ Value read_numeric_binary(ByteReader& reader) {
   }
   std::string digits;
   for (int64_t i = 0; i < group_count; ++i) {
-    digits += fmt::format("{:04}", reader.read_big_endian<uint16_t>());
+    const fmt::format_int group(reader.read_big_endian<uint16_t>());
+    digits.append(kGroupSize - std::min<size_t>(group.size(), kGroupSize), '0');
+    digits.append(group.data(), group.size());
   }
   if ((sign_code & ~kNegativeSignCode) != 0 || scale > kMaxNumericScale ||
       std::ssize(digits) != group_count * kGroupSize) {

@@ -51,11 +51,26 @@ Value round_numeric(const Value& value, int64_t scale,
 // Rounds `value` for numeric(`precision`, `scale`). Throws 22003 if it does not fit.
 Value constrain_numeric(const Value& value, int precision, int scale);
 
+// Returns a negative number, 0 or a positive number. NaN equals NaN and follows all other values.
+int compare_numerics(const Value& left, const Value& right);
+
 // Returns a string whose byte order is the numeric order.
 std::string make_numeric_sort_bytes(const Value& value);
 
 void append_numeric_binary(std::string& output, const Value& value);
 Value read_numeric_binary(ByteReader& reader);
+
+// A sum that adds small values of one scale as integers, without formatting each partial result.
+class NumericSum {
+ public:
+  void add_value(const Value& value);
+  Value get_result() const { return add_numerics(rest_, make_numeric(coefficient_, scale_)); }
+
+ private:
+  __int128 coefficient_ = 0;
+  int scale_ = 0;
+  Value rest_ = make_numeric(0);
+};
 
 // Throws 22012.
 [[noreturn]] void throw_division_by_zero();

@@ -30,6 +30,8 @@ class SumAccumulator : public Accumulator {
     ++row_count_;
     if (call[0].get_kind() == Value::Kind::kInteger) {
       integer_sum_ += call[0].get_integer();
+    } else if (result_type_ == kNumeric) {
+      numeric_sum_.add_value(call[0]);
     } else {
       sum_ = sum_.is_null() ? call[0] : add_values(sum_, call[0], result_type_);
     }
@@ -42,7 +44,9 @@ class SumAccumulator : public Accumulator {
     if (result_type_ == kInt8) {
       return Value::from_integer(check_integer_range(integer_sum_, kInt8));
     }
-    Value sum = sum_.is_null() ? make_numeric(integer_sum_) : sum_;
+    Value sum = result_type_ == kNumeric
+                    ? add_numerics(make_numeric(integer_sum_), numeric_sum_.get_result())
+                    : sum_;
     if (!is_average_) {
       return sum;
     }
@@ -60,7 +64,8 @@ class SumAccumulator : public Accumulator {
   bool is_average_;
   int64_t row_count_ = 0;
   __int128 integer_sum_ = 0;
-  Value sum_;  // Stays NULL for integer input.
+  NumericSum numeric_sum_;
+  Value sum_;  // Of floats or intervals.
 };
 
 struct VarianceOptions {
