@@ -1,5 +1,6 @@
 #include "sql/statement_plan.h"
 
+#include "runtime/task.h"
 #include "sql/executor/modify.h"
 #include "sql/planner/planner.h"
 
@@ -22,14 +23,17 @@ class QueryCursor final : public Cursor {
     VariableRange outputs;
     bool locks_rows;
     bool reads_tables;
+    PlanStatistics* statistics;
   };
 
   QueryCursor(Source source, types::Row parameters, SessionContext& session)
       : source_(std::move(source)),
         transaction_(session.get_transaction()),
         view_(source_.reads_tables ? transaction_.prepare_read() : transaction_.get_view()),
-        execution_(session, source_.subplans, source_.variable_count, std::move(parameters)),
-        rows_(source_.root.open_stream(execution_)) {}
+        execution_(session, source_.subplans, source_.variable_count, std::move(parameters)) {
+    execution_.set_statistics(source_.statistics);
+    rows_ = source_.root.open_stream(execution_);
+  }
 
   bool fetch_row() override {
     // Other statements of the transaction can run between two fetches.
@@ -59,6 +63,29 @@ class QueryCursor final : public Cursor {
   uint64_t row_count_ = 0;
 };
 
+// The result of an INSERT, UPDATE or DELETE, which has already run.
+class ReturningCursor final : public Cursor {
+ public:
+  ReturningCursor(std::string command_tag, SpillQueue rows)
+      : command_tag_(std::move(command_tag)), rows_(std::move(rows)) {}
+
+  bool fetch_row() override {
+    const bool has_row = rows_.has_rows();
+    if (has_row) {
+      runtime::yield_if_due();
+      rows_.read_row().unpack_values(row_);
+    }
+    return has_row;
+  }
+  std::span<const types::Value> get_row() const override { return row_; }
+  std::string get_command_tag() const override { return command_tag_; }
+
+ private:
+  const std::string command_tag_;
+  SpillQueue rows_;
+  types::Row row_;
+};
+
 std::vector<ResultColumn> list_result_columns(std::span<const OutputColumn> outputs) {
   std::vector<ResultColumn> columns;
   for (const OutputColumn& output : outputs) {
@@ -75,7 +102,9 @@ StatementPlan::StatementPlan(Statement statement, std::span<const Oid> parameter
       declared_oids_(parameter_oids.begin(), parameter_oids.end()),
       search_path_(environment.search_path.begin(), environment.search_path.end()),
       catalog_instance_id_(environment.catalog.get_instance_id()),
-      bound_(bind_statement(*statement_.root, environment, parameter_oids)) {
+      explain_(parse_explain_options(*statement_.root)),
+      bound_(bind_statement(explain_ ? (*statement_.root)["query"] : *statement_.root, environment,
+                            parameter_oids)) {
   Planner planner(bound_);
   std::visit([&](const auto& body) { plan_body(body, planner); }, bound_.body);
   subplans_ = planner.plan_subplans();
@@ -97,6 +126,9 @@ StatementPlan::StatementPlan(Statement statement, std::span<const Oid> parameter
                                               ? LockMode::kRowShare
                                               : LockMode::kAccessShare});
     }
+  }
+  if (explain_) {
+    result_columns_ = {{"QUERY PLAN", explain_->is_json ? types::kJson : types::kText}};
   }
 }
 
@@ -176,22 +208,29 @@ void StatementPlan::check_privileges(SessionContext& session) const {
 std::unique_ptr<Cursor> StatementPlan::open_cursor(const PlanPtr& self, types::Row parameters,
                                                    SessionContext& session) const {
   check_privileges(session);
+  return explain_ ? explain_body(self, std::move(parameters), session)
+                  : execute_body(self, std::move(parameters), session, nullptr);
+}
+
+std::unique_ptr<Cursor> StatementPlan::execute_body(const PlanPtr& self, types::Row parameters,
+                                                    SessionContext& session,
+                                                    PlanStatistics* statistics) const {
   if (target_ != nullptr) {
     try {
-      return modify_table(std::move(parameters), session);
+      Execution execution(session, subplans_, variable_count_, std::move(parameters));
+      execution.set_statistics(statistics);
+      return modify_table(execution);
     } catch (const Error& error) {
       throw redact_row_values(error, target_->table->oid, session);
     }
   }
   return std::make_unique<QueryCursor>(
       QueryCursor::Source{self, root_, subplans_, variable_count_, outputs_, locks_rows_,
-                          !table_locks_.empty()},
+                          !table_locks_.empty(), statistics},
       std::move(parameters), session);
 }
 
-std::unique_ptr<Cursor> StatementPlan::modify_table(types::Row parameters,
-                                                    SessionContext& session) const {
-  Execution execution(session, subplans_, variable_count_, std::move(parameters));
+std::unique_ptr<Cursor> StatementPlan::modify_table(Execution& execution) const {
   TableWriter writer(*target_, execution);
   const auto* insert = std::get_if<Insert>(&bound_.body);
   if (insert != nullptr) {
@@ -204,9 +243,9 @@ std::unique_ptr<Cursor> StatementPlan::modify_table(types::Row parameters,
   writer.finish_statement();
   // A plain INSERT returns only its own values, so it need not wait for unconfirmed commits.
   if (returns_rows() && (insert == nullptr || insert->on_conflict || locks_rows_)) {
-    session.get_transaction().wait_for_dependencies();
+    execution.get_transaction().wait_for_dependencies();
   }
-  return std::make_unique<MaterializedCursor>(
+  return std::make_unique<ReturningCursor>(
       format_command_tag(insert != nullptr ? "INSERT 0" : get_command_name(),
                          writer.get_row_count()),
       writer.take_returned_rows());

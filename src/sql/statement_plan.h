@@ -8,6 +8,7 @@
 #include "sql/binder/binder.h"
 #include "sql/engine.h"
 #include "sql/executor/subquery.h"
+#include "sql/explain/plan_node.h"
 #include "transaction/lock_mode.h"
 
 namespace walshift::transaction {
@@ -18,7 +19,8 @@ namespace walshift::sql {
 
 class Planner;
 
-// The plan of a SELECT, INSERT, UPDATE or DELETE for one catalog and search path. Immutable.
+// The plan of a SELECT, INSERT, UPDATE or DELETE, or of its EXPLAIN, for one catalog and search
+// path. Immutable.
 class StatementPlan final : public Plan {
  public:
   StatementPlan(Statement statement, std::span<const Oid> parameter_oids,
@@ -40,7 +42,9 @@ class StatementPlan final : public Plan {
   bool is_current(SessionContext& session) const;
 
   // True if the statement writes or locks rows.
-  bool needs_write_access() const { return target_ != nullptr || locks_rows_; }
+  bool needs_write_access() const {
+    return (target_ != nullptr || locks_rows_) && (!explain_ || explain_->analyzes);
+  }
   // Returns the command as error messages name it, such as "SELECT FOR UPDATE".
   std::string_view get_command_name() const;
 
@@ -66,12 +70,18 @@ class StatementPlan final : public Plan {
   void plan_body(const UpdateOrDelete& body, Planner& planner);
   void check_privileges(SessionContext& session) const;
   void check_replica_identity(const catalog::Catalog& catalog) const;
-  std::unique_ptr<Cursor> modify_table(types::Row parameters, SessionContext& session) const;
+  std::unique_ptr<Cursor> execute_body(const PlanPtr& self, types::Row parameters,
+                                       SessionContext& session, PlanStatistics* statistics) const;
+  std::unique_ptr<Cursor> modify_table(Execution& execution) const;
+  std::unique_ptr<Cursor> explain_body(const PlanPtr& self, types::Row parameters,
+                                       SessionContext& session) const;
+  PlanNode describe_modification(Explainer& explainer) const;
 
   const Statement statement_;
   const std::vector<Oid> declared_oids_;
   const std::vector<std::string> search_path_;
   const uint64_t catalog_instance_id_;
+  const std::optional<ExplainOptions> explain_;
   const BoundStatement bound_;
 
   const ModifyTarget* target_ = nullptr;  // Null for SELECT.

@@ -12,8 +12,13 @@ enum class Encoding : uint8_t {
   kFloat,           // Eight bytes.
   kBytes,           // A varint size and the bytes.
   kArray,           // Like kBytes, holding the lower bound and the elements as fields numbered 0.
+  kRecord,          // Like kArray, holding the names and then each field's type and value.
 };
 constexpr int kEncodingBits = 3;
+
+[[noreturn, gnu::noinline]] void throw_invalid_header(uint64_t header) {
+  throw Error(sql_state::kDataCorrupted, "invalid field header {} in row", header);
+}
 
 // Iterates over the fields of a row without materializing their values.
 class FieldCursor {
@@ -25,7 +30,7 @@ class FieldCursor {
   uint64_t get_attribute_number() const { return attribute_number_; }
   std::string_view get_encoded_field() const { return field_; }
 
-  void advance_field() {
+  [[gnu::always_inline]] void advance_field() {
     const std::string_view input = reader_.get_remaining();
     if (input.empty()) {
       attribute_number_ = kEnd;
@@ -48,10 +53,11 @@ class FieldCursor {
         break;
       case Encoding::kBytes:
       case Encoding::kArray:
+      case Encoding::kRecord:
         bytes_ = reader_.read_string();
         break;
       default:
-        throw Error(sql_state::kDataCorrupted, "invalid field header {} in row", header);
+        throw_invalid_header(header);
     }
     field_ = input.substr(0, input.size() - reader_.get_remaining().size());
   }
@@ -64,7 +70,7 @@ class FieldCursor {
     return attribute_number_ == attribute_number;
   }
 
-  Value get_value() const {
+  [[gnu::always_inline]] Value get_value() const {
     switch (encoding_) {
       case Encoding::kVarint:
       case Encoding::kNegativeVarint:
@@ -74,7 +80,9 @@ class FieldCursor {
       case Encoding::kBytes:
         return Value::from_bytes(bytes_);
       case Encoding::kArray:
-        return decode_array();
+        return decode_array(bytes_);
+      case Encoding::kRecord:
+        return decode_record(bytes_);
       case Encoding::kNull:
         break;
     }
@@ -84,8 +92,19 @@ class FieldCursor {
  private:
   static constexpr uint64_t kEnd = UINT64_MAX;
 
-  Value decode_array() const {
-    FieldCursor cursor(bytes_);
+  static Value decode_record(std::string_view payload) {
+    FieldCursor cursor(payload);
+    Record record{.field_names = cursor.get_value()};
+    for (cursor.advance_field(); !cursor.is_at_end(); cursor.advance_field()) {
+      record.field_types.push_back(static_cast<Oid>(cursor.number_));
+      cursor.advance_field();
+      record.fields.push_back(cursor.get_value());
+    }
+    return Value::from_record(std::move(record));
+  }
+
+  static Value decode_array(std::string_view payload) {
+    FieldCursor cursor(payload);
     const auto lower_bound = static_cast<int32_t>(cursor.number_);
     std::vector<Value> elements;
     for (cursor.advance_field(); !cursor.is_at_end(); cursor.advance_field()) {
@@ -137,12 +156,25 @@ void append_field(std::string& output, AttributeNumber attribute_number, const V
       writer.write_string(payload);
       break;
     }
-    case Value::Kind::kRecord:
-      throw_unsupported("storing a value of type record");
+    case Value::Kind::kRecord: {
+      const Record& record = value.get_record();
+      std::string payload;
+      append_field(payload, 0, record.field_names);
+      for (size_t index = 0; index < record.fields.size(); ++index) {
+        append_field(payload, 0, Value::from_integer(record.field_types[index]));
+        append_field(payload, 0, record.fields[index]);
+      }
+      write_header(Encoding::kRecord);
+      writer.write_string(payload);
+      break;
+    }
   }
 }
 
 void append_row(std::string& output, std::span<const Value> values) {
+  if (values.size() > std::numeric_limits<AttributeNumber>::max()) [[unlikely]] {
+    throw Error(sql_state::kTooManyColumns, "cannot encode a row of {} columns", values.size());
+  }
   AttributeNumber attribute_number = 0;
   for (const Value& value : values) {
     append_field(output, ++attribute_number, value);
@@ -162,6 +194,13 @@ std::string encode_row(std::span<const Value> values) {
 }
 
 void decode_row(std::string_view row, std::span<Value> values, ColumnMask skipped_columns) {
+  if (values.size() < kColumnMaskSize) {
+    values =
+        values.first(std::bit_width(~skipped_columns & ((ColumnMask{1} << values.size()) - 1)));
+  }
+  if (values.empty()) {
+    return;
+  }
   for (FieldCursor cursor(row); cursor.get_attribute_number() - 1 < values.size();
        cursor.advance_field()) {
     const size_t index = cursor.get_attribute_number() - 1;

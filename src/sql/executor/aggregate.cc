@@ -8,7 +8,7 @@
 namespace walshift::sql {
 namespace {
 
-constexpr size_t kEstimatedAccumulatorSize = 96;
+constexpr size_t kEstimatedAccumulatorSize = 192;
 
 // One aggregate call within one group.
 class AggregateState {
@@ -24,7 +24,11 @@ class AggregateState {
     }
   }
 
-  void add_row(Execution& execution, MemoryReservation& reservation) {
+  size_t get_initial_size() const {
+    return kEstimatedAccumulatorSize + (sorter_ ? 2 * (sizeof(Sorter) + sizeof(KeySet)) : 0);
+  }
+
+  void add_row(Execution& execution, OperatorMemory& memory) {
     if (!evaluate_condition(aggregate_.filter, execution)) {
       return;
     }
@@ -33,10 +37,12 @@ class AggregateState {
       return;
     }
     if (accumulator_->retains_rows()) {
-      reservation.add_row(arguments.get_values());
+      memory.add_row(arguments.get_values());
     }
     if (sorter_) {
       buffer_arguments(arguments.get_values(), execution);
+      // A small sort never fails, but there is one for each group.
+      memory.check_limit();
     } else {
       accumulator_->add_row(arguments.get_call());
     }
@@ -44,10 +50,12 @@ class AggregateState {
 
   void store_result(Execution& execution) {
     if (sorter_) {
-      for (const Sorter::Entry& entry : sorter_->sort_rows()) {
-        runtime::yield_if_due();
-        accumulator_->add_row(CallArguments(aggregate_.call, execution, entry.row).get_call());
+      types::Row values;
+      while (const std::optional<PackedRow> row = sorter_->read_row()) {
+        row->unpack_values(values);
+        accumulator_->add_row(CallArguments(aggregate_.call, execution, values).get_call());
       }
+      sorter_.reset();
     }
     execution.get_variable(aggregate_.variable) = accumulator_->get_result();
   }
@@ -65,7 +73,7 @@ class AggregateState {
     }
     std::string key;
     append_sort_key(key, aggregate_.order_by, execution);
-    sorter_->add_row(key + distinct_key, {values.begin(), values.end()});
+    sorter_->add_row(key + distinct_key, values);
   }
 
   const AggregateCall& aggregate_;
@@ -80,9 +88,9 @@ class GroupTable {
   GroupTable(const Aggregate& aggregate, Execution& execution)
       : aggregate_(aggregate),
         execution_(execution),
-        reservation_(execution),
+        memory_(execution, "an aggregation"),
         group_indexes_(execution),
-        key_rows_(execution) {
+        key_rows_(execution, "an aggregation") {
     for (const GroupKey& group_key : aggregate.group_keys) {
       key_variables_.push_back(group_key.variable);
     }
@@ -95,7 +103,7 @@ class GroupTable {
 
   void add_row() {
     for (AggregateState& state : get_states(key_variables_.empty() ? 0 : find_or_add_group())) {
-      state.add_row(execution_, reservation_);
+      state.add_row(execution_, memory_);
     }
   }
 
@@ -127,17 +135,17 @@ class GroupTable {
   }
 
   void add_group() {
-    key_rows_.add_row(execution_.save_variables(key_variables_));
-    reservation_.add_bytes(aggregate_.calls.size() * kEstimatedAccumulatorSize);
+    key_rows_.add_row(execution_.save_variables(key_variables_, key_values_));
     for (const AggregateCall& call : aggregate_.calls) {
-      states_.emplace_back(call, execution_);
+      memory_.add_bytes(states_.emplace_back(call, execution_).get_initial_size());
     }
   }
 
   const Aggregate& aggregate_;
   Execution& execution_;
-  MemoryReservation reservation_;
+  OperatorMemory memory_;
   Variables key_variables_;
+  types::Row key_values_;
   std::string key_;
   KeyMap<size_t> group_indexes_;
   RowBuffer key_rows_;

@@ -13,6 +13,7 @@ struct Aggregate {
   std::span<const AggregateCall> calls;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 }  // namespace walshift::sql

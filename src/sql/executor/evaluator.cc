@@ -13,11 +13,24 @@ namespace {
 
 using types::Value;
 
-// These functions are not inlined, to keep the stack frame of evaluate_expression small.
+// These functions are not inlined, to keep the stack frame of evaluate_node small.
 
 [[gnu::noinline]] Value evaluate_call(const Expression& expression, Execution& execution) {
   const CallArguments arguments(expression, execution);
   return arguments.skips_call() ? Value() : expression.function->evaluate(arguments.get_call());
+}
+
+// Operators are most calls, and fixed arrays cost less than CallArguments.
+[[gnu::noinline]] Value evaluate_binary_call(const Expression& expression, Execution& execution) {
+  const Expression& left = expression.arguments[0];
+  const Expression& right = expression.arguments[1];
+  const Value values[] = {evaluate_expression(left, execution),
+                          evaluate_expression(right, execution)};
+  if (expression.function->is_strict && (values[0].is_null() || values[1].is_null())) {
+    return {};
+  }
+  const types::Type types[] = {left.type, right.type};
+  return expression.function->evaluate({execution.get_session(), values, types, expression.type});
 }
 
 [[gnu::noinline]] Value evaluate_cast(const Expression& expression, Execution& execution) {
@@ -103,7 +116,7 @@ types::Row evaluate_arguments(const Expression& expression, Execution& execution
 
 }  // namespace
 
-Value evaluate_expression(const Expression& expression, Execution& execution) {
+Value evaluate_node(const Expression& expression, Execution& execution) {
   switch (expression.kind) {
     case ExpressionKind::kConstant:
       return expression.value;
@@ -112,7 +125,8 @@ Value evaluate_expression(const Expression& expression, Execution& execution) {
     case ExpressionKind::kVariable:
       return execution.get_variable(expression.index);
     case ExpressionKind::kCall:
-      return evaluate_call(expression, execution);
+      return expression.arguments.size() == 2 ? evaluate_binary_call(expression, execution)
+                                              : evaluate_call(expression, execution);
     case ExpressionKind::kCast:
       return evaluate_cast(expression, execution);
     case ExpressionKind::kAnd:
@@ -149,10 +163,6 @@ Value evaluate_expression(const Expression& expression, Execution& execution) {
       return evaluate_subquery(expression, execution);
   }
   log_fatal("invalid expression kind {}", static_cast<int>(expression.kind));
-}
-
-bool evaluate_condition(const std::optional<Expression>& condition, Execution& execution) {
-  return !condition || evaluate_expression(*condition, execution).is_true();
 }
 
 bool evaluate_conditions(const Expressions& conditions, Execution& execution) {

@@ -12,10 +12,23 @@
 // Evaluates bound expressions on the frame of an execution.
 namespace walshift::sql {
 
-types::Value evaluate_expression(const Expression& expression, Execution& execution);
+types::Value evaluate_node(const Expression& expression, Execution& execution);
+
+// Most operands are variables or constants, which then cost no call.
+inline types::Value evaluate_expression(const Expression& expression, Execution& execution) {
+  if (expression.kind == ExpressionKind::kVariable) {
+    return execution.get_variable(expression.index);
+  }
+  if (expression.kind == ExpressionKind::kConstant) {
+    return expression.value;
+  }
+  return evaluate_node(expression, execution);
+}
 
 // NULL counts as false, and an absent condition as true.
-bool evaluate_condition(const std::optional<Expression>& condition, Execution& execution);
+inline bool evaluate_condition(const std::optional<Expression>& condition, Execution& execution) {
+  return !condition || evaluate_expression(*condition, execution).is_true();
+}
 bool evaluate_conditions(const Expressions& conditions, Execution& execution);
 
 // Replaces `key` with the encoded values of `expressions`. Returns false if one of them is NULL.

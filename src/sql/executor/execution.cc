@@ -2,24 +2,12 @@
 
 #include <algorithm>
 
+#include "transaction/database.h"
+#include "transaction/spill_file.h"
+
 namespace walshift::sql {
-namespace {
 
-size_t estimate_size(std::span<const types::Value> values) {
-  size_t size = sizeof(types::Row) + values.size_bytes();
-  for (const types::Value& value : values) {
-    if (value.get_kind() == types::Value::Kind::kBytes) {
-      size += value.get_bytes().size();
-    } else if (value.get_kind() == types::Value::Kind::kArray) {
-      size += estimate_size(value.get_array().elements);
-    } else if (value.get_kind() == types::Value::Kind::kRecord) {
-      size += estimate_size(value.get_record().fields);
-    }
-  }
-  return size;
-}
-
-}  // namespace
+using transaction::SpillFile;
 
 void Execution::copy_to_variables(VariableRange range, std::span<const types::Value> values) {
   std::copy_n(values.begin(), range.count, get_variables(range).begin());
@@ -29,13 +17,8 @@ void Execution::move_to_variables(VariableRange range, std::span<types::Value> v
   std::move(values.begin(), values.begin() + range.count, get_variables(range).begin());
 }
 
-types::Row Execution::save_variables(VariableRange range) {
-  const auto values = get_variables(range);
-  return {values.begin(), values.end()};
-}
-
-types::Row Execution::save_variables(const Variables& variables) const {
-  types::Row values;
+const types::Row& Execution::save_variables(const Variables& variables, types::Row& values) const {
+  values.clear();
   values.reserve(variables.size());
   for (const VariableIndex variable : variables) {
     values.push_back(frame_[variable]);
@@ -43,7 +26,8 @@ types::Row Execution::save_variables(const Variables& variables) const {
   return values;
 }
 
-void Execution::restore_variables(const Variables& variables, const types::Row& values) {
+void Execution::restore_variables(const Variables& variables,
+                                  std::span<const types::Value> values) {
   for (size_t i = 0; i < variables.size(); ++i) {
     frame_[variables[i]] = values[i];
   }
@@ -55,18 +39,13 @@ void Execution::clear_variables(const Variables& variables) {
   }
 }
 
-void MemoryReservation::add_bytes(size_t size) {
-  size_ += size;
-  execution_.reserved_size_ += size;
-  if (execution_.reserved_size_ > kMaxExecutionMemory) {
-    throw Error(sql_state::kOutOfMemory, "statement buffers more than {} MiB of rows",
-                kMaxExecutionMemory >> 20)
-        .with_hint("Sort, group or join fewer rows, or use an index that provides the order.");
+std::shared_ptr<SpillFile> Execution::share_spill_file() {
+  std::shared_ptr<SpillFile> file = spill_file_.lock();
+  if (!file) {
+    spill_file_ = file =
+        std::make_shared<SpillFile>(get_transaction().get_database().get_spill_directory());
   }
-}
-
-void MemoryReservation::add_row(std::span<const types::Value> row) {
-  add_bytes(estimate_size(row));
+  return file;
 }
 
 }  // namespace walshift::sql

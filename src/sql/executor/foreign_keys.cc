@@ -158,19 +158,25 @@ BoundStatement bind_action(const Reference& reference, bool is_delete, SessionCo
       parameter_oids);
 }
 
+// The key changes of one table.
+using Batch = std::pair<catalog::TablePtr, SpillQueue>;
+
 // Writes child rows for CASCADE, SET NULL or SET DEFAULT, with the child's other constraints.
 class ActionWriter {
  public:
   ActionWriter(const Reference& reference, bool is_delete, SessionContext& session)
-      : statement_(bind_action(reference, is_delete, session)),
+      : child_(reference.child),
+        statement_(bind_action(reference, is_delete, session)),
         update_(std::get_if<Update>(&statement_.body)),
         execution_(session, subplans_, statement_.variable_types.size(),
                    Row(statement_.parameter_types.size())),
         writer_(update_ != nullptr ? update_->target : std::get<Delete>(statement_.body).target,
                 execution_) {}
 
-  std::vector<KeyChange> write_rows(const std::vector<transaction::LockedRow>& rows,
-                                    const ForeignKey& key, const Row& new_parent_row) {
+  Batch take_batch() { return {child_, writer_.take_key_changes()}; }
+
+  void write_rows(const std::vector<transaction::LockedRow>& rows, const ForeignKey& key,
+                  const Row& new_parent_row) {
     const std::span<types::Value> parameters = execution_.get_parameters();
     for (size_t i = 0; i < parameters.size(); ++i) {
       parameters[i] = new_parent_row[key.parent_columns[i] - 1];
@@ -188,10 +194,10 @@ class ActionWriter {
         writer_.delete_row(row);
       }
     }
-    return writer_.take_key_changes();
   }
 
  private:
+  const catalog::TablePtr child_;
   const BoundStatement statement_;
   const Update* update_;
   Subplans subplans_;
@@ -206,19 +212,32 @@ class Enforcer {
   explicit Enforcer(SessionContext& session)
       : session_(session), transaction_(session.get_transaction()) {}
 
-  void process_changes(const catalog::TablePtr& table, std::vector<KeyChange> changes) {
+  void process_changes(const catalog::TablePtr& table, SpillQueue changes) {
     batches_.emplace_back(table, std::move(changes));
     for (; !batches_.empty(); batches_.pop_front()) {
       process_batch(batches_.front().first, batches_.front().second);
+      queue_action_changes();
     }
   }
 
  private:
-  void process_batch(const catalog::TablePtr& table, const std::vector<KeyChange>& changes) {
+  // Consecutive actions of one writer share a batch, which can spill.
+  void queue_action_changes() {
+    if (last_writer_ == nullptr) {
+      return;
+    }
+    if (Batch batch = last_writer_->take_batch(); batch.second.has_rows()) {
+      batches_.push_back(std::move(batch));
+    }
+  }
+
+  void process_batch(const catalog::TablePtr& table, SpillQueue& changes) {
     std::optional<std::vector<Reference>> incoming_references;
-    for (const KeyChange& change : changes) {
+    for (KeyChange change; changes.has_rows();) {
       runtime::yield_if_due();
-      const auto& [old_row, new_row] = change;
+      auto& [old_row, new_row] = change;
+      changes.read_row().unpack_values(old_row);
+      changes.read_row().unpack_values(new_row);
       if (!old_row.empty()) {
         if (!incoming_references) {
           incoming_references = open_incoming_references(table);
@@ -316,11 +335,11 @@ class Enforcer {
       const RowLockMode mode = is_delete && action == ReferentialAction::kCascade
                                    ? RowLockMode::kUpdate
                                    : RowLockMode::kNoKeyUpdate;
-      std::vector<KeyChange> changes = writer.write_rows(
-          lock_children(reference, child_row, SIZE_MAX, mode), key, change.new_row);
-      if (!changes.empty()) {
-        batches_.emplace_back(reference.child, std::move(changes));
+      if (last_writer_ != &writer) {
+        queue_action_changes();
+        last_writer_ = &writer;
       }
+      writer.write_rows(lock_children(reference, child_row, SIZE_MAX, mode), key, change.new_row);
       // Only a default can equal the removed key.
       if (action != ReferentialAction::kSetDefault) {
         return;
@@ -334,7 +353,8 @@ class Enforcer {
 
   SessionContext& session_;
   transaction::Transaction& transaction_;
-  std::deque<std::pair<catalog::TablePtr, std::vector<KeyChange>>> batches_;
+  std::deque<Batch> batches_;
+  ActionWriter* last_writer_ = nullptr;
   std::map<std::pair<Oid, bool>, ActionWriter> writers_;  // By foreign key and is_delete.
 };
 
@@ -372,7 +392,7 @@ std::optional<KeyChange> find_key_change(const Table& table, const Row& old_row,
   return change;
 }
 
-void enforce_foreign_keys(const catalog::TablePtr& table, std::vector<KeyChange> changes,
+void enforce_foreign_keys(const catalog::TablePtr& table, SpillQueue changes,
                           SessionContext& session) {
   Enforcer(session).process_changes(table, std::move(changes));
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "sql/executor/spill_queue.h"
 #include "sql/session_context.h"
 
 // Enforces foreign keys. The referencing table is the child, and the referenced one the parent.
@@ -20,8 +21,9 @@ struct KeyChange {
 std::optional<KeyChange> find_key_change(const catalog::Table& table, const types::Row& old_row,
                                          const types::Row& new_row);
 
-// Runs the checks and referential actions for the `changes` of one statement. Throws 23503.
-void enforce_foreign_keys(const catalog::TablePtr& table, std::vector<KeyChange> changes,
+// Runs the checks and referential actions for the `changes` of one statement, which are each
+// KeyChange's old row followed by its new row. Throws 23503.
+void enforce_foreign_keys(const catalog::TablePtr& table, SpillQueue changes,
                           SessionContext& session);
 
 // Checks every row of `child`. The caller's locks exclude writers of both tables. Throws 23503.

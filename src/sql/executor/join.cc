@@ -1,50 +1,96 @@
 #include "sql/executor/join.h"
 
 #include "runtime/task.h"
+#include "sql/executor/buffers.h"
 #include "sql/executor/evaluator.h"
 
 namespace walshift::sql {
 namespace {
 
-struct JoinTable {
-  explicit JoinTable(Execution& execution) : rows(execution), row_indexes(execution) {}
+constexpr size_t kNoRow = SIZE_MAX;
 
-  // Returns false as soon as the rows exceed `max_memory_size`.
-  bool add_rows(const Operator& input, const Expressions& keys, const Variables& variables,
-                Execution& execution, size_t max_memory_size = SIZE_MAX) {
-    std::string key;
-    for (RowStream stream = input.open_stream(execution); stream.advance();) {
-      if (evaluate_key(keys, execution, key)) {
-        row_indexes.insert_key(key).first.push_back(rows.size());
-      }
-      rows.add_row(execution.save_variables(variables));
-      if (rows.get_memory_size() > max_memory_size) {
-        return false;
-      }
+// The rows of each key are linked in input order.
+class JoinTable {
+ public:
+  JoinTable(const Expressions& keys, const Variables& variables, Execution& execution)
+      : keys_(keys),
+        variables_(variables),
+        execution_(execution),
+        memory_(execution, "a hash join"),
+        rows_(execution, "a hash join"),
+        chains_(execution) {}
+
+  size_t get_row_count() const { return rows_.size(); }
+
+  // True if a table that only saves time should be abandoned.
+  bool is_too_large() const {
+    const size_t size = rows_.get_memory_size() + chains_.get_memory_size() + memory_.get_size();
+    return size > get_statement_memory_limit() / 4 || memory_.is_scarce();
+  }
+
+  // Adds the row that is in the frame.
+  void add_row() {
+    memory_.add_bytes(2 * sizeof(size_t));
+    next_indexes_.push_back(kNoRow);
+    if (evaluate_key(keys_, execution_, key_)) {
+      const auto [chain, is_new] = chains_.insert_key(key_);
+      (is_new ? chain.first_index : next_indexes_[chain.last_index]) = rows_.size();
+      chain.last_index = rows_.size();
     }
-    return true;
+    rows_.add_row(execution_.save_variables(variables_, values_));
   }
 
-  std::span<const size_t> find_rows(const Expressions& keys, Execution& execution,
-                                    std::string& key) {
-    const auto* indexes = evaluate_key(keys, execution, key) ? row_indexes.find_key(key) : nullptr;
-    return indexes != nullptr ? std::span<const size_t>(*indexes) : std::span<const size_t>();
+  size_t find_first_row(const Expressions& probes) {
+    const Chain* chain = evaluate_key(probes, execution_, key_) ? chains_.find_key(key_) : nullptr;
+    return chain != nullptr ? chain->first_index : kNoRow;
+  }
+  size_t get_next_row(size_t index) const { return next_indexes_[index]; }
+
+  void restore_row(size_t index) const {
+    runtime::yield_if_due();
+    execution_.restore_variables(variables_, rows_[index]);
   }
 
-  RowBuffer rows;
-  KeyMap<absl::InlinedVector<size_t, 2>> row_indexes;
+ private:
+  struct Chain {
+    size_t first_index;
+    size_t last_index;
+  };
+
+  const Expressions& keys_;
+  const Variables& variables_;
+  Execution& execution_;
+  OperatorMemory memory_;
+  RowBuffer rows_;
+  KeyMap<Chain> chains_;
+  std::vector<size_t> next_indexes_;
+  std::string key_;
+  types::Row values_;
 };
 
 struct LookupState {
   size_t scan_count = 0;
   std::optional<JoinTable> table;
+  std::optional<RowStream> unhashed_rows;  // Set while `table` is incomplete.
+
+  void hash_rows(size_t max_row_count) {
+    while (unhashed_rows && max_row_count-- > 0) {
+      if (table->is_too_large()) {
+        table.reset();
+        unhashed_rows.reset();
+      } else if (unhashed_rows->advance()) {
+        table->add_row();
+      } else {
+        unhashed_rows.reset();
+      }
+    }
+  }
 };
 
-RowStream open_lookup_stream(const CachedLookup& lookup, JoinTable& table, Execution& execution) {
-  std::string key;
-  for (const size_t index : table.find_rows(lookup.probes, execution, key)) {
-    runtime::yield_if_due();
-    execution.restore_variables(lookup.saved_variables, table.rows[index]);
+RowStream open_lookup_stream(const CachedLookup& lookup, JoinTable& table) {
+  for (size_t index = table.find_first_row(lookup.probes); index != kNoRow;
+       index = table.get_next_row(index)) {
+    table.restore_row(index);
     co_yield RowReady{};
   }
 }
@@ -73,15 +119,16 @@ RowStream HashJoin::open_stream(Execution& execution) const {
   if (!has_left_row && kind != JoinKind::kFull) {
     co_return;
   }
-  JoinTable table(execution);
-  table.add_rows(right, right_keys, right_variables, execution);
-  std::vector<bool> is_matched(table.rows.size());
-  std::string key;
+  JoinTable table(right_keys, right_variables, execution);
+  for (RowStream right_rows = right.open_stream(execution); right_rows.advance();) {
+    table.add_row();
+  }
+  std::vector<bool> is_matched(table.get_row_count());
   for (; has_left_row; has_left_row = left_rows.advance()) {
     bool has_match = false;
-    for (const size_t index : table.find_rows(left_keys, execution, key)) {
-      runtime::yield_if_due();
-      execution.restore_variables(right_variables, table.rows[index]);
+    for (size_t index = table.find_first_row(left_keys); index != kNoRow;
+         index = table.get_next_row(index)) {
+      table.restore_row(index);
       if (evaluate_conditions(conditions, execution)) {
         has_match = true;
         is_matched[index] = true;
@@ -97,10 +144,10 @@ RowStream HashJoin::open_stream(Execution& execution) const {
     co_return;
   }
   execution.clear_variables(left_variables);
-  for (size_t index = 0; index < table.rows.size(); ++index) {
+  for (size_t index = 0; index < table.get_row_count(); ++index) {
     runtime::yield_if_due();
     if (!is_matched[index]) {
-      execution.restore_variables(right_variables, table.rows[index]);
+      table.restore_row(index);
       co_yield RowReady{};
     }
   }
@@ -108,14 +155,18 @@ RowStream HashJoin::open_stream(Execution& execution) const {
 
 RowStream CachedLookup::open_stream(Execution& execution) const {
   constexpr size_t kUncachedScanCount = 2;
+  constexpr size_t kUncachedLookupCount = 2048;
+  constexpr size_t kHashedRowsPerLookup = 4;
   LookupState& state = execution.get_state(this, [] { return LookupState(); });
-  if (state.scan_count++ == kUncachedScanCount &&
-      !state.table.emplace(execution).add_rows(input, keys, saved_variables, execution,
-                                               kMaxExecutionMemory / 8)) {
-    state.table.reset();
+  if (state.scan_count++ == (index_lookup ? kUncachedLookupCount : kUncachedScanCount)) {
+    state.table.emplace(keys, saved_variables, execution);
+    state.unhashed_rows = input.open_stream(execution);
   }
-  return state.table ? open_lookup_stream(*this, *state.table, execution)
-                     : input.open_stream(execution);
+  state.hash_rows(index_lookup ? kHashedRowsPerLookup : SIZE_MAX);
+  if (state.table && !state.unhashed_rows) {
+    return open_lookup_stream(*this, *state.table);
+  }
+  return (index_lookup ? index_lookup : input).open_stream(execution);
 }
 
 }  // namespace walshift::sql

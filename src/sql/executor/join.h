@@ -12,6 +12,7 @@ struct NestedLoopJoin {
   Variables right_variables;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 // Buffers `right` and streams `left`. Without keys, it compares every pair of rows.
@@ -26,18 +27,25 @@ struct HashJoin {
   Variables right_variables;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
-// For an `input` that a correlated subquery or LATERAL item reads repeatedly, and that is the same
-// each time. Produces at least the rows whose `keys` equal `probes`: all rows on the first few
-// scans, and afterward the matches from a hash table, unless that would be too large.
+// For an `input` that a join or a correlated subquery reads repeatedly, and that is the same each
+// time. Produces at least the rows whose `keys` equal `probes`: at first all rows, and after a few
+// scans the matches from a hash table, unless that would be too large.
+//
+// With `index_lookup`, which produces exactly the matches, `input` is a scan of a whole table. The
+// planner knows no row counts, so each lookup after the first 2,048 hashes a few rows of it. The
+// join thereby takes at most about twice the time of the better method.
 struct CachedLookup {
   Operator input;
   Expressions probes;
   Expressions keys;
   Variables saved_variables;
+  Operator index_lookup;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 }  // namespace walshift::sql

@@ -28,8 +28,7 @@ TableWriter::TableWriter(const ModifyTarget& target, Execution& execution)
     : target_(target),
       table_(*target.table),
       execution_(execution),
-      transaction_(execution.get_transaction()),
-      reservation_(execution) {}
+      transaction_(execution.get_transaction()) {}
 
 void TableWriter::execute_insert(const Insert& insert, const Operator& source) {
   if (source) {
@@ -69,14 +68,13 @@ void TableWriter::record_key_change(const types::Row& old_row, const types::Row&
     return;
   }
   if (std::optional<KeyChange> change = find_key_change(table_, old_row, new_row)) {
-    reservation_.add_row(change->old_row);
-    reservation_.add_row(change->new_row);
-    key_changes_.push_back(std::move(*change));
+    key_changes_.add_values(change->old_row, execution_);
+    key_changes_.add_values(change->new_row, execution_);
   }
 }
 
 void TableWriter::finish_statement() {
-  if (!key_changes_.empty()) {
+  if (key_changes_.has_rows()) {
     enforce_foreign_keys(target_.table, take_key_changes(), execution_.get_session());
   }
 }
@@ -185,12 +183,11 @@ void TableWriter::finish_row() {
   if (target_.returning.empty()) {
     return;
   }
-  types::Row& row = returned_rows_.emplace_back();
-  row.reserve(target_.returning.size());
+  absl::InlinedVector<types::Value, 8> row;
   for (const OutputColumn& output : target_.returning) {
     row.push_back(evaluate_expression(output.expression, execution_));
   }
-  reservation_.add_row(row);
+  returned_rows_.add_values(row, execution_);
 }
 
 }  // namespace walshift::sql

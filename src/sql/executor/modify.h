@@ -26,10 +26,10 @@ class TableWriter {
   // Enforces foreign keys. Call it after the last row of the statement.
   void finish_statement();
   // For a referential action, which instead passes its changes on to the statement.
-  std::vector<KeyChange> take_key_changes() { return std::exchange(key_changes_, {}); }
+  SpillQueue take_key_changes() { return std::exchange(key_changes_, {}); }
 
   uint64_t get_row_count() const { return row_count_; }
-  std::vector<types::Row> take_returned_rows() { return std::move(returned_rows_); }
+  SpillQueue take_returned_rows() { return std::move(returned_rows_); }
 
  private:
   void insert_row(const Insert& insert, const std::vector<Expression>& expressions);
@@ -45,9 +45,8 @@ class TableWriter {
   transaction::Transaction& transaction_;
   types::Row new_values_;
   uint64_t row_count_ = 0;
-  MemoryReservation reservation_;
-  std::vector<types::Row> returned_rows_;
-  std::vector<KeyChange> key_changes_;
+  SpillQueue returned_rows_;
+  SpillQueue key_changes_;
 };
 
 }  // namespace walshift::sql

@@ -1,14 +1,28 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
+#include "common/clock.h"
 #include "sql/binder/statement.h"
 #include "sql/executor/row_stream.h"
 
 namespace walshift::sql {
 
 class Execution;
+class Explainer;
+class Operator;
+struct PlanNode;
+
+// What EXPLAIN ANALYZE measures: the totals of all streams of an operator, including its inputs.
+struct OperatorStatistics {
+  uint64_t loop_count = 0;
+  uint64_t row_count = 0;
+  Duration startup_time{};
+  Duration total_time{};
+};
+using PlanStatistics = std::map<const Operator*, OperatorStatistics>;
 
 // The expressions belong to the BoundStatement, which outlives its operators.
 using Expressions = std::vector<const Expression*>;
@@ -22,8 +36,8 @@ inline Variables list_variables(VariableRange range) {
   return variables;
 }
 
-// An immutable node of a plan. It holds any struct with `RowStream open_stream(Execution&) const`,
-// and must outlive its streams.
+// An immutable node of a plan. It holds any struct with the methods open_stream and describe_step
+// (sql/explain/operator_descriptions.cc), and must outlive its streams.
 class Operator {
  public:
   Operator() = default;
@@ -33,12 +47,16 @@ class Operator {
   Operator(Step step) : step_(std::make_unique<Model<Step>>(std::move(step))) {}
 
   explicit operator bool() const { return step_ != nullptr; }
-  RowStream open_stream(Execution& execution) const { return step_->open_stream(execution); }
+  RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const {
+    step_->describe_step(explainer, node);
+  }
 
  private:
   struct Interface {
     virtual ~Interface() = default;
     virtual RowStream open_stream(Execution& execution) const = 0;
+    virtual void describe_step(Explainer& explainer, PlanNode& node) const = 0;
   };
 
   template <typename Step>
@@ -46,6 +64,9 @@ class Operator {
     explicit Model(Step step) : step(std::move(step)) {}
     RowStream open_stream(Execution& execution) const override {
       return step.open_stream(execution);
+    }
+    void describe_step(Explainer& explainer, PlanNode& node) const override {
+      step.describe_step(explainer, node);
     }
     Step step;
   };

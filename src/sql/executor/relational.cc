@@ -100,14 +100,17 @@ RowStream Sort::open_stream(Execution& execution) const {
                                ? execution.get_variable(*row_count_variable).get_integer()
                                : SIZE_MAX);
   std::string key;
+  types::Row values;
   for (RowStream rows = input.open_stream(execution); rows.advance();) {
     if (sorter.accepts_key(encode_key(keys, execution, key))) {
-      sorter.add_row(key, execution.save_variables(saved_variables));
+      sorter.add_row(key, execution.save_variables(saved_variables, values));
     }
   }
-  for (const Sorter::Entry& entry : sorter.sort_rows()) {
-    runtime::yield_if_due();
-    execution.restore_variables(saved_variables, entry.row);
+  while (const std::optional<PackedRow> row = sorter.read_row()) {
+    row->unpack_values(values);
+    for (size_t i = 0; i < values.size(); ++i) {
+      execution.get_variable(saved_variables[i]) = std::move(values[i]);
+    }
     co_yield RowReady{};
   }
 }

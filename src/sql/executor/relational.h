@@ -27,6 +27,7 @@ struct Filter {
   Expressions conditions;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 // Stores expressions[i] in outputs[i].
@@ -36,6 +37,7 @@ struct Project {
   Variables outputs;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 struct Sort {
@@ -46,6 +48,7 @@ struct Sort {
   std::optional<VariableIndex> row_count_variable;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 // Keeps the first row of each key.
@@ -54,6 +57,7 @@ struct Distinct {
   std::vector<KeyColumn> keys;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 struct Limit {
@@ -62,6 +66,7 @@ struct Limit {
   VariableIndex row_count_variable;  // Receives OFFSET + LIMIT before `input` is opened.
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 // Produces the first row in which `expression` is not NULL.
@@ -70,6 +75,7 @@ struct FirstNonNull {
   const Expression* expression;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 // Both inputs store their rows in item->variables.
@@ -79,6 +85,7 @@ struct SetOperation {
   const FromItem* item;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 }  // namespace walshift::sql

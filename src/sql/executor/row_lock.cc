@@ -88,7 +88,7 @@ bool lock_targets(const LockRows& step, Execution& execution,
     }
     if (row->is_newer_than_snapshot) {
       if (!snapshot_values) {
-        snapshot_values = execution.save_variables(step.input_variables);
+        execution.save_variables(step.input_variables, snapshot_values.emplace());
       }
       execution.copy_to_variables(item->variables, row->values);
     }

@@ -20,6 +20,7 @@ struct LockByKey {
   Operator snapshot_plan;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 struct LockTarget {
@@ -37,6 +38,7 @@ struct LockRows {
   Variables input_variables;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 }  // namespace walshift::sql

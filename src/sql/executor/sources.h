@@ -11,18 +11,21 @@ namespace walshift::sql {
 // The input of a SELECT without FROM.
 struct SingleRow {
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 struct ValuesScan {
   const FromItem* item;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 struct VirtualTableScan {
   const FromItem* item;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 // Advances `functions` together, and pads those that end early with NULL.
@@ -31,6 +34,7 @@ struct FunctionScan {
   std::optional<VariableIndex> ordinality_variable;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 }  // namespace walshift::sql

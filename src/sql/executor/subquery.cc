@@ -1,6 +1,7 @@
 #include "sql/executor/subquery.h"
 
 #include "runtime/task.h"
+#include "sql/executor/buffers.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/relational.h"
 
@@ -18,14 +19,14 @@ Value run_subquery(ExpressionKind kind, const SubqueryPlan& plan, Execution& exe
   if (kind == ExpressionKind::kExists) {
     return Value::from_bool(rows.advance());
   }
-  MemoryReservation reservation(execution);
+  OperatorMemory memory(execution, "the result of a subquery");
   types::Row values;
   while (rows.advance()) {
     if (kind == ExpressionKind::kScalarSubquery && !values.empty()) {
       throw Error(sql_state::kCardinalityViolation,
                   "more than one row returned by a subquery used as an expression");
     }
-    reservation.add_row(execution.get_variables(plan.outputs));
+    memory.add_row(execution.get_variables(plan.outputs));
     values.push_back(execution.get_variable(plan.outputs.first));
   }
   if (kind == ExpressionKind::kArraySubquery) {
@@ -57,7 +58,7 @@ struct Spool {
   bool fill_row(size_t index, VariableRange source_outputs, Execution& execution) {
     runtime::yield_if_due();
     if (index == rows.size() && source.advance()) {
-      rows.add_row(execution.save_variables(source_outputs));
+      rows.add_row(execution.get_variables(source_outputs));
     }
     return index < rows.size();
   }
@@ -73,8 +74,10 @@ RowStream open_subquery_stream(const Expression& expression, Execution& executio
     }
     co_return;
   }
-  Spool& spool = execution.get_state(
-      &plan, [&] { return Spool{plan.root.open_stream(execution), RowBuffer(execution)}; });
+  Spool& spool = execution.get_state(&plan, [&] {
+    return Spool{plan.root.open_stream(execution),
+                 RowBuffer(execution, "the result of a subquery")};
+  });
   for (size_t i = 0; spool.fill_row(i, plan.outputs, execution); ++i) {
     execution.copy_to_variables(variables, spool.rows[i]);
     co_yield RowReady{};
@@ -152,7 +155,7 @@ Spool& get_common_table_spool(const CommonTable& table, Execution& execution) {
     const CommonTablePlan& plan = execution.get_subplans().common_tables.at(&table);
     return Spool{plan.recursive_root ? open_recursive_stream(table, plan, execution)
                                      : plan.root.open_stream(execution),
-                 RowBuffer(execution)};
+                 RowBuffer(execution, "the result of a WITH query")};
   });
 }
 

@@ -48,6 +48,7 @@ struct CommonTableScope {
   std::vector<const CommonTable*> correlated_tables;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 // Reads a kCommonTable or kWorkingTable item. The WITH query runs only as far as it is read.
@@ -55,6 +56,7 @@ struct CommonTableScan {
   const FromItem* item;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 }  // namespace walshift::sql

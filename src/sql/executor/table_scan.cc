@@ -37,16 +37,17 @@ bool evaluate_bound(const std::optional<KeyBound>& bound, Execution& execution,
   return !bound || !result->value.is_null();
 }
 
-// Returns the distinct values that are not NULL, in scan order.
-types::Row list_key_values(const KeyEquality& equality, bool is_backward, Execution& execution) {
+// Stores in `value` each distinct value that is not NULL, in scan order.
+RowStream open_key_stream(const KeyEquality& equality, bool is_backward, types::Value& value,
+                          Execution& execution) {
   Sorter sorter(execution);
-  KeySet seen_keys(execution);
+  std::string key;
   const auto add_value = [&](const Expression& expression) {
-    const types::Value value = evaluate_expression(expression, execution);
-    std::string key;
+    value = evaluate_expression(expression, execution);
+    key.clear();
     types::append_key(key, value, expression.type.oid, {.is_descending = is_backward});
-    if (!value.is_null() && seen_keys.insert_key(key).second) {
-      sorter.add_row(std::move(key), {value});
+    if (!value.is_null()) {
+      sorter.add_row(key, {&value, 1});
     }
   };
   for (const KeySource& source : equality.sources) {
@@ -59,15 +60,26 @@ types::Row list_key_values(const KeyEquality& equality, bool is_backward, Execut
       add_value(*source.value);
     }
   }
+  key.clear();
   types::Row values;
-  for (const Sorter::Entry& entry : sorter.sort_rows()) {
-    values.push_back(entry.row[0]);
+  while (const std::optional<PackedRow> row = sorter.read_row()) {
+    if (row->get_key() != key) {
+      key = row->get_key();
+      row->unpack_values(values);
+      value = std::move(values[0]);
+      co_yield RowReady{};
+    }
   }
-  return values;
 }
 
 void store_row(const TableScan& scan, transaction::TableRow& row, Execution& execution) {
-  execution.move_to_variables(scan.item->variables, row.values);
+  const std::span<types::Value> variables = execution.get_variables(scan.item->variables);
+  types::ColumnMask unused_columns = scan.unused_columns;
+  for (size_t i = 0; i < variables.size(); ++i, unused_columns >>= 1) {
+    if ((unused_columns & 1) == 0) {
+      variables[i] = std::move(row.values[i]);
+    }
+  }
   if (scan.row_key_variable) {
     execution.get_variable(*scan.row_key_variable) = types::Value::from_bytes(row.key);
   }
@@ -97,17 +109,18 @@ RowStream TableScan::open_stream(Execution& execution) const {
   }
   const auto list = std::ranges::find_if_not(path.equalities, &KeyEquality::has_single_value);
   const bool has_list = list != path.equalities.end();
-  const types::Row list_values =
-      has_list ? list_key_values(*list, path.is_backward, execution) : types::Row();
+  RowStream list_values;
+  if (has_list) {
+    list_values = open_key_stream(*list, path.is_backward,
+                                  range.equal_values[list - path.equalities.begin()], execution);
+  }
 
   transaction::Transaction& transaction = execution.get_transaction();
   const catalog::Table& table = *item->table;
   transaction::TableRow row;
-  for (size_t i = 0; i < (has_list ? list_values.size() : 1); ++i) {
+  for (bool has_key = !has_list || list_values.advance(); has_key;
+       has_key = list_values.advance()) {
     runtime::yield_if_due();
-    if (has_list) {
-      range.equal_values[list - path.equalities.begin()] = list_values[i];
-    }
     if (path.has_whole_primary_key) {
       row.key = transaction::make_row_key(table, range.equal_values);
       if (transaction.read_row(table, row.key, row.values)) {

@@ -11,6 +11,7 @@ namespace walshift::sql {
 // Supplies values for an index column: one, or one per candidate of the ANY test `any_test`.
 struct KeySource {
   const Expression* value;
+  const Expression* column;  // The operand with which the statement compares `value`.
   const Expression* any_test = nullptr;
 };
 
@@ -48,6 +49,7 @@ struct TableScan {
   types::ColumnMask unused_columns = 0;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 }  // namespace walshift::sql

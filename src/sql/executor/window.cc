@@ -47,14 +47,21 @@ int64_t evaluate_frame_offset(const FrameBound& bound, std::string_view bound_na
   return bound.kind == FrameBoundKind::kPreceding ? -distance : distance;
 }
 
+struct Partition {
+  explicit Partition(Execution& execution) : rows(execution, "a window partition") {}
+
+  RowBuffer rows;
+  std::vector<bool> is_peer;  // Whether each row has the same sort key as the row before it.
+};
+
 // Computes one window call for the rows of one partition, in order.
 class PartitionEvaluator {
  public:
-  PartitionEvaluator(const Window& window, std::span<const Sorter::Entry> rows,
-                     Execution& execution)
+  PartitionEvaluator(const Window& window, const Partition& partition, Execution& execution)
       : window_(window),
         call_(*window.call),
-        rows_(rows),
+        rows_(partition.rows),
+        is_peer_(partition.is_peer),
         execution_(execution),
         start_offset_(evaluate_frame_offset(call_.frame_start, "starting", execution)),
         end_offset_(evaluate_frame_offset(call_.frame_end, "ending", execution)) {}
@@ -67,9 +74,9 @@ class PartitionEvaluator {
     if (current_ == peer_end_) {
       peer_begin_ = current_;
       ++peer_group_count_;
-      while (peer_end_ < std::ssize(rows_) && rows_[peer_end_].key == rows_[current_].key) {
+      do {
         ++peer_end_;
-      }
+      } while (peer_end_ < std::ssize(rows_) && is_peer_[peer_end_]);
     }
     execution_.get_variable(call_.variable) = compute_result();
     load_row(current_);
@@ -79,7 +86,7 @@ class PartitionEvaluator {
  private:
   void load_row(int64_t index) {
     runtime::yield_if_due();
-    execution_.restore_variables(window_.saved_variables, rows_[index].row);
+    execution_.restore_variables(window_.saved_variables, rows_[index]);
   }
 
   Value evaluate_argument(size_t argument_index, int64_t row_index) {
@@ -158,7 +165,8 @@ class PartitionEvaluator {
 
   const Window& window_;
   const WindowCall& call_;
-  const std::span<const Sorter::Entry> rows_;
+  const RowBuffer& rows_;
+  const std::vector<bool>& is_peer_;
   Execution& execution_;
   const int64_t start_offset_;
   const int64_t end_offset_;
@@ -177,17 +185,22 @@ class PartitionEvaluator {
 RowStream Window::open_stream(Execution& execution) const {
   execution.check_stack_depth();
   Sorter sorter(execution);
+  types::Row values;
   for (RowStream rows = input.open_stream(execution); rows.advance();) {
     std::string key = evaluate_partition_key(*call, execution);
     append_sort_key(key, call->order_by, execution);
-    sorter.add_row(std::move(key), execution.save_variables(saved_variables));
+    sorter.add_row(key, execution.save_variables(saved_variables, values));
   }
-  const std::vector<Sorter::Entry>& rows = sorter.sort_rows();
-  for (auto begin = rows.begin(), end = begin; begin != rows.end(); begin = end) {
-    end = std::find_if(begin + 1, rows.end(),
-                       [prefix = get_key_prefix(begin->key, call->partition_by.size())](
-                           const Sorter::Entry& entry) { return !entry.key.starts_with(prefix); });
-    for (PartitionEvaluator partition(*this, {begin, end}, execution); partition.advance();) {
+  for (std::optional<PackedRow> row = sorter.read_row(); row;) {
+    const std::string prefix(get_key_prefix(row->get_key(), call->partition_by.size()));
+    Partition partition(execution);
+    for (std::string key; row && row->get_key().starts_with(prefix); row = sorter.read_row()) {
+      row->unpack_values(values);
+      partition.rows.add_row(values);
+      partition.is_peer.push_back(row->get_key() == key);
+      key = row->get_key();
+    }
+    for (PartitionEvaluator evaluator(*this, partition, execution); evaluator.advance();) {
       co_yield RowReady{};
     }
   }

@@ -11,6 +11,7 @@ struct Window {
   Variables saved_variables;
 
   RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 }  // namespace walshift::sql

@@ -72,7 +72,7 @@ class IndexMatcher {
       default:
         if (const auto match = match_column(condition, variable);
             match && match->kind == ComparisonKind::kEqual) {
-          return KeyEquality{{{match->outer}}};
+          return KeyEquality{{{match->outer, match->inner}}};
         }
         return std::nullopt;
     }

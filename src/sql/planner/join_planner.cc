@@ -193,6 +193,30 @@ Operator Planner::plan_cached_lookup(const FromItem& item, const Conjuncts& conj
   return add_filter(std::move(lookup), std::move(other_conditions));
 }
 
+// Plans the inner side of a nested loop. Lookups by equality can change to a hash table at run
+// time.
+Operator Planner::plan_index_join(const FromItem& item, const Conjuncts& conjuncts) {
+  if (item.kind != FromKind::kTable) {
+    return plan_item(item, conjuncts);
+  }
+  AccessChoice choice = choose_access_path(item, list_expressions(conjuncts));
+  const AccessPath& path = choice.path;
+  if (path.equalities.empty() || path.lower_bound || path.upper_bound ||
+      !path.index->elements.empty() || !path.index->predicate.empty() ||
+      !std::ranges::all_of(path.equalities, &KeyEquality::has_single_value)) {
+    return plan_item(item, conjuncts);
+  }
+  CachedLookup lookup{.input = plan_table(item, {}),
+                      .saved_variables = list_variables(collect_live_variables(item))};
+  for (const KeyEquality& equality : path.equalities) {
+    lookup.probes.push_back(equality.sources[0].value);
+    lookup.keys.push_back(equality.sources[0].column);
+  }
+  Expressions conditions = std::exchange(choice.remaining_conditions, {});
+  lookup.index_lookup = plan_table(item, std::move(choice));
+  return add_filter(std::move(lookup), std::move(conditions));
+}
+
 Operator Planner::plan_source(const FromItem& item, Conjuncts conjuncts) {
   const auto apply_conjuncts = [&](Operator input) {
     return add_filter(std::move(input), list_expressions(conjuncts));
@@ -304,7 +328,7 @@ Operator Planner::add_join(Operator left, const VariableSet& left_variables, con
       (access.first > Selectivity::kRange || join.left_keys.empty());
   if (kind != JoinKind::kFull &&
       (prefers_lookup || have_common_variable(right.read_variables, left_variables))) {
-    return NestedLoopJoin{std::move(left), plan_item(*right.item, std::move(conjuncts)),
+    return NestedLoopJoin{std::move(left), plan_index_join(*right.item, conjuncts),
                           kind == JoinKind::kLeft, std::move(join.right_variables)};
   }
   join.left = std::move(left);

@@ -46,6 +46,7 @@ class Planner {
   Operator plan_item(const FromItem& item, Conjuncts conjuncts);
   Operator plan_source(const FromItem& item, Conjuncts conjuncts);
   Operator plan_cached_lookup(const FromItem& item, const Conjuncts& conjuncts);
+  Operator plan_index_join(const FromItem& item, const Conjuncts& conjuncts);
   Operator plan_table(const FromItem& item, AccessChoice choice);
   Operator plan_inner_join(const FromItems& items, Conjuncts conjuncts);
   Operator plan_outer_join(const FromItem& join, Conjuncts conjuncts);

@@ -1,5 +1,3 @@
-#include "sql/executor/execution.h"
-#include "sql/executor/subquery.h"
 #include "tests/unit/sql/sql_test_support.h"
 
 namespace walshift::sql {
@@ -83,15 +81,6 @@ TEST_F(ExecutorTest, RejectsLongChainOfCommonTables) {
     text += fmt::format(", w{} AS (SELECT * FROM w{})", i, i - 1);
   }
   EXPECT_EQ(session.capture_state(text + " SELECT * FROM w5000"), sql_state::kStatementTooComplex);
-}
-
-TEST_F(ExecutorTest, LimitsBufferedMemory) {
-  const Subplans subplans;
-  Execution execution(session, subplans, 0);
-  MemoryReservation(execution).add_bytes(kMaxExecutionMemory);
-  MemoryReservation reservation(execution);
-  reservation.add_bytes(kMaxExecutionMemory);
-  EXPECT_EQ(capture_sql_state([&] { reservation.add_bytes(1); }), sql_state::kOutOfMemory);
 }
 
 TEST_F(ExecutorTest, ChecksConstraints) {

@@ -1,0 +1,125 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <variant>
+
+#include "common/checksum.h"
+#include "sql/executor/execution.h"
+
+// The containers of operators, which charge the node's memory budget. Not thread-safe.
+namespace walshift::sql {
+
+// Returns how much one execution may buffer. The rest of the work memory is for other sessions.
+inline size_t get_statement_memory_limit() { return get_work_memory_limit() / 4 * 3; }
+
+// One operator's part of its execution's memory, which is released when this object is destroyed.
+class OperatorMemory {
+ public:
+  // `purpose` is a literal that completes "out of memory for ...".
+  OperatorMemory(Execution& execution, const char* purpose)
+      : total_(execution.memory_), purpose_(purpose) {}
+  OperatorMemory(OperatorMemory&& other) noexcept
+      : total_(other.total_), purpose_(other.purpose_), size_(std::exchange(other.size_, 0)) {}
+  ~OperatorMemory() { release_all(); }
+
+  size_t get_size() const { return size_; }
+  // True if the statement or the node has used so much that an optional cache should not grow.
+  bool is_scarce() const;
+
+  // Returns false, and changes nothing, past the statement's limit or the node's.
+  [[nodiscard]] bool try_add_bytes(size_t size);
+  // For a bounded amount that an operator needs in order to spill.
+  void force_add_bytes(size_t size);
+  // These throw 53200 where try_add_bytes returns false.
+  void add_bytes(size_t size);
+  void add_row(std::span<const types::Value> row);
+  // Throws 53200 if force_add_bytes has taken the statement past its limit.
+  void check_limit() const;
+
+  void release_all() { total_.release_bytes(std::exchange(size_, 0)); }
+
+ private:
+  [[noreturn]] void throw_out_of_memory(size_t size) const;
+
+  MemoryReservation& total_;
+  const char* purpose_;
+  size_t size_ = 0;
+};
+
+// Owns copies of byte strings, which keep their addresses when the arena is moved.
+class ByteArena {
+ public:
+  std::string_view copy_bytes(std::string_view bytes);
+
+ private:
+  std::vector<std::vector<char>> blocks_;
+};
+
+// Rows of one width in memory.
+class RowBuffer {
+ public:
+  RowBuffer(Execution& execution, const char* purpose) : memory_(execution, purpose) {}
+
+  void add_row(std::span<const types::Value> row);
+  size_t size() const { return row_count_; }
+  size_t get_memory_size() const { return memory_.get_size(); }
+
+  // The result is valid until the next add_row.
+  std::span<const types::Value> operator[](size_t index) const {
+    return {blocks_[index / kBlockRowCount].data() + index % kBlockRowCount * width_, width_};
+  }
+
+ private:
+  // Blocks, because one growing vector would need up to three times the memory of its rows.
+  static constexpr size_t kBlockRowCount = 256;
+
+  OperatorMemory memory_;
+  std::vector<std::vector<types::Value>> blocks_;
+  size_t width_ = 0;
+  size_t row_count_ = 0;
+};
+
+// A hash table from encoded keys (types/key_codec.h) to `T`.
+template <typename T>
+class KeyMap {
+ public:
+  explicit KeyMap(Execution& execution) : memory_(execution, "a hash table") {}
+
+  // Returns the entry for `key`, valid until the next insertion, and whether it is new.
+  std::pair<T&, bool> insert_key(std::string_view key) {
+    const HashedKey hashed_key{compute_checksum(key), key};
+    if (const auto entry = entries_.find(hashed_key); entry != entries_.end()) {
+      return {entry->second, false};
+    }
+    // A growing table has its old and its new slots at once.
+    memory_.add_bytes(3 * sizeof(std::pair<HashedKey, T>) + key.size());
+    return {entries_[{hashed_key.hash, keys_.copy_bytes(key)}], true};
+  }
+  T* find_key(std::string_view key) {
+    const auto entry = entries_.find({compute_checksum(key), key});
+    return entry == entries_.end() ? nullptr : &entry->second;
+  }
+  bool empty() const { return entries_.empty(); }
+  size_t get_memory_size() const { return memory_.get_size(); }
+
+ private:
+  // With the hash in the slot, growing the table does not read the keys.
+  struct HashedKey {
+    uint64_t hash;
+    std::string_view bytes;
+
+    bool operator==(const HashedKey&) const = default;
+  };
+  struct KeyHash {
+    size_t operator()(const HashedKey& key) const { return key.hash; }
+  };
+
+  OperatorMemory memory_;
+  ByteArena keys_;
+  absl::flat_hash_map<HashedKey, T, KeyHash> entries_;
+};
+
+using KeySet = KeyMap<std::monostate>;
+
+}  // namespace walshift::sql
