@@ -201,3 +201,7 @@ def test_haproxy_follows_failover_and_switchover(cluster, base_port, tmp_path):
         first_primary.start()
         cluster.switch_primary(first_primary)
         check_routing(first_primary, 3)
+    logs = "".join(node.read_log() for node in cluster.nodes)
+    assert set(re.findall(r"elected primary in term \d+: (.*)", logs)) == {
+        "no primary was found after startup", "no heartbeat from the previous primary",
+        "the previous primary transferred leadership"}
