@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
-#include <deque>
 #include <thread>
 
 #include "protocol/backend_messages.h"
@@ -71,20 +70,18 @@ void serve_client(runtime::Socket socket) {
 }
 
 // Prints the port, which the kernel selects.
-void accept_clients(runtime::EventLoop& accept_loop, std::deque<runtime::EventLoop>& worker_loops) {
-  runtime::Listener listener(accept_loop, {"127.0.0.1", 0});
+void accept_clients(runtime::EventLoop& loop) {
+  runtime::Listener listener(loop, {"127.0.0.1", 0});
   fmt::print("{}\n", listener.get_port());
   std::fflush(stdout);
   while (true) {
-    for (runtime::EventLoop& loop : worker_loops) {
-      loop.spawn([socket = std::make_shared<runtime::Socket>(listener.accept(loop))] {
-        try {
-          serve_client(std::move(*socket));
-        } catch (Error& error) {
-          throw std::move(error).mark_fatal();  // Ends only this coroutine.
-        }
-      });
-    }
+    loop.spawn([socket = std::make_shared<runtime::Socket>(listener.accept(loop))] {
+      try {
+        serve_client(std::move(*socket));
+      } catch (Error& error) {
+        throw std::move(error).mark_fatal();  // Ends only this coroutine.
+      }
+    });
   }
 }
 
@@ -97,12 +94,9 @@ int main() {
   sigaddset(&stop_signals, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
 
-  std::deque<walshift::runtime::EventLoop> worker_loops;
-  while (worker_loops.size() < std::max(1U, std::thread::hardware_concurrency())) {
-    worker_loops.emplace_back("worker");
-  }
-  walshift::runtime::EventLoop accept_loop("accept");
-  accept_loop.spawn([&] { walshift::accept_clients(accept_loop, worker_loops); });
+  walshift::runtime::EventLoop loop("session");
+  loop.set_max_thread_count(std::max(1U, std::thread::hardware_concurrency()));
+  loop.spawn([&] { walshift::accept_clients(loop); });
   int signal_number = 0;
   return sigwait(&stop_signals, &signal_number);
 }

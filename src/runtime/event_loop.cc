@@ -1,47 +1,26 @@
 #include "runtime/event_loop.h"
 
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <future>
-#include <thread>
-#include <unordered_set>
 
 #include "runtime/fiber.h"
+#include "runtime/scheduler.h"
 #include "runtime/worker.h"
 
 namespace walshift::runtime {
 
-namespace asio = boost::asio;
-
-struct EventLoop::State {
-  void stop_if_drained() {
-    if (is_stopping && coroutine_count == 0) {
-      io_context.stop();
-    }
-  }
-
-  asio::io_context io_context{1};
-  asio::executor_work_guard<asio::io_context::executor_type> work{io_context.get_executor()};
-  std::atomic<size_t> coroutine_count = 0;  // Includes those that have not started.
-  std::thread thread;
-
-  // Only for the loop's thread.
-  std::unordered_set<std::shared_ptr<Task>> coroutines;
-  bool is_stopping = false;
-};
-
 class EventLoop::Coroutine final : public Task {
  public:
-  Coroutine(State& loop, std::function<void()> function)
+  Coroutine(EventLoop& loop, std::function<void()> function)
       : loop_(loop),
+        scheduler_(loop.scheduler_),
         fiber_(kStackSize, [function = std::move(function)] { run_to_completion(function); }) {}
 
   void park(TimePoint deadline) override {
-    Status expected = Status::kRunning;
-    if (status_.compare_exchange_strong(expected, Status::kParked)) {
-      arm_timer(deadline);
+    if (status_ == Status::kRunning) {
+      // An earlier timer stays armed: a spurious wakeup is cheaper than moving it for every wait.
+      if (deadline < timer_.deadline.load()) {
+        scheduler_->set_timer(timer_, deadline);
+      }
       fiber_.suspend();
     }
     status_.exchange(Status::kRunning);
@@ -49,99 +28,94 @@ class EventLoop::Coroutine final : public Task {
 
   void unpark() override {
     if (status_.exchange(Status::kNotified) == Status::kParked) {
-      schedule();
+      schedule(is_urgent());
     }
   }
 
   void yield() override {
-    schedule();
+    is_yielding_ = true;
     fiber_.suspend();
   }
 
   bool is_coroutine() const override { return true; }
 
-  void resume() {
-    set_current(this);
-    const bool is_suspended = fiber_.resume();
-    set_current(nullptr);
-    if (!is_suspended) {
-      timer_.reset();
-      --loop_.coroutine_count;
-      loop_.stop_if_drained();
-      loop_.coroutines.erase(shared_from_this());
-    }
+  void schedule(bool is_urgent) {
+    scheduler_->submit([this] { resume(); }, is_urgent);
   }
 
  private:
   enum class Status { kRunning, kNotified, kParked };
 
-  void schedule() {
-    asio::post(loop_.io_context, [this] { resume(); });
-  }
-
-  // An earlier timer stays armed: a spurious wakeup is cheaper than a system call for every wait.
-  void arm_timer(TimePoint deadline) {
-    if (deadline >= timer_deadline_) {
-      return;
+  // The coroutine becomes ready or parked only here, when it has left its stack, because another
+  // thread can then resume it at once.
+  void resume() {
+    set_current(this);
+    const bool is_suspended = fiber_.resume();
+    set_current(nullptr);
+    Status expected = Status::kRunning;
+    if (!is_suspended) {
+      scheduler_->set_timer(timer_, kNoDeadline);
+      loop_.remove_coroutine(*this);
+    } else if (std::exchange(is_yielding_, false)) {
+      schedule(/*is_urgent=*/false);
+    } else if (!status_.compare_exchange_strong(expected, Status::kParked)) {
+      schedule(is_urgent());
     }
-    timer_deadline_ = deadline;
-    timer_.emplace(loop_.io_context, deadline);
-    timer_->async_wait([this, self = shared_from_this()](boost::system::error_code error) {
-      if (!error) {
-        timer_deadline_ = kNoDeadline;
-        unpark();
-      }
-    });
   }
 
-  State& loop_;
+  EventLoop& loop_;
+  const std::shared_ptr<Scheduler> scheduler_;
   Fiber fiber_;
   std::atomic<Status> status_ = Status::kRunning;
-  std::optional<asio::steady_timer> timer_;
-  TimePoint timer_deadline_ = kNoDeadline;
+  bool is_yielding_ = false;
+  Scheduler::Timer timer_{*this};
 };
 
-EventLoop::EventLoop(std::string thread_name) : state_(std::make_unique<State>()) {
-  state_->thread = std::thread([this, thread_name = std::move(thread_name)] {
-    set_thread_name(thread_name);
-    state_->io_context.run();
-  });
-}
+EventLoop::EventLoop(std::string thread_name)
+    : scheduler_(std::make_shared<Scheduler>(std::move(thread_name))) {}
 
 EventLoop::~EventLoop() { stop(); }
 
+void EventLoop::set_max_thread_count(size_t count) { scheduler_->set_max_thread_count(count); }
+
 std::shared_ptr<Task> EventLoop::spawn(std::function<void()> function) {
-  auto coroutine = std::make_shared<Coroutine>(*state_, std::move(function));
-  ++state_->coroutine_count;
-  post([this, coroutine] {
-    state_->coroutines.insert(coroutine);
-    if (state_->is_stopping) {
+  auto coroutine = std::make_shared<Coroutine>(*this, std::move(function));
+  {
+    const std::lock_guard lock(mutex_);
+    coroutines_.insert(coroutine);
+    if (is_stopping_) {
       coroutine->interrupt(make_shutdown_error());
     }
-    coroutine->resume();
-  });
+  }
+  coroutine->schedule(/*is_urgent=*/false);
   return coroutine;
 }
 
+void EventLoop::remove_coroutine(Coroutine& coroutine) {
+  const std::shared_ptr<Task> owner = coroutine.shared_from_this();
+  const std::lock_guard lock(mutex_);
+  coroutines_.erase(owner);
+  coroutine_ended_.notify_one();
+}
+
 void EventLoop::post(std::function<void()> function) {
-  asio::post(state_->io_context, std::move(function));
+  scheduler_->submit(std::move(function), /*is_urgent=*/false);
 }
 
 void EventLoop::stop() {
-  if (!state_->thread.joinable()) {
-    return;
+  std::unique_lock lock(mutex_);
+  is_stopping_ = true;
+  for (const auto& coroutine : coroutines_) {
+    coroutine->interrupt(make_shutdown_error());
   }
-  post([this] {
-    state_->is_stopping = true;
-    for (const auto& coroutine : state_->coroutines) {
-      coroutine->interrupt(make_shutdown_error());
-    }
-    state_->stop_if_drained();
-  });
-  state_->thread.join();
+  coroutine_ended_.wait(lock, [&] { return coroutines_.empty(); });
+  lock.unlock();
+  scheduler_->stop();
 }
 
-asio::io_context& EventLoop::get_io_context() { return state_->io_context; }
+std::shared_ptr<Poller> EventLoop::get_poller() const {
+  return {scheduler_, &scheduler_->get_poller()};
+}
 
 void run_concurrently(size_t count, const std::function<void(EventLoop&, size_t)>& function) {
   std::vector<std::packaged_task<void(EventLoop&, size_t)>> calls(count);

@@ -1,18 +1,24 @@
 #pragma once
 
+#include <condition_variable>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <string>
+#include <unordered_set>
 
 #include "runtime/task.h"
 
-namespace boost::asio {
-class io_context;  // NOLINT(readability-identifier-naming)
-}
-
 namespace walshift::runtime {
 
-// A thread that runs stackful coroutines and waits for their sockets and timers. Thread-safe.
+class Poller;
+class Scheduler;
+
+// Runs stackful coroutines and waits for their sockets and timers. Thread-safe.
+//
+// By default a loop has one thread, so its coroutines and posted functions need no locks among
+// themselves. With more threads they run in parallel, and a coroutine can change threads whenever
+// it waits or yields: it must not keep a reference to a thread_local until then.
 class EventLoop {
  public:
   // Address space per coroutine. Only the pages that it touches use memory.
@@ -23,24 +29,34 @@ class EventLoop {
   // Calls stop.
   ~EventLoop();
 
+  // Threads start on demand. Those above a lowered limit stay idle.
+  void set_max_thread_count(size_t count);
+
   // Starts a coroutine. An exception that escapes `function` aborts the process, except a fatal
   // Error, which is how an interrupt ends a coroutine.
   std::shared_ptr<Task> spawn(std::function<void()> function);
 
-  // Runs `function` on the loop's thread, outside any coroutine. It must not wait or throw.
+  // Runs `function` on a thread of the loop, outside any coroutine. It must not wait or throw.
   void post(std::function<void()> function);
 
   // Interrupts every current and future coroutine with a fatal 57P01, waits for them to end and
-  // joins the thread. Work that arrives later is never run. Idempotent; call it from the owner.
+  // joins the threads. Work that arrives later is never run. Idempotent; call it from the owner.
   void stop();
 
-  boost::asio::io_context& get_io_context();
+  std::shared_ptr<Poller> get_poller() const;
 
  private:
   class Coroutine;
-  struct State;
 
-  std::unique_ptr<State> state_;
+  void remove_coroutine(Coroutine& coroutine);
+
+  // Shared, because a thread can still be in Task::unpark when its coroutine and this loop have
+  // ended.
+  const std::shared_ptr<Scheduler> scheduler_;
+  std::mutex mutex_;
+  std::condition_variable coroutine_ended_;
+  std::unordered_set<std::shared_ptr<Task>> coroutines_;
+  bool is_stopping_ = false;
 };
 
 // Runs `function` for each index below `count`, as coroutines of a temporary loop. Waits for all of

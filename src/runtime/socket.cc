@@ -1,205 +1,153 @@
 #include "runtime/socket.h"
 
+#include <netdb.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 
-#include <boost/asio/bind_cancellation_slot.hpp>
-#include <boost/asio/cancellation_signal.hpp>
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <charconv>
 
 #include "common/log.h"
+#include "runtime/poller.h"
 
 namespace walshift::runtime {
 namespace {
 
-namespace asio = boost::asio;
-using asio::ip::tcp;
-using boost::system::error_code;
-using TcpSocket = asio::basic_stream_socket<tcp, asio::io_context::executor_type>;
+using Endpoint = boost::asio::ip::tcp::endpoint;
+using enum PolledDescriptor::Direction;
 
-struct Completion {
-  error_code error;
-  size_t byte_count = 0;
-};
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 
-// Starts an Asio operation by calling `initiate(handler)` and waits for it. The handler refers to
-// this frame, so a timeout or an interrupt cancels the operation and still waits for the handler.
-template <typename Initiate>
-Completion await_operation(TimePoint deadline, Interrupts interrupts, Initiate&& initiate) {
-  Task& task = Task::get_current();
-  task.check_interrupts(interrupts);
-  std::optional<Completion> completion;
-  asio::cancellation_signal cancellation;
-  initiate(
-      asio::bind_cancellation_slot(cancellation.slot(), [&](error_code error, size_t count = 0) {
-        completion = {error, count};
-        task.unpark();
-      }));
-  const auto is_complete = [&] { return completion.has_value(); };
-  const auto try_cancel = [&] {
-    cancellation.emit(asio::cancellation_type::terminal);
-    task.wait_until(is_complete, kNoDeadline, Interrupts::kNone);
-    return completion->error == asio::error::operation_aborted;
-  };
-  try {
-    if (!task.wait_until(is_complete, deadline, interrupts) && try_cancel()) {
-      completion->error = asio::error::timed_out;
-    }
-  } catch (const Error& interrupt) {
-    if (try_cancel()) {
-      throw;
-    }
-    // The operation has transferred bytes, which the caller must see first.
-    task.interrupt(interrupt);
-  }
-  return *completion;
+// Not inlined: a compiler may keep the address of errno across a wait, which can change threads.
+[[gnu::noinline]] int get_errno() { return errno; }
+
+[[noreturn]] void throw_socket_error(int code, std::string_view operation, const Address& address) {
+  throw Error(code == EADDRINUSE ? sql_state::kObjectInUse : sql_state::kConnectionFailure,
+              "cannot {} {}: {}", operation, format_address(address),
+              std::generic_category().message(code))
+      .mark_fatal();
 }
 
-void check_success(error_code error, std::string_view operation, const Address& address) {
-  if (error) [[unlikely]] {
-    throw Error(error == asio::error::address_in_use ? sql_state::kObjectInUse
-                                                     : sql_state::kConnectionFailure,
-                "cannot {} {}: {}", operation, format_address(address), error.message())
+int check_result(int result, std::string_view operation, const Address& address) {
+  if (result < 0) {
+    throw_socket_error(get_errno(), operation, address);
+  }
+  return result;
+}
+
+// Fails only on a connection that is already reset, which the first read then reports.
+void enable_option(int descriptor, int level, int option) {
+  const int is_enabled = 1;
+  ::setsockopt(descriptor, level, option, &is_enabled, sizeof(is_enabled));
+}
+
+Endpoint resolve_address(const Address& address) {
+  addrinfo* results = nullptr;
+  int code = 0;
+  const auto resolve_host = [&] {
+    const addrinfo hints{.ai_socktype = SOCK_STREAM};
+    code = ::getaddrinfo(address.host.c_str(), nullptr, &hints, &results);
+  };
+  is_ip_address(address.host) ? resolve_host() : run_blocking(resolve_host);
+  if (code != 0) {
+    throw Error(sql_state::kConnectionFailure, "cannot resolve {}: {}", format_address(address),
+                ::gai_strerror(code))
         .mark_fatal();
   }
+  Endpoint endpoint;
+  std::memcpy(endpoint.data(), results->ai_addr, results->ai_addrlen);
+  ::freeaddrinfo(results);
+  endpoint.port(address.port);
+  return endpoint;
 }
 
-tcp::endpoint resolve_address(EventLoop& loop, const Address& address) {
-  error_code error;
-  tcp::endpoint endpoint(asio::ip::make_address(address.host, error), address.port);
-  if (error) {
-    tcp::resolver::results_type results;
-    run_blocking(
-        [&] { results = tcp::resolver(loop.get_io_context()).resolve(address.host, "", error); });
-    check_success(error, "resolve", address);
-    endpoint.address(results.begin()->endpoint().address());
-  }
-  return endpoint;
+int create_socket(const Endpoint& endpoint, const Address& address) {
+  return check_result(::socket(endpoint.protocol().family(), SOCK_STREAM | kSocketFlags, 0),
+                      "create a socket for", address);
 }
 
 }  // namespace
 
-Address parse_address(std::string_view text) {
-  const size_t colon_index = text.rfind(':');
-  if (colon_index != std::string_view::npos && colon_index > 0) {
-    std::string_view host = text.substr(0, colon_index);
-    if (host.starts_with('[') && host.ends_with(']')) {
-      host = host.substr(1, host.size() - 2);
-    }
-    uint16_t port = 0;
-    const auto [end, error] = std::from_chars(text.begin() + colon_index + 1, text.end(), port);
-    if (error == std::errc() && end == text.end()) {
-      return {std::string(host), port};
-    }
-  }
-  throw Error(sql_state::kInvalidParameterValue, "invalid address \"{}\": expected host:port",
-              text);
-}
-
-std::string format_address(const Address& address) {
-  return address.host.find(':') == std::string::npos
-             ? fmt::format("{}:{}", address.host, address.port)
-             : fmt::format("[{}]:{}", address.host, address.port);
-}
-
-bool is_ip_address(const std::string& host) {
-  error_code error;
-  asio::ip::make_address(host, error);
-  return !error && host.find('%') == std::string::npos;
-}
-
-bool is_loopback_host(const std::string& host) {
-  error_code ignored;
-  return host == "localhost" || asio::ip::make_address(host, ignored).is_loopback();
-}
-
-struct Socket::State {
-  explicit State(EventLoop& loop) : socket(loop.get_io_context()) {}
-
-  size_t finish_read(Completion completion) const {
-    if (completion.error != asio::error::eof) {
-      check_success(completion.error, "receive from", peer_address);
-    }
-    return completion.byte_count;
-  }
-
-  TcpSocket socket;
-  Address peer_address;
-
-  // A readiness wait costs a system call to start, so it stays pending between calls.
-  bool is_readiness_wait_pending = false;
-  Task* readiness_waiter = nullptr;
-};
-
-Socket::Socket(std::shared_ptr<State> state) : state_(std::move(state)) {
-  // These fail only on a connection that is already reset, which the first read then reports.
-  error_code ignored;
-  state_->socket.set_option(tcp::no_delay(true), ignored);
-  state_->socket.set_option(asio::socket_base::keep_alive(true), ignored);
-  state_->socket.non_blocking(true, ignored);
+Socket::Socket(EventLoop& loop, int descriptor, Address peer_address)
+    : descriptor_(std::make_unique<PolledDescriptor>(loop.get_poller(), descriptor)),
+      peer_address_(std::move(peer_address)) {
+  enable_option(descriptor, IPPROTO_TCP, TCP_NODELAY);
+  enable_option(descriptor, SOL_SOCKET, SO_KEEPALIVE);
 }
 
 Socket::Socket(Socket&&) noexcept = default;
-
-Socket& Socket::operator=(Socket&& other) noexcept {
-  std::swap(state_, other.state_);
-  return *this;
-}
-
-Socket::~Socket() {
-  if (state_) {
-    error_code ignored;
-    state_->socket.close(ignored);
-  }
-}
+Socket& Socket::operator=(Socket&&) noexcept = default;
+Socket::~Socket() = default;
 
 Socket Socket::connect(EventLoop& loop, const Address& address, TimePoint deadline) {
-  const tcp::endpoint endpoint = resolve_address(loop, address);
-  auto state = std::make_shared<State>(loop);
-  state->peer_address = address;
-  const Completion completion =
-      await_operation(deadline, Interrupts::kFatalOnly,
-                      [&](auto handler) { state->socket.async_connect(endpoint, handler); });
-  check_success(completion.error, "connect to", address);
-  return Socket(std::move(state));
+  Task::get_current().check_interrupts(Interrupts::kFatalOnly);
+  const Endpoint endpoint = resolve_address(address);
+  const int descriptor = create_socket(endpoint, address);
+  // Before the registration, because epoll reports an unconnected socket as hung up.
+  int code = ::connect(descriptor, endpoint.data(), endpoint.size()) == 0 ? 0 : get_errno();
+  Socket socket(loop, descriptor, address);
+  if (code == EINPROGRESS) {
+    code = ETIMEDOUT;
+    if (socket.descriptor_->wait_until_ready(kWrite, deadline, Interrupts::kFatalOnly)) {
+      socklen_t size = sizeof(code);
+      ::getsockopt(descriptor, SOL_SOCKET, SO_ERROR, &code, &size);
+    }
+  }
+  if (code != 0) {
+    throw_socket_error(code, "connect to", address);
+  }
+  return socket;
 }
 
 size_t Socket::read_some(std::span<char> buffer, TimePoint deadline, Interrupts interrupts) {
-  return state_->finish_read(await_operation(deadline, interrupts, [&](auto handler) {
-    state_->socket.async_read_some(asio::buffer(buffer.data(), buffer.size()), handler);
-  }));
+  Task& task = Task::get_current();
+  if (descriptor_->is_ready(kRead)) {
+    task.yield();  // A peer that never stops sending must not monopolize the thread.
+  }
+  task.check_interrupts(interrupts);
+  while (true) {
+    const bool is_ready = descriptor_->wait_until_ready(kRead, deadline, interrupts);
+    if (const std::optional<size_t> size = try_read(buffer)) {
+      return *size;
+    }
+    if (!is_ready) {
+      throw_socket_error(ETIMEDOUT, "receive from", peer_address_);
+    }
+  }
 }
 
 std::optional<size_t> Socket::try_read(std::span<char> buffer) {
-  error_code error;
-  const size_t count = state_->socket.read_some(asio::buffer(buffer.data(), buffer.size()), error);
-  if (error == asio::error::would_block) {
+  descriptor_->set_ready(kRead, false);
+  const ssize_t size = ::recv(descriptor_->get_number(), buffer.data(), buffer.size(), 0);
+  if (size < 0) {
+    if (const int code = get_errno(); code != EAGAIN) {
+      throw_socket_error(code, "receive from", peer_address_);
+    }
     return std::nullopt;
   }
-  return state_->finish_read({error, count});
+  // A short read has exhausted a stream (see epoll(7)), which saves the call that returns EAGAIN.
+  if (static_cast<size_t>(size) == buffer.size()) {
+    descriptor_->set_ready(kRead, true);
+  }
+  return size;
 }
 
-bool Socket::wait_readable(TimePoint deadline) {
-  if (!std::exchange(state_->is_readiness_wait_pending, true)) {
-    state_->socket.async_wait(TcpSocket::wait_read, [state = state_](error_code) {
-      state->is_readiness_wait_pending = false;
-      if (state->readiness_waiter != nullptr) {
-        state->readiness_waiter->unpark();
-      }
-    });
+bool Socket::wait_ready(bool is_write_pending, TimePoint deadline) {
+  const PolledDescriptor::Alarm read_alarm(*descriptor_, kRead);
+  std::optional<PolledDescriptor::Alarm> write_alarm;
+  if (is_write_pending) {
+    write_alarm.emplace(*descriptor_, kWrite);
   }
-  state_->readiness_waiter = &Task::get_current();
-  state_->readiness_waiter->park(deadline);
-  state_->readiness_waiter = nullptr;
-  return !state_->is_readiness_wait_pending;
+  if (!descriptor_->is_ready(kRead) && !(is_write_pending && descriptor_->is_ready(kWrite))) {
+    Task::get_current().park(deadline);
+  }
+  return descriptor_->is_ready(kRead);
 }
 
 void Socket::wait_writable(TimePoint deadline, Interrupts interrupts) {
-  const Completion completion = await_operation(deadline, interrupts, [&](auto handler) {
-    state_->socket.async_wait(TcpSocket::wait_write, handler);
-  });
-  check_success(completion.error, "send to", state_->peer_address);
+  Task::get_current().check_interrupts(interrupts);
+  if (!descriptor_->wait_until_ready(kWrite, deadline, interrupts)) {
+    throw_socket_error(ETIMEDOUT, "send to", peer_address_);
+  }
 }
 
 void Socket::write_all(std::string_view bytes, TimePoint deadline, Interrupts interrupts) {
@@ -210,56 +158,77 @@ void Socket::write_all(std::string_view bytes, TimePoint deadline, Interrupts in
 }
 
 size_t Socket::try_write(std::string_view bytes) {
-  error_code error;
-  const size_t count = state_->socket.write_some(asio::buffer(bytes), error);
-  if (error != asio::error::would_block) {
-    check_success(error, "send to", state_->peer_address);
+  if (bytes.empty()) {
+    return 0;
   }
-  return count;
+  descriptor_->set_ready(kWrite, false);
+  const ssize_t size = ::send(descriptor_->get_number(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (size < 0) {
+    if (const int code = get_errno(); code != EAGAIN) {
+      throw_socket_error(code, "send to", peer_address_);
+    }
+    return 0;
+  }
+  if (static_cast<size_t>(size) == bytes.size()) {
+    descriptor_->set_ready(kWrite, true);
+  }
+  return size;
 }
 
 bool Socket::is_closed_by_peer() const {
-  pollfd request{.fd = state_->socket.native_handle(), .events = POLLRDHUP};
+  pollfd request{.fd = descriptor_->get_number(), .events = POLLRDHUP};
   return ::poll(&request, 1, 0) > 0;
 }
 
-void Socket::shut_down() { ::shutdown(state_->socket.native_handle(), SHUT_RDWR); }
-
-const Address& Socket::get_peer_address() const { return state_->peer_address; }
-
-struct Listener::State {
-  tcp::acceptor acceptor;
-};
+void Socket::shut_down() { ::shutdown(descriptor_->get_number(), SHUT_RDWR); }
 
 Listener::Listener(EventLoop& loop, const Address& address) {
-  try {
-    state_ = std::make_shared<State>(
-        tcp::acceptor(loop.get_io_context(), resolve_address(loop, address)));
-  } catch (const boost::system::system_error& error) {
-    check_success(error.code(), "listen on", address);
+  const Endpoint endpoint = resolve_address(address);
+  const int descriptor = create_socket(endpoint, address);
+  enable_option(descriptor, SOL_SOCKET, SO_REUSEADDR);
+  if (::bind(descriptor, endpoint.data(), endpoint.size()) < 0 ||
+      ::listen(descriptor, SOMAXCONN) < 0) {
+    const int code = get_errno();
+    ::close(descriptor);
+    throw_socket_error(code, "listen on", address);
   }
+  descriptor_ = std::make_unique<PolledDescriptor>(loop.get_poller(), descriptor);
 }
 
 Listener::~Listener() = default;
 
 Socket Listener::accept(EventLoop& target_loop) {
   while (true) {
-    auto state = std::make_shared<Socket::State>(target_loop);
-    tcp::endpoint peer;
-    const Completion completion = await_operation(
-        kNoDeadline, Interrupts::kFatalOnly,
-        [&](auto handler) { state_->acceptor.async_accept(state->socket, peer, handler); });
-    if (!completion.error) {
-      state->peer_address = {peer.address().to_string(), peer.port()};
-      return Socket(std::move(state));
+    Task::get_current().yield();
+    Task::get_current().check_interrupts(Interrupts::kFatalOnly);
+    descriptor_->wait_until_ready(kRead, kNoDeadline, Interrupts::kFatalOnly);
+    descriptor_->set_ready(kRead, false);
+    Endpoint peer;
+    auto size = static_cast<socklen_t>(peer.capacity());
+    const int descriptor = ::accept4(descriptor_->get_number(), peer.data(), &size, kSocketFlags);
+    const int code = descriptor < 0 ? get_errno() : 0;
+    if (code == EAGAIN) {
+      continue;
+    }
+    descriptor_->set_ready(kRead, true);
+    try {
+      if (code != 0) {
+        throw std::system_error(code, std::generic_category());
+      }
+      return {target_loop, descriptor, {peer.address().to_string(), peer.port()}};
+    } catch (const std::exception& error) {
+      log_warning("cannot accept a connection on port {}: {}", get_port(), error.what());
     }
     // Typically EMFILE. The connection stays queued, so an immediate retry would spin.
-    log_warning("cannot accept a connection on port {}: {}", get_port(),
-                completion.error.message());
     sleep_for(100ms, Interrupts::kFatalOnly);
   }
 }
 
-uint16_t Listener::get_port() const { return state_->acceptor.local_endpoint().port(); }
+uint16_t Listener::get_port() const {
+  Endpoint endpoint;
+  auto size = static_cast<socklen_t>(endpoint.capacity());
+  ::getsockname(descriptor_->get_number(), endpoint.data(), &size);
+  return endpoint.port();
+}
 
 }  // namespace walshift::runtime

@@ -4,30 +4,17 @@
 #include <memory>
 #include <optional>
 #include <span>
-#include <string>
 #include <string_view>
 
+#include "runtime/address.h"
 #include "runtime/event_loop.h"
 
 namespace walshift::runtime {
 
-struct Address {
-  std::string host;
-  uint16_t port = 0;
-};
-
-// Parses "host:port" or "[IPv6]:port". Throws 22023.
-Address parse_address(std::string_view text);
-std::string format_address(const Address& address);
-
-bool is_ip_address(const std::string& host);
-
-// Returns whether `host` is "localhost" or a loopback IP address. Resolves no names.
-bool is_loopback_host(const std::string& host);
+class PolledDescriptor;
 
 // A TCP connection with TCP_NODELAY and keepalives, for the coroutines of one EventLoop: at most
-// one reader and one writer at a time. Destroy it before the loop. A failure or a missed deadline
-// throws a fatal 08006.
+// one reader and one writer at a time. A failure or a missed deadline throws a fatal 08006.
 class Socket {
  public:
   // Call it from a coroutine of `loop`.
@@ -46,7 +33,10 @@ class Socket {
 
   // Parks once: until input may be available, the task is unparked, or `deadline` passes. Returns
   // true in the first case. Does not check interrupts.
-  bool wait_readable(TimePoint deadline);
+  bool wait_readable(TimePoint deadline) { return wait_ready(false, deadline); }
+
+  // Like wait_readable. If `is_write_pending`, it also returns when try_write can make progress.
+  bool wait_ready(bool is_write_pending, TimePoint deadline);
 
   // Waits until try_write can make progress.
   void wait_writable(TimePoint deadline, Interrupts interrupts);
@@ -64,15 +54,15 @@ class Socket {
   // Ends both directions, which wakes the reader and the writer. Any thread may call it.
   void shut_down();
 
-  const Address& get_peer_address() const;
+  const Address& get_peer_address() const { return peer_address_; }
 
  private:
   friend class Listener;
-  struct State;
 
-  explicit Socket(std::shared_ptr<State> state);
+  Socket(EventLoop& loop, int descriptor, Address peer_address);
 
-  std::shared_ptr<State> state_;
+  std::unique_ptr<PolledDescriptor> descriptor_;
+  Address peer_address_;
 };
 
 // A listening TCP socket. Any thread may construct it; a coroutine of `loop` accepts.
@@ -88,9 +78,7 @@ class Listener {
   uint16_t get_port() const;
 
  private:
-  struct State;
-
-  std::shared_ptr<State> state_;
+  std::unique_ptr<PolledDescriptor> descriptor_;
 };
 
 }  // namespace walshift::runtime

@@ -47,7 +47,9 @@ thread_local TimePoint slice_deadline;
 
 }  // namespace
 
-Task& Task::get_current() {
+// Not inlined: a compiler may keep the address of a thread_local across a call that changes
+// threads.
+[[gnu::noinline]] Task& Task::get_current() {
   if (current_coroutine != nullptr) {
     return *current_coroutine;
   }
@@ -100,7 +102,7 @@ void Task::check_interrupts(Interrupts interrupts) {
   }
 }
 
-void yield_if_due(Interrupts interrupts) {
+[[gnu::noinline]] void yield_if_due(Interrupts interrupts) {
   if (++slice_call_count % kCallsPerClockRead != 0) {
     return;
   }

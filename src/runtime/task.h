@@ -17,11 +17,11 @@ namespace walshift::runtime {
 enum class Interrupts { kAll, kFatalOnly, kNone };
 
 // A flow of control that can wait: a coroutine on an EventLoop, or a plain thread. Every wait
-// primitive is built on park and unpark, so it works for both. A coroutine never changes threads,
-// and may wait inside a catch block or a destructor.
+// primitive is built on park and unpark, so it works for both. A coroutine may wait inside a catch
+// block or a destructor.
 //
-// unpark and interrupt are thread-safe; keep the task alive with shared_from_this. The other
-// methods are for the task itself.
+// unpark, interrupt and is_urgent are thread-safe; keep the task alive with shared_from_this. The
+// other methods are for the task itself.
 class Task : public std::enable_shared_from_this<Task> {
  public:
   virtual ~Task() = default;
@@ -36,6 +36,11 @@ class Task : public std::enable_shared_from_this<Task> {
   // Lets the other coroutines of the event loop run.
   virtual void yield() = 0;
   virtual bool is_coroutine() const = 0;
+
+  // An urgent coroutine, when unparked, runs before the other ready ones of its loop. For a task
+  // that others are waiting for.
+  void set_urgent(bool is_urgent) { is_urgent_.store(is_urgent, std::memory_order_relaxed); }
+  bool is_urgent() const { return is_urgent_.load(std::memory_order_relaxed); }
 
   // Makes the current or next interruptible wait throw `error`. A fatal error stays pending
   // forever; any other is thrown once.
@@ -69,6 +74,7 @@ class Task : public std::enable_shared_from_this<Task> {
   static void set_current(Task* task);
 
  private:
+  std::atomic<bool> is_urgent_ = false;
   std::atomic<bool> has_interrupt_ = false;
   std::mutex interrupt_mutex_;
   std::optional<Error> interrupt_;

@@ -1,7 +1,6 @@
 #include "runtime/wait.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/inlined_vector.h>
 
 namespace walshift::runtime {
 
@@ -54,23 +53,21 @@ Watermark::Alarm::~Alarm() {
 }
 
 void Watermark::advance_to(Lsn lsn) {
-  // Unparking can be a system call, so it happens after the mutex is released.
-  absl::InlinedVector<std::shared_ptr<Task>, 16> tasks;
-  {
-    const std::lock_guard lock(mutex_);
-    if (lsn <= get_lsn()) {
-      return;
-    }
-    lsn_.store(lsn, std::memory_order_release);
-    while (!alarms_.empty() && alarms_.begin()->first <= lsn) {
-      Alarm& alarm = *alarms_.begin()->second;
-      alarms_.erase(alarms_.begin());
-      tasks.push_back(std::move(alarm.task_));
-      alarm.is_registered_.store(false, std::memory_order_release);
-    }
+  WakeupList wakeups;
+  advance_to(lsn, wakeups);
+}
+
+void Watermark::advance_to(Lsn lsn, WakeupList& wakeups) {
+  const std::lock_guard lock(mutex_);
+  if (lsn <= get_lsn()) {
+    return;
   }
-  for (const auto& task : tasks) {
-    task->unpark();
+  lsn_.store(lsn, std::memory_order_release);
+  while (!alarms_.empty() && alarms_.begin()->first <= lsn) {
+    Alarm& alarm = *alarms_.begin()->second;
+    alarms_.erase(alarms_.begin());
+    wakeups.add_task(std::move(alarm.task_));
+    alarm.is_registered_.store(false, std::memory_order_release);
   }
 }
 

@@ -1,15 +1,40 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
 
+#include "common/adaptive_mutex.h"
 #include "common/identifiers.h"
 #include "runtime/task.h"
 
 namespace walshift::runtime {
+
+// Unparks on destruction. Declared before a lock guard, it does so after the mutex is released:
+// unparking can be a system call, in which the woken thread preempts the caller.
+class WakeupList {
+ public:
+  WakeupList() = default;
+  WakeupList(const WakeupList&) = delete;
+  WakeupList& operator=(const WakeupList&) = delete;
+  ~WakeupList() { unpark_tasks(); }
+
+  void add_task(std::shared_ptr<Task> task) { tasks_.push_back(std::move(task)); }
+
+  void unpark_tasks() {
+    for (const auto& task : tasks_) {
+      task->unpark();
+    }
+    tasks_.clear();
+  }
+
+ private:
+  absl::InlinedVector<std::shared_ptr<Task>, 16> tasks_;
+};
 
 // A condition variable for tasks. The caller's mutex guards it: hold that for both methods.
 class WaitQueue {
@@ -66,6 +91,7 @@ class Watermark {
 
   // Has no effect unless `lsn` is higher than the current value.
   void advance_to(Lsn lsn);
+  void advance_to(Lsn lsn, WakeupList& wakeups);
 
   // Lowers the watermark to `lsn` if it is higher. Only for the truncation of an uncommitted tail.
   void rewind_to(Lsn lsn);
@@ -76,7 +102,7 @@ class Watermark {
 
  private:
   std::atomic<Lsn> lsn_;
-  mutable std::mutex mutex_;
+  mutable AdaptiveMutex mutex_;
   mutable std::multimap<Lsn, Alarm*> alarms_;
 };
 

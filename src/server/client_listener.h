@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <list>
 
 #include "runtime/socket.h"
 
@@ -9,7 +8,7 @@ namespace walshift::server {
 
 struct ServerContext;
 
-// Accepts client connections and spreads them over event loops. The destructor ends all sessions.
+// Accepts client connections and runs a coroutine for each. The destructor ends all sessions.
 class ClientListener {
  public:
   // Binds listen_address. `server` must outlive the listener.
@@ -17,17 +16,11 @@ class ClientListener {
   ~ClientListener();
 
  private:
-  struct Worker {
-    std::atomic<size_t> connection_count = 0;
-    runtime::EventLoop loop{"session"};
-  };
-
   void accept_clients();
-  Worker& select_worker();
 
   const ServerContext& server_;
   std::atomic<size_t> connection_count_ = 0;
-  std::list<Worker> workers_;  // Only the accepting coroutine changes it.
+  runtime::EventLoop session_loop_{"session"};
   runtime::EventLoop accept_loop_{"accept"};
   runtime::Listener listener_;
 };

@@ -125,7 +125,7 @@ constexpr SettingDefinition kDefinitions[] = {
     {"wal_sender_timeout", kUser, kDuration, "1min",
      "Time after which an unresponsive consumer is disconnected.", "ms"},
     {"worker_threads", kReloadable, kInteger, "0",
-     "Maximum event loops for sessions; 0 is one per core.", "", 0, 1024},
+     "Maximum threads for sessions; 0 is one per core.", "", 0, 1024},
 
     {"bytea_output", kUser, kEnum, "hex", "Output format of bytea.", "hex|escape"},
     {"client_encoding", kUser, kString, "UTF8", "Encoding of the client.", "", 0, 0,

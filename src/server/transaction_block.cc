@@ -122,6 +122,7 @@ void TransactionBlock::commit() {
   const absl::Cleanup cleanup = [&] { end_transaction(is_committed); };
   session_.get_statements().close_all_portals();
   session_.get_status().is_committing.store(true, std::memory_order_relaxed);
+  session_.get_status().task->set_urgent(false);
   const TimePoint start_time = get_monotonic_time();
   if (transaction_->commit() != kInvalidLsn) {
     session_.get_server().commit_durations.record_duration(get_monotonic_time() - start_time);
@@ -138,6 +139,7 @@ void TransactionBlock::rollback() {
 
 void TransactionBlock::end_transaction(bool is_committed) {
   transaction_.reset();
+  session_.get_status().task->set_urgent(false);
   savepoints_.clear();
   has_multiple_statements_ = false;
   is_serializable_ = false;

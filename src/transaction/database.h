@@ -92,7 +92,7 @@ class Database {
   std::atomic<Lsn> chunked_commit_lsn_ = kInvalidLsn;  // Of the latest overlay so far.
   std::atomic<bool> has_overlays_ = false;             // Of snapshot_.
 
-  mutable std::mutex mutex_;
+  mutable AdaptiveMutex mutex_;
   std::multiset<Lsn> snapshot_lsns_;  // Of the snapshots in use.
   SnapshotPtr snapshot_;
   std::shared_ptr<PrimaryState> primary_state_;

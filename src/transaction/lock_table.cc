@@ -9,9 +9,12 @@
 #include <mutex>
 
 #include "common/checksum.h"
+#include "runtime/wait.h"
 
 namespace walshift::transaction {
 namespace {
+
+using runtime::WakeupList;
 
 constexpr size_t kShardCount = 32;
 constexpr size_t kModeCount = 8;
@@ -40,20 +43,6 @@ std::shared_ptr<runtime::Task> end_wait(LockOwner& owner) {
 
 struct KeyHash {
   size_t operator()(std::string_view key) const { return compute_checksum(key); }
-};
-
-// Unparks on destruction. Declared before a lock guard, it does so after the mutex is released.
-class WakeupList {
- public:
-  ~WakeupList() {
-    for (const auto& task : tasks_) {
-      task->unpark();
-    }
-  }
-  void add_task(std::shared_ptr<runtime::Task> task) { tasks_.push_back(std::move(task)); }
-
- private:
-  absl::InlinedVector<std::shared_ptr<runtime::Task>, 2> tasks_;
 };
 
 }  // namespace
@@ -154,7 +143,7 @@ struct alignas(64) LockShard {
     }
   }
 
-  std::mutex mutex;
+  AdaptiveMutex mutex;
   absl::flat_hash_map<std::string_view, std::unique_ptr<LockEntry>, KeyHash> entries;
 };
 
@@ -236,6 +225,8 @@ LockTable::AcquireResult LockTable::acquire_lock(std::string_view key, LockReque
   }
   entry.add_waiter(request, is_upgrade);
   guard.unlock();
+  // The lock is contended, so others will queue behind this task until its transaction ends.
+  runtime::Task::get_current().set_urgent(true);
   try {
     wait_for_grant(request, options.deadline);
   } catch (...) {
@@ -258,7 +249,7 @@ void LockTable::wait_for_grant(LockRequest& request, TimePoint deadline) {
 }
 
 void LockTable::resolve_deadlock(LockRequest& request) {
-  std::vector<std::unique_lock<std::mutex>> guards;
+  std::vector<std::unique_lock<AdaptiveMutex>> guards;
   for (LockShard& shard : shards_) {
     guards.emplace_back(shard.mutex);
   }

@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "common/corruption.h"
+#include "runtime/worker.h"
 #include "wal/segment_store.h"
 #include "wal/tail_cache.h"
 
@@ -76,18 +77,21 @@ Wal::~Wal() {
   {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
+    if (idle_flusher_) {
+      idle_flusher_->unpark();
+    }
   }
-  flush_requested_.notify_one();
   flusher_.join();
 }
 
 AppendResult Wal::begin_term(Term term) {
   const std::string payload = encode_term_start(term);
+  runtime::WakeupList wakeups;
   const std::lock_guard lock(mutex_);
   history_.add_term(term, tail_->get_end_lsn());
   open_term_ = term;
   lean_begin_lsns_.clear();
-  return append_unlocked(RecordEncoder(RecordType::kTermStart, payload), nullptr);
+  return append_unlocked(RecordEncoder(RecordType::kTermStart, payload), nullptr, wakeups);
 }
 
 void Wal::end_term() {
@@ -99,6 +103,7 @@ AppendResult Wal::append(RecordType type, std::string_view payload, Term term) {
   const RecordEncoder encoder(type, payload);
   auto block =
       payload.size() > kMaxLockedCopySize ? copy_to_block(payload, kRecordHeaderSize) : nullptr;
+  runtime::WakeupList wakeups;
   const std::lock_guard lock(mutex_);
   if (open_term_ == 0 || term != open_term_) {
     return {AppendStatus::kWrongTerm};
@@ -122,7 +127,7 @@ AppendResult Wal::append(RecordType type, std::string_view payload, Term term) {
   if (type == RecordType::kMembership) [[unlikely]] {
     history_.add_membership(tail_->get_end_lsn(), payload);
   }
-  return append_unlocked(encoder, std::move(block));
+  return append_unlocked(encoder, std::move(block), wakeups);
 }
 
 bool Wal::is_barrier_complete() const {
@@ -135,7 +140,8 @@ void Wal::set_barrier(bool is_raised) {
   is_barrier_raised_ = is_raised;
 }
 
-AppendResult Wal::append_unlocked(const RecordEncoder& encoder, std::shared_ptr<char[]> block) {
+AppendResult Wal::append_unlocked(const RecordEncoder& encoder, std::shared_ptr<char[]> block,
+                                  runtime::WakeupList& wakeups) {
   const Lsn start_lsn = tail_->get_end_lsn();
   if (block) {
     encoder.write_header_to(block.get(), start_lsn);
@@ -143,13 +149,15 @@ AppendResult Wal::append_unlocked(const RecordEncoder& encoder, std::shared_ptr<
   } else {
     encoder.write_to(tail_->extend(encoder.get_size()), start_lsn);
   }
-  publish_insertion_unlocked();
+  publish_insertion_unlocked(wakeups);
   return {AppendStatus::kAppended, start_lsn, tail_->get_end_lsn()};
 }
 
-void Wal::publish_insertion_unlocked() {
-  insert_watermark_.advance_to(tail_->get_end_lsn());
-  flush_requested_.notify_one();
+void Wal::publish_insertion_unlocked(runtime::WakeupList& wakeups) {
+  insert_watermark_.advance_to(tail_->get_end_lsn(), wakeups);
+  if (idle_flusher_) {
+    wakeups.add_task(std::move(idle_flusher_));
+  }
 }
 
 bool Wal::append_replicated(LogPosition previous, std::string_view records,
@@ -172,6 +180,7 @@ bool Wal::append_replicated(LogPosition previous, std::string_view records,
   if (can_append && !can_append()) {
     return false;
   }
+  runtime::WakeupList wakeups;
   const std::lock_guard lock(mutex_);
   if (open_term_ != 0 || previous != get_position_unlocked(insert_watermark_)) {
     return false;
@@ -192,7 +201,7 @@ bool Wal::append_replicated(LogPosition previous, std::string_view records,
   } else {
     records.copy(tail_->extend(records.size()), records.size());
   }
-  publish_insertion_unlocked();
+  publish_insertion_unlocked(wakeups);
   return true;
 }
 
@@ -304,17 +313,20 @@ void Wal::remove_unretained_segments() { segments_->remove_unretained_segments(r
 
 void Wal::run_flusher() {
   runtime::set_thread_name("wal-flush");
+  runtime::request_short_time_slice();
   const auto has_pending_records = [&] {
     return tail_->get_end_lsn() > flush_watermark_.get_lsn();
   };
-  const auto has_work = [&] { return is_stopping_ || has_pending_records(); };
+  runtime::Task& task = runtime::Task::get_current();
   bool is_sealed = false;
   while (true) {
     std::unique_lock lock(mutex_);
-    if (is_sealed) {
-      flush_requested_.wait(lock, has_work);
-    } else {
-      flush_requested_.wait_for(lock, kSealDelay, has_work);
+    const TimePoint deadline = is_sealed ? kNoDeadline : make_deadline(kSealDelay);
+    while (!is_stopping_ && !has_pending_records() && get_monotonic_time() < deadline) {
+      idle_flusher_ = task.shared_from_this();
+      lock.unlock();
+      task.park(deadline);
+      lock.lock();
     }
     const bool is_idle = !has_pending_records();
     if (is_stopping_ && ((is_idle && is_sealed) || is_disk_full_)) {

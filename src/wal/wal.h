@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -115,8 +114,9 @@ class Wal {
  private:
   LogPosition get_position_unlocked(const runtime::Watermark& watermark) const;
   // `block`, unless null, already has the payload at its offset in the record.
-  AppendResult append_unlocked(const RecordEncoder& encoder, std::shared_ptr<char[]> block);
-  void publish_insertion_unlocked();
+  AppendResult append_unlocked(const RecordEncoder& encoder, std::shared_ptr<char[]> block,
+                               runtime::WakeupList& wakeups);
+  void publish_insertion_unlocked(runtime::WakeupList& wakeups);
   Batch fetch_batch(Lsn start_lsn, Lsn limit_lsn, size_t disk_read_size) const;
   void run_flusher();
   void flush_pending_records();
@@ -128,8 +128,8 @@ class Wal {
   const std::unique_ptr<SegmentStore> segments_;
   TermHistory saved_history_;
 
-  mutable std::mutex mutex_;
-  std::condition_variable flush_requested_;
+  mutable AdaptiveMutex mutex_;
+  std::shared_ptr<runtime::Task> idle_flusher_;  // Set while the flusher waits for work.
   const std::unique_ptr<TailCache> tail_;
   TermHistory history_;
   Term open_term_ = 0;

@@ -1,0 +1,122 @@
+#include "runtime/poller.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <span>
+#include <system_error>
+
+#include "common/check.h"
+
+namespace walshift::runtime {
+namespace {
+
+constexpr size_t kMaxEventCount = 256;
+
+int check_result(int result, std::string_view function_name) {
+  if (result < 0) {
+    throw Error(sql_state::kConnectionFailure, "{} failed: {}", function_name,
+                std::generic_category().message(errno))
+        .mark_fatal();
+  }
+  return result;
+}
+
+void add_to_epoll(int epoll_descriptor, int descriptor, uint32_t events) {
+  epoll_event event{.events = events | EPOLLET, .data = {.fd = descriptor}};
+  check_result(::epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
+}
+
+}  // namespace
+
+Poller::Poller()
+    : epoll_descriptor_(check_result(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
+      interrupt_descriptor_(check_result(::eventfd(0, EFD_CLOEXEC), "eventfd")) {
+  add_to_epoll(epoll_descriptor_, interrupt_descriptor_, EPOLLIN);
+}
+
+Poller::~Poller() {
+  ::close(interrupt_descriptor_);
+  ::close(epoll_descriptor_);
+}
+
+void Poller::collect_events(TimePoint deadline, WakeupList& wakeups) {
+  timespec timeout{};
+  if (deadline != kNoDeadline) {
+    const Duration remaining = std::max(deadline - get_monotonic_time(), Duration::zero());
+    timeout = {remaining / 1s, remaining % 1s / 1ns};
+  }
+  std::array<epoll_event, kMaxEventCount> events;
+  const int event_count = ::epoll_pwait2(epoll_descriptor_, events.data(), events.size(),
+                                         deadline == kNoDeadline ? nullptr : &timeout, nullptr);
+  if (event_count <= 0) {
+    WALSHIFT_CHECK(event_count == 0 || errno == EINTR);
+    return;
+  }
+  const std::lock_guard lock(mutex_);
+  for (const epoll_event& event : std::span(events).first(event_count)) {
+    if (const auto found = descriptors_.find(int{event.data.fd}); found != descriptors_.end()) {
+      found->second->handle_events(event.events, wakeups);
+    }
+  }
+}
+
+// Each write is a new edge, so the counter is never read. It has 64 bits.
+void Poller::interrupt() { ::eventfd_write(interrupt_descriptor_, 1); }
+
+PolledDescriptor::PolledDescriptor(std::shared_ptr<Poller> poller, int number)
+    : poller_(std::move(poller)), number_(number) {
+  // Under the mutex, so that the first event finds the entry.
+  const std::lock_guard lock(poller_->mutex_);
+  try {
+    add_to_epoll(poller_->epoll_descriptor_, number_, EPOLLIN | EPOLLOUT | EPOLLRDHUP);
+  } catch (const Error&) {
+    ::close(number_);
+    throw;
+  }
+  poller_->descriptors_[number_] = this;
+}
+
+PolledDescriptor::~PolledDescriptor() {
+  {
+    const std::lock_guard lock(poller_->mutex_);
+    poller_->descriptors_.erase(number_);
+  }
+  ::close(number_);
+}
+
+void PolledDescriptor::handle_events(uint32_t events, WakeupList& wakeups) {
+  constexpr uint32_t kFailureEvents = EPOLLERR | EPOLLHUP;
+  if ((events & (kFailureEvents | EPOLLRDHUP)) != 0) {
+    has_input_ended_ = true;
+  }
+  const std::lock_guard lock(mutex_);
+  for (const Direction direction : {kRead, kWrite}) {
+    if ((events & (kFailureEvents | (direction == kRead ? EPOLLIN | EPOLLRDHUP : EPOLLOUT))) != 0) {
+      is_ready_[direction] = true;
+      if (waiters_[direction]) {
+        wakeups.add_task(waiters_[direction]);
+      }
+    }
+  }
+}
+
+bool PolledDescriptor::wait_until_ready(Direction direction, TimePoint deadline,
+                                        Interrupts interrupts) {
+  const Alarm alarm(*this, direction);
+  return Task::get_current().wait_until([&] { return is_ready(direction); }, deadline, interrupts);
+}
+
+PolledDescriptor::Alarm::Alarm(PolledDescriptor& descriptor, Direction direction)
+    : descriptor_(descriptor), direction_(direction) {
+  const std::lock_guard lock(descriptor_.mutex_);
+  descriptor_.waiters_[direction_] = Task::get_current().shared_from_this();
+}
+
+PolledDescriptor::Alarm::~Alarm() {
+  const std::lock_guard lock(descriptor_.mutex_);
+  descriptor_.waiters_[direction_] = nullptr;
+}
+
+}  // namespace walshift::runtime

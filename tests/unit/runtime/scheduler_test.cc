@@ -1,0 +1,98 @@
+#include <gtest/gtest.h>
+
+#include <array>
+#include <future>
+#include <latch>
+
+#include "runtime/socket.h"
+#include "runtime/wait.h"
+
+namespace walshift::runtime {
+namespace {
+
+TEST(Scheduler, RunsAnUrgentCoroutineFirst) {
+  std::vector<int> order;
+  Watermark watermark;
+  EventLoop loop("test");
+  for (const int index : {0, 1, 2}) {
+    loop.spawn([&, index] {
+      Task::get_current().set_urgent(index == 2);
+      watermark.wait_for(1, kNoDeadline, Interrupts::kNone);
+      order.push_back(index);
+    });
+  }
+  loop.post([&] { watermark.advance_to(1); });
+  watermark.wait_for(1);
+  std::promise<void> promise;
+  loop.post([&] { promise.set_value(); });
+  promise.get_future().wait();
+  loop.stop();
+  EXPECT_EQ(order, (std::vector{2, 0, 1}));
+}
+
+TEST(Scheduler, ReplacesStalledThreadsUpToTheLimit) {
+  constexpr int kThreadCount = 4;
+  EventLoop loop("test");
+  loop.set_max_thread_count(kThreadCount);
+  for (int round = 0; round < 20; ++round) {
+    // Each job blocks its thread until all of them have started.
+    const auto latch = std::make_shared<std::latch>(kThreadCount);
+    for (int index = 0; index < kThreadCount; ++index) {
+      loop.post([latch] { latch->arrive_and_wait(); });
+    }
+    latch->wait();
+    EXPECT_TRUE(latch->try_wait());
+    sleep_for(round * 100us);
+  }
+}
+
+TEST(Scheduler, ServesSocketsAndTimersWhileAThreadIsStalled) {
+  std::promise<size_t> received_size;
+  EventLoop loop("test");
+  loop.set_max_thread_count(2);
+  Listener listener(loop, {"127.0.0.1", 0});
+  const std::shared_future<size_t> result = received_size.get_future();
+  loop.spawn([&] {
+    std::array<char, 16> buffer;
+    const size_t size = listener.accept(loop).read_some(buffer);
+    sleep_for(1ms);
+    received_size.set_value(size);
+  });
+  loop.spawn([&, result] {
+    Socket socket = Socket::connect(loop, {"127.0.0.1", listener.get_port()}, kNoDeadline);
+    socket.write_all("order");
+    result.wait();
+  });
+  EXPECT_EQ(result.get(), 5U);
+  loop.stop();
+}
+
+TEST(Scheduler, LosesNoWakeupAmongThreads) {
+  constexpr Lsn kCoroutineCount = 64;
+  constexpr Lsn kEndLsn = 200 * kCoroutineCount;
+  Watermark watermark;
+  Lsn turn_count = 0;
+  EventLoop loop("test");
+  loop.set_max_thread_count(4);
+  for (Lsn index = 0; index < kCoroutineCount; ++index) {
+    loop.spawn([&, index] {
+      for (Lsn lsn = index; lsn < kEndLsn; lsn += kCoroutineCount) {
+        try {
+          throw Error(sql_state::kQueryCanceled, "{}", lsn);
+        } catch (const Error& error) {
+          // Every other coroutine also has timers that race with the wakeup.
+          while (!watermark.wait_for(lsn, index % 2 == 0 ? kNoDeadline : make_deadline(300us))) {
+            Task::get_current().yield();
+          }
+          EXPECT_EQ(error.get_message(), std::to_string(turn_count++));
+        }
+        watermark.advance_to(lsn + 1);
+      }
+    });
+  }
+  watermark.wait_for(kEndLsn);
+  EXPECT_EQ(turn_count, kEndLsn);
+}
+
+}  // namespace
+}  // namespace walshift::runtime
