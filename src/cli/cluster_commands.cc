@@ -2,8 +2,8 @@
 
 #include <thread>
 
-#include "cli/cluster_status.h"
 #include "cli/node_process.h"
+#include "cli/status_report.h"
 #include "common/memory_budget.h"
 #include "replication/vote_file.h"
 #include "server/http_server.h"
@@ -192,15 +192,6 @@ void start_cluster(const Path& data_directory, const ClusterOptions& options,
     status = fetch_status(all_nodes);
   }
   print_startup_summary(status);
-}
-
-void print_cluster_status(const Path& data_directory, bool as_json) {
-  const Json status = fetch_status(load_nodes(data_directory));
-  if (as_json) {
-    fmt::print("{}\n", status.dump(2));
-  } else {
-    print_status_table(status);
-  }
 }
 
 void switch_primary(const Path& data_directory, std::string_view node_name) {

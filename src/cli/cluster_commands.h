@@ -11,7 +11,6 @@ void initialize_fleet(const Path& data_directory, const ClusterOptions& options)
 
 void start_cluster(const Path& data_directory, const ClusterOptions& options,
                    std::string_view node_name, std::string_view host = {});
-void print_cluster_status(const Path& data_directory, bool as_json);
 void switch_primary(const Path& data_directory, std::string_view node_name);
 
 // Recovers from the permanent loss of an election quorum. Prints what may be lost, and changes

@@ -1,5 +1,7 @@
 #include "cli/cluster_status.h"
 
+#include <future>
+
 #include "cli/node_process.h"
 #include "runtime/certificate.h"
 
@@ -19,16 +21,9 @@ Json describe_node(const NodeLayout& node) {
           {"http_address", node.configuration.http_address},
           {"directory", node.configuration.data_directory.native()},
           {"effective_wal_level", nullptr},
+          {"lag_bytes", nullptr},
           {"listen_address", node.configuration.listen_address},
           {"system_identifier", std::to_string(node.configuration.system_identifier)}};
-}
-
-std::string format_cell(const Json& node, const char* key) {
-  const Json value = node.value(key, Json());
-  if (value.is_null()) {
-    return "-";
-  }
-  return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
 std::unique_ptr<runtime::TlsContext> make_tls_context(const NodeLayout& node) {
@@ -38,6 +33,64 @@ std::unique_ptr<runtime::TlsContext> make_tls_context(const NodeLayout& node) {
   auto context = std::make_unique<runtime::TlsContext>();
   context->load_authorities(runtime::get_authority_path(node.configuration.certificate_directory));
   return context;
+}
+
+// Returns the node's GET /status, or an object with only the key "error".
+Json fetch_report(runtime::EventLoop& loop, const server::Configuration& configuration,
+                  const runtime::TlsContext* tls) {
+  try {
+    const server::HttpResponse response = server::send_http_request(
+        loop, configuration.http_address, tls, {"GET", "/status"}, make_deadline(kStatusTimeout));
+    if (Json report = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+        report.is_object() && report["name"] == configuration.node_name &&
+        report["system_identifier"] == std::to_string(configuration.system_identifier)) {
+      return report;
+    }
+    return {{"error", fmt::format("another program listens on {}", configuration.http_address)}};
+  } catch (const Error& error) {
+    return {{"error", error.get_message()}};
+  }
+}
+
+// Runs on one thread.
+std::vector<Json> fetch_node_entries(std::span<const NodeLayout> nodes) {
+  std::map<std::string, std::unique_ptr<runtime::TlsContext>> tls_contexts;
+  std::vector<Json> entries(nodes.size());
+  runtime::run_concurrently(nodes.size(), [&](runtime::EventLoop& loop, size_t index) {
+    const NodeLayout& node = nodes[index];
+    auto& tls = tls_contexts[node.configuration.cluster_name];
+    if (tls == nullptr) {
+      tls = make_tls_context(node);
+    }
+    entries[index] = describe_node(node);
+    entries[index].update(fetch_report(loop, node.configuration, tls.get()));
+  });
+  return entries;
+}
+
+Lsn get_applied_lsn(const Json& node) {
+  return parse_lsn(node["applied_lsn"].get<std::string>()).value();
+}
+
+void add_health_and_lag(Json& cluster) {
+  const Json* primary = nullptr;
+  bool is_complete = true;
+  for (const Json& node : cluster["nodes"]) {
+    if (node["role"] == "primary" && (primary == nullptr || node["term"] > (*primary)["term"])) {
+      primary = &node;
+    }
+    is_complete &=
+        node["role"] == "primary" || (node["role"] == "standby" && !node["upstream"].is_null());
+  }
+  for (Json& node : cluster["nodes"]) {
+    if (primary != nullptr && node["role"] != "down") {
+      const Lsn primary_lsn = get_applied_lsn(*primary);
+      node["lag_bytes"] = primary_lsn - std::min(primary_lsn, get_applied_lsn(node));
+    }
+  }
+  const auto& [unavailable, degraded, healthy] = kHealthNames;
+  const std::string_view health_with_primary = is_complete ? healthy : degraded;
+  cluster["health"] = primary == nullptr ? unavailable : health_with_primary;
 }
 
 }  // namespace
@@ -53,58 +106,27 @@ server::HttpResponse send_node_request(const NodeLayout& node, const server::Htt
 }
 
 Json fetch_status(const std::vector<NodeLayout>& nodes) {
-  std::map<std::string, std::unique_ptr<runtime::TlsContext>> tls_contexts;
-  for (const NodeLayout& node : nodes) {
-    if (auto& context = tls_contexts[node.configuration.cluster_name]; context == nullptr) {
-      context = make_tls_context(node);
-    }
+  // The TLS handshakes of a large fleet need several cores.
+  constexpr size_t kNodesPerThread = 128;
+  std::vector<std::future<std::vector<Json>>> batches;
+  for (size_t index = 0; index < nodes.size(); index += kNodesPerThread) {
+    batches.push_back(std::async(
+        std::launch::async, fetch_node_entries,
+        std::span(nodes).subspan(index, std::min(kNodesPerThread, nodes.size() - index))));
   }
-  std::vector<std::string> bodies(nodes.size());
-  const TimePoint deadline = make_deadline(kStatusTimeout);
-  runtime::run_concurrently(nodes.size(), [&](runtime::EventLoop& loop, size_t index) {
-    const server::Configuration& configuration = nodes[index].configuration;
-    try {
-      bodies[index] = server::send_http_request(loop, configuration.http_address,
-                                                tls_contexts.at(configuration.cluster_name).get(),
-                                                {"GET", "/status"}, deadline)
-                          .body;
-    } catch (const Error&) {
-      // The node is reported as down.
-    }
-  });
-
   Json clusters = Json::array();
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    Json node = describe_node(nodes[index]);
-    // Another program may have taken the port.
-    if (Json report = Json::parse(bodies[index], nullptr, /*allow_exceptions=*/false);
-        report.is_object() && report["system_identifier"] == node["system_identifier"] &&
-        report["name"] == node["name"]) {
-      node.update(report);
+  auto node = nodes.begin();
+  for (auto& batch : batches) {
+    for (Json& entry : batch.get()) {
+      const std::string& cluster_name = (node++)->configuration.cluster_name;
+      if (clusters.empty() || clusters.back()["name"] != cluster_name) {
+        clusters.push_back({{"name", cluster_name}, {"health", nullptr}, {"nodes", Json::array()}});
+      }
+      clusters.back()["nodes"].push_back(std::move(entry));
     }
-    const std::string& cluster_name = nodes[index].configuration.cluster_name;
-    if (clusters.empty() || clusters.back()["name"] != cluster_name) {
-      clusters.push_back({{"name", cluster_name}, {"nodes", Json::array()}});
-    }
-    clusters.back()["nodes"].push_back(std::move(node));
   }
+  std::for_each(clusters.begin(), clusters.end(), add_health_and_lag);
   return {{"clusters", std::move(clusters)}};
-}
-
-void print_status_table(const Json& status) {
-  constexpr std::string_view kRowFormat =
-      "{:<11} {:<7} {:<11} {:<9} {:<10} {:<5} {:<14} {:<8} {}\n";
-  fmt::print(kRowFormat, "CLUSTER", "NODE", "ROLE", "UPSTREAM", "WAL LEVEL", "TERM", "APPLIED LSN",
-             "PID", "ADDRESS");
-  for (const Json& cluster : status["clusters"]) {
-    for (const Json& node : cluster["nodes"]) {
-      fmt::print(kRowFormat, format_cell(cluster, "name"), format_cell(node, "name"),
-                 format_cell(node, "role"), format_cell(node, "upstream"),
-                 format_cell(node, "effective_wal_level"), format_cell(node, "term"),
-                 format_cell(node, "applied_lsn"), format_cell(node, "pid"),
-                 format_cell(node, "listen_address"));
-    }
-  }
 }
 
 }  // namespace walshift::cli

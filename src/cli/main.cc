@@ -6,6 +6,7 @@
 #include "cli/cluster_commands.h"
 #include "cli/hosts_file.h"
 #include "cli/membership_commands.h"
+#include "cli/status_report.h"
 #include "cli/wal_commands.h"
 #include "common/error.h"
 #include "server/run_server.h"
@@ -24,6 +25,7 @@ struct Arguments {
   ClusterOptions cluster;
   NodeAddition addition;
   bool as_json = false;
+  bool repeats = false;
   bool accepts_data_loss = false;
 };
 
@@ -98,9 +100,12 @@ void add_cluster_commands(CLI::App& app, Arguments& arguments) {
   up->callback(
       [&] { start_cluster(arguments.path, options, arguments.node_name, arguments.host); });
 
-  CLI::App* status = add_command("status", "Show each node's role, upstream and WAL level");
+  CLI::App* status =
+      add_command("status", "Show each node's role, upstream, WAL level, lag and slots");
   status->add_flag("--json", arguments.as_json, "Print JSON");
-  status->callback([&] { print_cluster_status(arguments.path, arguments.as_json); });
+  status->add_flag("--watch", arguments.repeats, "Repeat every 2 s");
+  status->callback(
+      [&] { print_cluster_status(arguments.path, arguments.as_json, arguments.repeats); });
 
   CLI::App* switchover = add_command("switchover", "Make a standby the primary");
   switchover->add_option("--to", arguments.node_name, "The new primary")

@@ -59,6 +59,8 @@ TlsSession::TlsSession(SSL_CTX& context, TlsRole role) : ssl_(SSL_new(&context),
     SSL_set_min_proto_version(ssl_.get(), TLS1_3_VERSION);
   }
   if (role == TlsRole::kClient) {
+    // A system may prefer P-384, whose cost limits how many nodes a status request can reach.
+    WALSHIFT_CHECK(SSL_set1_groups_list(ssl_.get(), "X25519:P-256:P-384") == 1);
     SSL_set_connect_state(ssl_.get());
   } else {
     SSL_set_accept_state(ssl_.get());

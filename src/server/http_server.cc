@@ -15,6 +15,23 @@ namespace walshift::server {
 
 constexpr size_t kMaxHttpConnectionCount = 256;
 
+namespace {
+
+constexpr size_t kMaxReportedSlotCount = 100;
+
+// Returns the slots that keep rich mode on. Only those of the primary do.
+std::vector<std::string> list_rich_mode_slots(node::Node& node) {
+  std::vector<std::string> names;
+  for (const slot::Slot& slot : node.get_slot_service().list_applied_slots()) {
+    if (slot.is_valid() && node.get_role() == node::Role::kPrimary) {
+      names.push_back(slot.name);
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
 std::string sign_promotion(const Configuration& configuration, Term term) {
   return "Bearer " + absl::BytesToHexString(compute_hmac_sha256(
                          read_secret_file(configuration.peer_secret_file),
@@ -97,6 +114,9 @@ std::optional<bool> HttpServer::evaluate_health_check(std::string_view path) con
 HttpResponse HttpServer::report_status() const {
   const replication::Status replication = node_.get_replicator().get_status();
   const replication::Member* upstream = replication.membership.find_member(replication.upstream_id);
+  std::vector<std::string> slot_names = list_rich_mode_slots(node_);
+  const size_t slot_count = slot_names.size();
+  slot_names.resize(std::min(slot_count, kMaxReportedSlotCount));
   const nlohmann::json status = {
       {"name", configuration_.node_name},
       {"system_identifier", std::to_string(configuration_.system_identifier)},
@@ -109,6 +129,8 @@ HttpResponse HttpServer::report_status() const {
       {"flush_lsn", format_lsn(node_.get_wal().get_flush_watermark().get_lsn())},
       {"flush_term", node_.get_wal().get_flush_position().term},
       {"applied_lsn", format_lsn(node_.get_database().get_applied_watermark().get_lsn())},
+      {"slot_count", slot_count},
+      {"slots", slot_names},
       {"barrier_rejection_count", node_.get_wal().get_barrier_rejection_count()},
   };
   return {200, status.dump(), "application/json"};

@@ -27,16 +27,18 @@ def format_multi_host_dsn(dsns):
 class OrderLoad:
     """A context manager. `rate` is the total in transactions/s, or 0 for no limit.
 
-    pgbench cannot reconnect, so each session is a process that is restarted when it exits.
+    pgbench cannot reconnect, so a process is restarted when all its sessions have failed.
     """
 
-    def __init__(self, dsns, output_directory, session_count, rate):
+    def __init__(self, dsns, output_directory, session_count, rate, sessions_per_process=1):
+        process_count = session_count // sessions_per_process
         self._dsns = dsns
         self._directory = output_directory / "orders"
-        self._rate_options = [f"--rate={rate / session_count}"] if rate and session_count else []
+        self._options = [f"--rate={rate / process_count}"] if rate and process_count else []
+        self._options.append(f"--client={sessions_per_process}")
         self._is_stopping = threading.Event()
         self._processes = {}
-        self._threads = [threading.Thread(target=self._run_session) for _ in range(session_count)]
+        self._threads = [threading.Thread(target=self._run_session) for _ in range(process_count)]
         self._clock_offset = time.monotonic() - time.time()
 
     def __enter__(self):
@@ -70,7 +72,7 @@ class OrderLoad:
                 # The lower priority stands in for the separate machines that clients would have.
                 process = self._processes[threading.get_ident()] = subprocess.Popen(
                     ["nice", "pgbench", format_multi_host_dsn(self._dsns), "--no-vacuum", "--log",
-                     "--protocol=prepared", "--time=86400", *self._rate_options,
+                     "--protocol=prepared", "--time=86400", *self._options,
                      f"--log-prefix={self._directory}/log.{time.monotonic_ns()}",
                      f"--define=parcel_count={PARCEL_COUNT}", "--random-seed=rand",
                      *(f"--file={SQL_DIRECTORY / name}.sql@{weight}"

@@ -1,6 +1,7 @@
 """Clients that create, stream and drop slots on all nodes, and so switch the mode."""
 
 import itertools
+import math
 import random
 import select
 import time
@@ -19,6 +20,8 @@ SLOT_PREFIX = "history_"
 MAX_CONSUMER_COUNT = 24
 LEAN_MODE_TIMEOUT = 30
 
+slot_names = map(str, itertools.count())
+
 
 class Consumer:
     """The life of one slot, which is created on the node with index `node`."""
@@ -30,8 +33,8 @@ class Consumer:
         self._is_slot_usable = True
         self._last_transfer_time = 0
 
-    def create_slot(self, is_cancelled=False):
-        """Returns the outcome."""
+    def create_slot(self, is_cancelled=False, barrier=None):
+        """Returns the outcome. Waits at `barrier` just before it sends the request."""
         creation, is_replication = self._creation, not is_cancelled and random.random() < 0.5
         with (ignore_database_errors(),
               Session(self._workload, creation.node, is_replication) as session):
@@ -40,6 +43,8 @@ class Consumer:
                 session.execute("SET logical_slot_scope = 'local'")
             if is_cancelled:
                 session.execute(f"SET statement_timeout = {random.randint(1, 3)}")
+            if barrier:
+                barrier.wait()
             with session.record(creation):
                 [row] = session.execute(
                     f"CREATE_REPLICATION_SLOT {creation.slot} LOGICAL pgoutput EXPORT_SNAPSHOT"
@@ -52,9 +57,9 @@ class Consumer:
                 self._workload.report_progress("creation", creation.node, creation.start_time)
         return creation.outcome if creation.start_time else ERROR
 
-    def run_briefly(self, is_cancelled):
+    def run_briefly(self, is_cancelled, barrier=None):
         """Streams from changing nodes until it has received a transfer begun after a deadline."""
-        if self.create_slot(is_cancelled) == ERROR:
+        if self.create_slot(is_cancelled, barrier) == ERROR:
             return
         node, deadline = self._creation.node, time.monotonic() + random.uniform(0.05, 0.8)
         while (self._is_slot_usable and self._last_transfer_time < deadline
@@ -189,18 +194,21 @@ def check_level(session):
                     return
 
 
-def switch_modes(workload):
+def switch_modes(workload, end_time=math.inf):
     """Runs cycles of a consumer on each node followed by a period without slots."""
-    nodes, names, pending = range(len(workload.dsns)), map(str, itertools.count()), set()
+    def is_running():
+        return time.monotonic() < end_time and not workload.is_stopping("consumers")
+
+    nodes, pending = range(len(workload.dsns)), set()
     with futures.ThreadPoolExecutor(MAX_CONSUMER_COUNT) as executor:
-        while pending or not workload.is_stopping("consumers"):
-            if not workload.is_stopping("consumers") and len(pending) < MAX_CONSUMER_COUNT / 2:
+        while pending or is_running():
+            if is_running() and len(pending) < MAX_CONSUMER_COUNT / 2:
                 variants = [(node, False, False) for node in nodes]
                 variants.append((random.choice(nodes), True, False))
                 if random.random() < 0.5:
                     variants += [(random.choice(nodes), False, True) for _ in range(3)]
                 for node, is_local, is_cancelled in random.sample(variants, len(variants)):
-                    consumer = Consumer(workload, node, next(names), is_local)
+                    consumer = Consumer(workload, node, next(slot_names), is_local)
                     pending.add(executor.submit(consumer.run_briefly, is_cancelled))
             # A consumer that waits for a paused node must not end the switching.
             finished, pending = futures.wait(pending, timeout=2)

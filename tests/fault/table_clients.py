@@ -68,7 +68,7 @@ def run_interactive_transfer(session, transfer):
 
 
 def write_transfer(workload, session, writer_index):
-    time.sleep(random.uniform(0, 0.01))
+    time.sleep(random.uniform(0, 0.01) * workload.slowdown)
     if not session.is_on_primary():
         return
     try:
@@ -90,7 +90,7 @@ def format_padding_update():
 
 
 def write_padding(workload, session):
-    time.sleep(0.1)
+    time.sleep(0.1 * workload.slowdown)
     if session.is_on_primary():
         session.execute(format_padding_update())
 
@@ -105,7 +105,8 @@ def list_slots(session):
 def read_snapshot(workload, session):
     """Sometimes idles first, so that a read can begin while its deposed primary is paused."""
     session.is_on_primary()
-    time.sleep(random.uniform(0, 3) if random.random() < 0.05 else RETRY_INTERVAL)
+    time.sleep(random.uniform(0, 3) if random.random() < 0.05
+               else RETRY_INTERVAL * workload.slowdown)
     with session.record(Read()) as read:
         if random.random() < 0.5:
             read.accounts = session.execute("SELECT * FROM accounts")

@@ -22,14 +22,17 @@ class Workload:
     """As a context manager, creates the tables, starts the clients and finally kills them.
 
     With `consumer_count` 0, short-lived consumers keep switching the mode. Otherwise that many
-    consumers keep their slots from start to end.
+    consumers keep their slots from start to end. With None, the caller runs its own consumers.
+    `slowdown` multiplies the pauses between requests.
     """
 
-    def __init__(self, dsns, output_directory, consumer_count=0):
+    def __init__(self, dsns, output_directory, consumer_count=0, slowdown=1):
         self.dsns = dsns
         self.output_directory = output_directory
         self.history = HistoryWriter(output_directory)
-        self._consumer_names = [f"continuous{index}" for index in range(consumer_count)]
+        self.slowdown = slowdown
+        self._switches_modes = consumer_count == 0
+        self._consumer_names = [f"continuous{index}" for index in range(consumer_count or 0)]
         self._slots = [slot_clients.SLOT_PREFIX + name for name in self._consumer_names]
         self._progress = {kind: multiprocessing.RawArray("d", len(dsns))
                           for kind in ["commit", "creation", "delivery", "disk full", *self._slots]}
@@ -46,7 +49,7 @@ class Workload:
         for index, name in enumerate(self._consumer_names):
             self._start_process("consumers", slot_clients.run_continuous_consumer,
                                 index % len(self.dsns), name)
-        if not self._consumer_names:
+        if self._switches_modes:
             self._start_process("consumers", slot_clients.switch_modes)
         return self
 
@@ -146,7 +149,7 @@ class Workload:
                 with ignore_database_errors(), Session(self, node) as session:
                     while not self.is_stopping("writers"):
                         function(self, session, *arguments)
-                time.sleep(RETRY_INTERVAL)
+                time.sleep(RETRY_INTERVAL * self.slowdown)
 
         clients = [(table_clients.write_transfer, node * WRITERS_PER_NODE + index)
                    for index in range(WRITERS_PER_NODE)]

@@ -5,6 +5,7 @@ import json
 import shutil
 import ssl
 import stat
+import subprocess
 import tomllib
 import urllib.request
 
@@ -114,3 +115,31 @@ def test_hosts_start_in_sequence_and_use_tls(initialize_fleet, run_cluster_comma
                                          urllib.request.HTTPSHandler(context=context))
     with opener.open(f"https://{nodes[1]['http_address']}/status") as response:
         assert json.load(response)["role"] == "primary"
+
+
+def test_status_puts_unhealthy_clusters_first(run_cluster_command, base_port):
+    run_cluster_command("up", "--clusters=3", "--nodes=3", "--base-port", base_port)
+    for name in "cluster2/node3", "cluster3/node3", "cluster3/node1":
+        run_cluster_command("down", "--node", name)
+    wait_until(lambda: [(cluster["name"], cluster["health"]) for cluster in json.loads(
+        run_cluster_command("status", "--json").stdout)["clusters"]] == [
+            ("cluster3", "unavailable"), ("cluster2", "degraded"), ("cluster1", "healthy")])
+    summary, _, first_row, *_ = run_cluster_command("status").stdout.splitlines()
+    assert summary == "Clusters: 1 unavailable, 1 degraded, 1 healthy"
+    assert first_row.startswith("cluster3") and "Connection refused" in first_row
+
+
+def test_watch_shows_the_slots_that_keep_rich_mode_on(walshift_binary, node):
+    with subprocess.Popen([walshift_binary, "cluster", "status", "--watch", "--json",
+                           "--data-directory", node.cluster.directory],
+                          stdout=subprocess.PIPE) as process:
+        try:
+            entries = (json.loads(line)["clusters"][0]["nodes"][0] for line in process.stdout)
+            assert next(entries)["slots"] == []
+            for name in "abcde":
+                node.execute("SELECT pg_create_logical_replication_slot(%s, 'pgoutput')", [name])
+            entry = next(entry for entry in entries if entry["slot_count"] == 5)
+        finally:
+            process.terminate()
+    assert (entry["slots"], entry["lag_bytes"]) == (list("abcde"), 0)
+    assert "slots: a, b, c, and 2 more" in node.cluster.run_command("status").stdout

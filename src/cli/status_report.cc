@@ -1,0 +1,95 @@
+#include "cli/status_report.h"
+
+#include <unistd.h>
+
+#include <thread>
+
+namespace walshift::cli {
+namespace {
+
+constexpr Duration kRefreshInterval = 2s;
+constexpr size_t kMaxPrintedSlotCount = 3;
+
+std::string format_cell(const Json& entry, const char* key) {
+  const Json value = entry.value(key, Json());
+  if (value.is_null()) {
+    return "-";
+  }
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+// Returns why the node is down, or the slots that keep rich mode on.
+std::string format_detail(const Json& node) {
+  if (node.contains("error")) {
+    return node["error"];
+  }
+  auto names = node.value("slots", std::vector<std::string>());
+  names.resize(std::min(names.size(), kMaxPrintedSlotCount));
+  if (const size_t count = node.value("slot_count", size_t{0}); count > names.size()) {
+    names.push_back(fmt::format("and {} more", count - names.size()));
+  }
+  return names.empty() ? "-" : fmt::format("slots: {}", fmt::join(names, ", "));
+}
+
+void sort_by_health(Json& status) {
+  Json sorted_clusters = Json::array();
+  for (const std::string_view health : kHealthNames) {
+    for (const Json& cluster : status["clusters"]) {
+      if (cluster["health"] == health) {
+        sorted_clusters.push_back(cluster);
+      }
+    }
+  }
+  status["clusters"] = std::move(sorted_clusters);
+}
+
+void print_health_summary(const Json& clusters) {
+  std::vector<std::string> counts;
+  for (const std::string_view health : kHealthNames) {
+    const auto has_health = [&](const Json& cluster) { return cluster["health"] == health; };
+    counts.push_back(
+        fmt::format("{} {}", std::count_if(clusters.begin(), clusters.end(), has_health), health));
+  }
+  fmt::print("Clusters: {}\n", fmt::join(counts, ", "));
+}
+
+}  // namespace
+
+void print_status_table(const Json& status) {
+  constexpr std::string_view kRowFormat =
+      "{:<11} {:<11} {:<6} {:<10} {:<8} {:<9} {:<5} {:<10} {:<21} {}\n";
+  fmt::print(kRowFormat, "CLUSTER", "HEALTH", "NODE", "ROLE", "UPSTREAM", "WAL LEVEL", "TERM",
+             "LAG BYTES", "ADDRESS", "DETAIL");
+  for (const Json& cluster : status["clusters"]) {
+    for (const Json& node : cluster["nodes"]) {
+      fmt::print(kRowFormat, format_cell(cluster, "name"), format_cell(cluster, "health"),
+                 format_cell(node, "name"), format_cell(node, "role"),
+                 format_cell(node, "upstream"), format_cell(node, "effective_wal_level"),
+                 format_cell(node, "term"), format_cell(node, "lag_bytes"),
+                 format_cell(node, "listen_address"), format_detail(node));
+    }
+  }
+}
+
+void print_cluster_status(const Path& data_directory, bool as_json, bool repeats) {
+  TimePoint refresh_time;
+  do {
+    std::this_thread::sleep_until(refresh_time);
+    refresh_time = make_deadline(kRefreshInterval);
+    Json status = fetch_status(load_nodes(data_directory));
+    sort_by_health(status);
+    if (as_json) {
+      fmt::print("{}\n", status.dump(repeats ? -1 : 2, ' ', /*ensure_ascii=*/false,
+                                     Json::error_handler_t::replace));
+    } else {
+      if (repeats && isatty(STDOUT_FILENO) == 1) {
+        fmt::print("\x1B[H\x1B[J");  // Clears the screen.
+      }
+      print_health_summary(status["clusters"]);
+      print_status_table(status);
+    }
+    std::fflush(stdout);
+  } while (repeats);
+}
+
+}  // namespace walshift::cli

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "cli/cluster_status.h"
+
+namespace walshift::cli {
+
+// Prints a row for each node in a result of fetch_status.
+void print_status_table(const Json& status);
+
+// `walshift cluster status`: unhealthy clusters come first. With `repeats`, it never returns.
+void print_cluster_status(const Path& data_directory, bool as_json, bool repeats);
+
+}  // namespace walshift::cli

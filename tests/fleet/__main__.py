@@ -1,0 +1,99 @@
+"""Tests and measures the running clusters of a fleet, all at once. docs/fleet.md describes it."""
+
+import argparse
+import contextlib
+import json
+import multiprocessing
+import os
+import random
+import traceback
+from pathlib import Path
+
+from bench.cluster import RELEASE_BINARY
+from bench.postgres import DEBIAN_BINARY_DIRECTORY
+from bench.program import add_count_option, run_program
+from bench.system import wait_until
+from tests.fleet import scenarios
+from tests.fleet.clusters import list_clusters
+from tests.fleet.report import RESULT_FILE_NAME, print_report
+
+
+def parse_options():
+    parser = argparse.ArgumentParser("python3 -m tests.fleet", description=__doc__)
+    commands = parser.add_subparsers(required=True, metavar="COMMAND")
+
+    def add_command(name, function):
+        command = commands.add_parser(name, help=function.__doc__, description=function.__doc__,
+                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+        command.set_defaults(function=function)
+        command.add_argument("--binary", type=Path, default=RELEASE_BINARY, help="walshift")
+        command.add_argument("--data-directory", type=Path, required=True,
+                             help="a copy of the fleet's configuration")
+        add_count_option(command, "--shard-count", 1, "client machines that share the clusters")
+        add_count_option(command, "--shard-index", 0, "which of them this is, from 0", 0)
+        add_count_option(command, "--seed", 0, "added to the cluster's number for its seed", 0)
+        return command
+
+    add_command("load", scenarios.load_tables)
+    idle = add_command("idle", scenarios.measure_idle_nodes)
+    peak = add_command("peak", scenarios.measure_peak)
+    drill = add_command("drill", scenarios.run_drill)
+    commands.add_parser("report", help="Merges the output directories of several shards.")
+    for command in commands.choices.values():
+        command.add_argument("--output-directory", type=Path, required=True,
+                             help="for each cluster's history and figures")
+    for command in idle, peak, drill:
+        add_count_option(command, "--seconds", 30, "the duration of a measurement")
+    for command in peak, drill:
+        add_count_option(command, "--warmup", 15, "seconds of load before it", 0)
+        add_count_option(command, "--sessions", 64, "sessions of the order mix per cluster")
+    add_count_option(drill, "--rate", 500, "their transactions/s")
+    add_count_option(drill, "--slowdown", 20, "multiplies the pauses of the recording clients")
+    add_count_option(drill, "--fault-seconds", 0, "time for the operator to fail machines", 0)
+    add_count_option(drill, "--creations", 200, "sessions that create slots at once", 4)
+    add_count_option(drill, "--rounds", 1, "repetitions of the races", 0)
+    return parser.parse_args()
+
+
+def run_cluster(cluster, directory, options, finished_flags, index):
+    def wait_for_other_clusters():
+        finished_flags[index] = True
+        wait_until(lambda: all(finished_flags), "the other clusters of this shard", 3600)
+
+    options.wait_for_other_clusters = wait_for_other_clusters
+    random.seed(options.seed + cluster.number)
+    try:
+        with (directory / "output").open("w") as output, contextlib.redirect_stdout(output):
+            figures = options.function(cluster, directory, options)
+    except Exception:
+        figures = {"failure": traceback.format_exc()}
+    finished_flags[index] = True
+    (directory / RESULT_FILE_NAME).write_text(json.dumps(figures))
+
+
+def run_shard(options):
+    clusters = [cluster for cluster in list_clusters(options.binary, options.data_directory)
+                if cluster.number % options.shard_count == options.shard_index]
+    finished_flags = multiprocessing.RawArray("b", len(clusters))
+    with contextlib.ExitStack() as stack:
+        for index, cluster in enumerate(clusters):
+            directory = options.output_directory / cluster.name
+            directory.mkdir(parents=True)
+            (directory / RESULT_FILE_NAME).write_text('{"failure": "the test did not finish"}')
+            process = multiprocessing.get_context("fork").Process(
+                target=run_cluster, args=(cluster, directory, options, finished_flags, index))
+            process.start()
+            stack.callback(process.terminate)
+        for process in multiprocessing.active_children():
+            process.join()
+
+
+def main():
+    options = parse_options()
+    os.environ["PATH"] = f"{DEBIAN_BINARY_DIRECTORY}:{os.environ['PATH']}"
+    if "function" in options:
+        run_shard(options)
+    print_report(options.output_directory)
+
+
+run_program(main)
