@@ -15,6 +15,7 @@ FAULT_GROUPS = {
     "disks": "slow_disk:primary failed_sync:primary full_disk:all abandoned_slot:cascading",
     "directories": "wipe:primary interrupted_reseed:cascading rollback:primary flip_wal:upstream "
                    "flip_store:standby",
+    "membership": "rejoin:primary fifth_node:all wipe:standby",
 }
 
 
@@ -35,3 +36,7 @@ def test_drills_keep_slots_and_connections(walshift_binary):
 
 def test_stuck_consumers_block_nothing(walshift_binary):
     run_scenario(walshift_binary, "stuck-consumers")
+
+
+def test_maintenance_keeps_the_guarantees(walshift_binary):
+    run_scenario(walshift_binary, "maintenance", "--count=1", "--warmup=1", "--max-write-gap=0")
