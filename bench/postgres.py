@@ -24,6 +24,10 @@ class PostgresNode(Server):
         self.directory = directory
         self.port = port
 
+    @property
+    def password(self) -> str:
+        return (self.directory.parent / "password").read_text().strip()
+
 
 class PostgresCluster(BaseCluster):
     """The first node is the primary; with four or more, the last one cascades."""

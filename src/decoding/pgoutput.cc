@@ -252,9 +252,26 @@ class PgoutputPlugin final : public OutputPlugin {
     // Debezium queries the catalog for each Relation message, so an unchanged one is not repeated.
     if (std::exchange(sent_relations_[table.oid], output_) == output_) {
       output_.clear();
-    } else {
-      send_output(true);
+      return;
     }
+    std::string relation_message = std::exchange(output_, {});
+    for (const catalog::Column* column : table_state.filter.get_columns()) {
+      if (types::is_user_type(column->type.oid)) {
+        send_type(column->type.oid);
+      }
+    }
+    output_ = std::move(relation_message);
+    send_output(true);
+  }
+
+  void send_type(Oid oid) {
+    const catalog::Catalog& catalog = *state_.catalog;
+    output_ += 'Y';
+    writer_.write_big_endian(oid);
+    append_string(
+        catalog.find_schema(catalog.find_enum(types::get_scalar_type(oid))->schema_oid)->name);
+    append_string(catalog.get_type_info(oid).name);
+    send_output(true);
   }
 
   void append_string(std::string_view text) {

@@ -116,9 +116,9 @@ class TestDecodingPlugin final : public OutputPlugin {
       labels.table = state_.catalog->format_qualified_name(table.schema_oid, table.name);
       for (const catalog::Column& column : table.columns) {
         if (!column.is_dropped) {
-          labels.columns.emplace_back(&column,
-                                      fmt::format(" {}[{}]:", types::quote_identifier(column.name),
-                                                  types::format_type(column.type.oid)));
+          labels.columns.emplace_back(
+              &column, fmt::format(" {}[{}]:", types::quote_identifier(column.name),
+                                   format_column_type(*state_.catalog, column.type.oid)));
         }
       }
     }

@@ -148,10 +148,13 @@ class Wal2jsonPlugin : public OutputPlugin {
   }
 
   std::string format_type_name(types::Type type) const {
-    // As in wal2json 2.5, include-typmod affects only format 1, and "char" loses its quotes.
-    return (settings_.includes_typmod || settings_.format_version == 2) && type.oid != types::kChar
-               ? types::format_type(type)
-               : types::get_type_info(type.oid).name;
+    const std::string name = state_.catalog->get_type_info(type.oid).name;
+    const std::string sql_name = format_column_type(*state_.catalog, type);
+    // As in wal2json 2.5, include-typmod affects only format 1, and a plain name loses its quotes.
+    return (settings_.includes_typmod || settings_.format_version == 2) &&
+                   sql_name != '"' + name + '"'
+               ? sql_name
+               : name;
   }
 
   absl::flat_hash_map<Oid, TableLayout> layouts_;

@@ -16,7 +16,8 @@
 namespace walshift::server {
 namespace {
 
-constexpr std::string_view kDatabaseName = "postgres";
+// Tools that do not know the name of the database connect to this one, so it is an alias.
+constexpr std::string_view kMaintenanceDatabaseName = "postgres";
 
 // Splits at white space. A backslash makes the next character literal.
 std::vector<std::string> split_arguments(std::string_view text) {
@@ -95,10 +96,12 @@ SessionOptions parse_session_options(const protocol::StartupRequest& request,
   if (options.database_name.empty()) {
     options.database_name = options.user_name;
   }
-  if (options.database_name != kDatabaseName) {
+  const std::string& database_name = defaults.get_text(Setting::kDatabaseName);
+  if (options.database_name != database_name && options.database_name != kMaintenanceDatabaseName) {
     throw Error(sql_state::kInvalidCatalogName, "database \"{}\" does not exist",
                 options.database_name);
   }
+  options.database_name = database_name;
   return options;
 }
 

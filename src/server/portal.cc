@@ -17,6 +17,11 @@ PreparedStatement::PreparedStatement(Session& session, sql::Statement statement,
     return;
   }
   utility_parameter_types_.assign(parameter_oids.begin(), parameter_oids.end());
+  if (utility_->execute_with_query != nullptr) {
+    utility_query_ =
+        prepare_nested_query(session, statement_.root, (*statement_.root)["query"], parameter_oids);
+    utility_parameter_types_ = utility_query_->get_parameter_types();
+  }
   if (utility_->describe != nullptr) {
     utility_columns_ = utility_->describe(session, *statement_.root);
   }
@@ -72,6 +77,10 @@ CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters
                                         &sql::ResultColumn::type))) {
       throw Error(sql_state::kFeatureNotSupported, "cached plan must not change result type");
     }
+  }
+  if (utility_query_) {
+    return utility_->execute_with_query(
+        session, *statement_.root, std::make_shared<Portal>(utility_query_, std::move(parameters)));
   }
   return utility_->execute(session, statement_.root);
 }

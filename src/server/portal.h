@@ -50,6 +50,7 @@ class PreparedStatement {
   sql::Statement statement_;
   sql::PlanPtr plan_;
   const Utility* utility_ = nullptr;
+  std::shared_ptr<PreparedStatement> utility_query_;  // For Utility::execute_with_query.
   std::vector<types::Type> utility_parameter_types_;
   std::optional<ResultColumns> utility_columns_;
 };

@@ -292,7 +292,7 @@ class QueryProcessor {
       parameters[index] =
           get_format(parameter_formats_, index) == Format::kText
               ? types::parse_text(bytes, parameter_types[index], session_.get_format_options())
-              : types::parse_binary(bytes, parameter_types[index]);
+              : types::parse_binary(bytes, parameter_types[index], session_.get_format_options());
     }
     return parameters;
   }

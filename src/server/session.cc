@@ -19,6 +19,7 @@ Session::Session(const ServerContext& server, protocol::Connection& connection,
   status_.start_time = get_wall_time();
   status_.is_replication = options.is_replication;
   format_options_.object_names = &object_names_;
+  format_options_.enums = &object_names_;
   settings_.set_default(Setting::kSessionAuthorization, status_.user_name);
   settings_.set_default_value(Setting::kRole, resolve_role(*get_node().get_database().get_catalog(),
                                                            settings_.get_text(Setting::kRole)));

@@ -39,6 +39,22 @@ std::string normalize_client_encoding(std::string_view text) {
   return "UTF8";
 }
 
+std::string normalize_database_name(std::string_view text) {
+  types::check_utf8(text);
+  if (text.empty() || text.size() > types::kMaxNameSize) {
+    throw Error(sql_state::kInvalidParameterValue, "database_name must have 1 to {} bytes, not {}",
+                types::kMaxNameSize, text.size());
+  }
+  return std::string(text);
+}
+
+std::string normalize_tablespace(std::string_view text) {
+  if (!text.empty() && text != "pg_default") {
+    throw_unsupported(fmt::format("tablespace \"{}\"", text));
+  }
+  return std::string(text);
+}
+
 std::string normalize_date_style(std::string_view text) {
   for (const std::string& part : types::split_identifiers(text, ',')) {
     if (part != "iso" && part != "mdy" && part != "us") {
@@ -75,6 +91,8 @@ constexpr SettingDefinition kDefinitions[] = {
      "debug5,debug4,debug3,debug2,debug1,log,notice,warning,error"},
     {"cluster_name", kInternal, kString, "", "Name of the cluster."},
     {"data_directory", kInternal, kString, "", "Data directory of the node."},
+    {"database_name", kServer, kString, "postgres", "Name of the cluster's database.", "", 0, 0,
+     normalize_database_name},
     {"default_transaction_isolation", kUser, kEnum, "read committed",
      "Isolation level of new transactions.",
      "read uncommitted,read committed,repeatable read|serializable"},
@@ -128,11 +146,15 @@ constexpr SettingDefinition kDefinitions[] = {
      "Maximum threads for sessions; 0 is one per core.", "", 0, 1024},
 
     {"bytea_output", kUser, kEnum, "hex", "Output format of bytea.", "hex|escape"},
+    {"check_function_bodies", kUser, kBoolean, "on", "No effect: functions cannot be created."},
     {"client_encoding", kUser, kString, "UTF8", "Encoding of the client.", "", 0, 0,
      normalize_client_encoding},
     {"data_directory_mode", kInternal, kString, "0700", "Permissions of the data directory."},
     {"DateStyle", kUser, kString, "ISO, MDY", "Format of dates and times.", "", 0, 0,
      normalize_date_style},
+    {"default_table_access_method", kUser, kEnum, "heap", "Access method of new tables.", "heap"},
+    {"default_tablespace", kUser, kString, "", "Tablespace of new tables.", "", 0, 0,
+     normalize_tablespace},
     {"default_transaction_deferrable", kUser, kBoolean, "off",
      "No effect: every snapshot is safe."},
     {"integer_datetimes", kInternal, kBoolean, "on", "Whether timestamps are integers."},
@@ -152,8 +174,11 @@ constexpr SettingDefinition kDefinitions[] = {
     {"synchronous_commit", kUser, kEnum, "on", "No effect: every commit waits for a quorum.",
      "local,remote_write,on,off|remote_apply"},
     {"transaction_deferrable", kTransaction, kBoolean, "off", "No effect: every snapshot is safe."},
+    {"transaction_timeout", kUser, kDuration, "0",
+     "Time limit of a transaction; only 0 is accepted.", "ms", 0, 0},
     {"wal_level", kInternal, kEnum, "logical", "Highest level available without a restart.",
      "logical"},
+    {"xmloption", kUser, kEnum, "content", "No effect: there is no xml type.", "content,document"},
 };
 
 }  // namespace

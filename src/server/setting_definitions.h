@@ -18,6 +18,7 @@ enum class Setting : uint16_t {
   kClientMinMessages,
   kClusterName,
   kDataDirectory,
+  kDatabaseName,
   kDefaultTransactionIsolation,
   kDefaultTransactionReadOnly,
   kEffectiveWalLevel,

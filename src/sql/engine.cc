@@ -111,6 +111,9 @@ std::optional<ParameterizedPlan> Engine::prepare_template(std::string_view text,
         cached ? std::vector<Statement>() : parse_sql(extracted->text);
     ParameterizedPlan result{acquire_plan(cached ? cached->get_statement() : parsed.at(0),
                                           extracted->literal_types, cached, session)};
+    if (static_cast<const StatementPlan&>(*result.plan).needs_literals()) {
+      return std::nullopt;
+    }
     result.parameters.reserve(extracted->literals.size());
     for (size_t i = 0; i < extracted->literals.size(); ++i) {
       result.parameters.push_back(types::parse_text(extracted->literals[i],

@@ -41,6 +41,8 @@ class StatementPlan final : public Plan {
   // True if the plan was made for the session's current catalog and search path.
   bool is_current(SessionContext& session) const;
 
+  bool needs_literals() const { return bound_.needs_literals; }
+
   // True if the statement writes or locks rows.
   bool needs_write_access() const {
     return (target_ != nullptr || locks_rows_) && (!explain_ || explain_->analyzes);

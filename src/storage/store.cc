@@ -239,6 +239,18 @@ void Store::flush() {
   }
 }
 
+uint64_t Store::estimate_size(const KeyRange& range) const {
+  const rocksdb::Range bounds(range.begin, range.end);
+  uint64_t size = 0;
+  runtime::run_blocking([&] {
+    check_status(
+        database_->GetApproximateSizes({.include_memtables = true},
+                                       database_->DefaultColumnFamily(), &bounds, 1, &size),
+        "size estimation");
+  });
+  return size;
+}
+
 void Store::export_checkpoint(const Path& output_directory) {
   flush();
   rocksdb::Checkpoint* checkpoint = nullptr;

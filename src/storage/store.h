@@ -90,6 +90,9 @@ class Store {
   std::unique_ptr<Iterator> create_iterator(SnapshotPtr snapshot, KeyRange range,
                                             Direction direction = Direction::kForward) const;
 
+  // Returns the approximate bytes of `range` in files and memtables.
+  uint64_t estimate_size(const KeyRange& range) const;
+
   // Blocks the thread until all batches written so far are durable.
   void flush();
 

@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "common/crypto.h"
 #include "transaction/applier.h"
+#include "transaction/keys.h"
 #include "transaction/overlay.h"
 #include "transaction/primary_state.h"
 #include "types/row_codec.h"
@@ -112,6 +113,10 @@ std::shared_ptr<PrimaryState> Database::find_primary_state(Term term) const {
 SnapshotPtr Database::get_snapshot() const {
   const std::lock_guard guard(mutex_);
   return snapshot_;
+}
+
+uint64_t Database::estimate_storage_size(catalog::StorageId storage_id) const {
+  return store_.estimate_size(storage::make_prefix_range(make_storage_prefix(storage_id)));
 }
 
 void Database::discard_catalog_history(Lsn lsn) { applier_->request_history_discard(lsn); }

@@ -58,6 +58,9 @@ class Database {
   SnapshotPtr get_snapshot() const;
   catalog::CatalogPtr get_catalog() const { return get_snapshot()->catalog; }
 
+  // Returns the approximate bytes that a table or index has on disk and in memtables.
+  uint64_t estimate_storage_size(catalog::StorageId storage_id) const;
+
   const catalog::History& get_catalog_history() const { return catalog_history_; }
 
   // Lets a later publish discard the catalogs that no WAL from `lsn` onward needs.

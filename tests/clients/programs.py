@@ -1,4 +1,4 @@
-"""What the Java and Node.js client programs need to start and connect."""
+"""What the client programs need to start and connect."""
 
 import os
 from pathlib import Path
@@ -7,6 +7,10 @@ DIRECTORY = Path(__file__).parent
 # The last two options shorten the start of a short-lived JVM.
 JAVA_COMMAND = ["java", "--class-path=/usr/share/java/postgresql.jar", "-XX:TieredStopAtLevel=1",
                 "-XX:+UseSerialGC"]
+
+
+def make_url(node):
+    return f"postgresql://postgres:{node.password}@127.0.0.1:{node.port}/postgres"
 
 
 def make_jdbc_url(node):

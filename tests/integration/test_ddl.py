@@ -54,7 +54,6 @@ def test_outcomes_equal_postgres(connection, postgres, name):
     "CREATE TABLE child (a int REFERENCES parent DEFERRABLE)",
     "CREATE TABLE child (a int UNIQUE DEFERRABLE)",
     "CREATE TABLE child (a int, UNIQUE (a) INITIALLY DEFERRED)",
-    "CREATE TABLE child (a int UNIQUE NULLS NOT DISTINCT)",
     "CREATE TABLE child (a int, EXCLUDE (a WITH =))",
     "CREATE TABLE child (a int GENERATED ALWAYS AS (1) STORED)",
     'CREATE TABLE child (a text COLLATE "en_US")',
@@ -62,14 +61,35 @@ def test_outcomes_equal_postgres(connection, postgres, name):
     "CREATE TABLE child () INHERITS (parent)",
     "CREATE TABLE child (a int) PARTITION BY HASH (a)",
     "CREATE INDEX CONCURRENTLY ON parent (a)",
-    "CREATE UNIQUE INDEX ON parent (a) WHERE a > 0",
-    "CREATE INDEX ON parent ((a + 1))",
+    "CREATE INDEX ON parent USING gin (a)",
     "ALTER TABLE parent ADD CHECK (a > 0) NOT VALID",
     "ALTER TABLE parent ENABLE ROW LEVEL SECURITY",
 ])
 def test_unsupported_clause_is_refused(connection, statement):
     connection.execute("CREATE TABLE IF NOT EXISTS parent (a int PRIMARY KEY)")
     assert get_outcome(connection, statement) == "0A000"
+
+
+@pytest.mark.parametrize("construct, statement", [
+    ("CREATE TRIGGER", "{} t BEFORE INSERT ON parent EXECUTE FUNCTION f()"),
+    ("CREATE FUNCTION", "{} f() RETURNS int LANGUAGE sql AS 'SELECT 1'"),
+    ("CREATE PROCEDURE", "{} p() LANGUAGE sql AS 'SELECT 1'"),
+    ("CALL", "{} p()"),
+    ("DO", "{} 'BEGIN END'"),
+    ("CREATE EXTENSION", "{} hstore"),
+    ("CREATE DOMAIN", "{} d AS int"),
+    ("CREATE DATABASE", "{} d"),
+    ("CREATE AGGREGATE", "{} a(int) (sfunc = f, stype = int)"),
+    ("LISTEN", "{} channel"),
+    ("PARTITION BY", "CREATE TABLE child (a int) {} RANGE (a)"),
+    ("RENAME VALUE", "ALTER TYPE t {} 'a' TO 'b'"),
+    ("SERIALIZABLE", "BEGIN ISOLATION LEVEL {}"),
+    ("PREPARE TRANSACTION", "BEGIN; {} 'x'"),
+    ("COMMIT PREPARED", "{} 'x'"),
+])
+def test_refusal_names_the_construct(connection, construct, statement):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match=construct):
+        connection.execute(statement.format(construct))
 
 
 def test_concurrent_ddl_loses_no_change(node):

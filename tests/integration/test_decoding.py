@@ -32,6 +32,9 @@ LITERALS = {
     '"char"': ["x", ""],
     "xid": ["4294967295"],
     "xid8": ["18446744073709551615"],
+    "mood": ["sad", "it''s", ""],
+    '"Stage"': ["in transit"],
+    "depot.mood": ["busy"],
     "numeric": ["-Infinity", "1e-30", "12345678901234567890.12300"],
 }
 LITERALS |= {f"{type_name}[]": ["{}", "{" + "".join(
@@ -39,10 +42,14 @@ LITERALS |= {f"{type_name}[]": ["{}", "{" + "".join(
     for type_name, texts in LITERALS.items()}
 TABLES = ["keyed", '"Sales"."order"', "indexed", "keyless"]
 SCHEMA = """
-    DROP SCHEMA IF EXISTS public, "Sales" CASCADE;
+    DROP SCHEMA IF EXISTS public, depot, "Sales" CASCADE;
     DROP PUBLICATION IF EXISTS identified, inserts, filtered;
     CREATE SCHEMA public;
     CREATE SCHEMA "Sales";
+    CREATE TYPE mood AS ENUM ('sad', 'it''s', '');
+    CREATE SCHEMA depot;
+    CREATE TYPE depot.mood AS ENUM ('busy');
+    CREATE TYPE "Stage" AS ENUM ('in transit');
     CREATE TABLE keyed (id int PRIMARY KEY, "user" text);
     CREATE TABLE "Sales"."order" (id int PRIMARY KEY, "user" text);
     ALTER TABLE "Sales"."order" REPLICA IDENTITY FULL;
@@ -163,11 +170,13 @@ def normalize_text(messages):
 
 def normalize_pgoutput(messages):
     """Removes LSNs, xids and times, and replaces each OID with its latest Relation message."""
-    relations, normalized = {}, []
+    relations, type_messages, normalized = {}, set(), []
     for message in messages:
         kind = message[:1]
         if kind == b"R":
             relations[message[1:5]] = message[5:]
+        elif kind == b"Y":
+            type_messages.add(message)
         elif kind in b"BC":
             normalized.append((kind, len(message)))
         elif kind == b"M":
@@ -177,7 +186,19 @@ def normalize_pgoutput(messages):
                                              for offset in range(6, len(message), 4)]))
         else:
             normalized.append((kind, message[5:], relations[message[1:5]]))
-    return normalized
+    return [*normalized, type_messages]
+
+
+def replace_type_oids(server, plugin, messages):
+    """Replaces the OIDs of user-defined types, which differ between servers, with their names."""
+    for oid, name in server.execute("SELECT oid, typname FROM pg_type WHERE typname ~ 'mood|Stage'"):
+        binary_oid = re.escape(oid.to_bytes(4, "big"))
+        # In pgoutput, an OID starts a Type message, or follows a column name or an array's flags.
+        pattern = (rb"(?<=^Y)%s|(?<=[\x00\x01])%s" % (binary_oid, binary_oid)
+                   if plugin == "pgoutput" else rb"(?<=[\[,:])%d\b" % oid)
+        messages = [message if message[:1] in b"BCMT" else re.sub(pattern, name.encode(), message)
+                    for message in messages]
+    return messages
 
 
 def peek_changes(server, slot_name, options):
@@ -228,8 +249,9 @@ def test_output_equals_postgres(servers, plugins, plugin, options):
             and int(servers[1].fetch_value("SHOW server_version_num")) < 160000):
         pytest.skip("protocol 4 needs PostgreSQL 16 or later in POSTGRES_BINARY_DIRECTORY")
     normalize_messages = normalize_pgoutput if plugin == "pgoutput" else normalize_text
-    actual, expected = (normalize_messages(peek_changes(server, plugin, options))
-                        for server in servers)
+    actual, expected = (
+        normalize_messages(replace_type_oids(server, plugin, peek_changes(server, plugin, options)))
+        for server in servers)
     assert len(expected) > 100
     for actual_message, expected_message in zip(actual, expected, strict=True):
         assert actual_message == expected_message, f"\n{actual_message}\n{expected_message}"

@@ -7,6 +7,12 @@ from psycopg.pq import DiagnosticField, ExecStatus
 from psycopg.types.json import Json, Jsonb
 
 CASE_FILES = sorted(Path(__file__).with_name("sql_cases").glob("*.sql"))
+FIRST_USER_OID = 16384
+
+
+def mask_type(oid):
+    """The OIDs of user-defined types differ between servers."""
+    return min(oid, FIRST_USER_OID)
 
 
 def read_outcome(connection, statement):
@@ -23,9 +29,10 @@ def read_outcome(connection, statement):
     rows = [[result.get_value(row, column) for column in columns] for row in range(result.ntuples)]
     return {
         "command_tag": result.command_status,
-        "parameter_types": [result.param_type(index) for index in range(result.nparams)],
+        "parameter_types": [mask_type(result.param_type(index)) for index in range(result.nparams)],
         "column_names": [result.fname(column) for column in columns],
-        "column_types": [(result.ftype(column), result.fmod(column)) for column in columns],
+        "column_types": [(mask_type(result.ftype(column)), result.fmod(column))
+                         for column in columns],
         "rows": sorted(rows, key=repr),
     }
 

@@ -14,6 +14,11 @@ SCHEMA = """
     CREATE TABLE sales."Notes" (id int, note text);
     ALTER TABLE sales."Notes" REPLICA IDENTITY FULL;
     CREATE TABLE sales.line (order_id bigint REFERENCES orders ON DELETE CASCADE);
+    CREATE TYPE reason AS ENUM ('late', 'damaged');
+    COMMENT ON TYPE reason IS 'Of a return';
+    CREATE TABLE sales.returns (id serial, reason reason DEFAULT 'late', note text DEFAULT 'none',
+        amount int CHECK (amount > 0));
+    CREATE INDEX ON sales.returns (lower(note), id DESC) WHERE amount IS NOT NULL;
     CREATE VIEW totals AS SELECT code, total * 2 AS doubled FROM orders;
     CREATE PUBLICATION all_tables FOR ALL TABLES;
     CREATE PUBLICATION codes FOR TABLE orders (id, code);
@@ -30,7 +35,8 @@ def servers(shared_node, postgres):
 
 @pytest.mark.parametrize("command", [
     r"\d", r"\dt sales.*", r"\di", r"\ds", r"\du", r"\dn sales", r"\d orders", r"\d orders_pkey",
-    r'\d sales."Notes"', r"\d sales.line", r"\dv", r"\d totals", r"\dRp", r"\dRp+"])
+    r'\d sales."Notes"', r"\d sales.line", r"\dv", r"\d totals", r"\dRp", r"\dRp+",
+    r"\dT", r"\dT+", r"\df", r"\df split_part", r"\d sales.returns"])
 def test_psql_output_equals_postgres(servers, postgres_binary_directory, command):
     actual, expected = (run_command(postgres_binary_directory / "psql", "--no-psqlrc", server.dsn,
                                     "--command", command).stdout for server in servers)
@@ -40,6 +46,13 @@ def test_psql_output_equals_postgres(servers, postgres_binary_directory, command
 def test_psql_lists_the_database(shared_node, postgres_binary_directory):
     output = run_command(postgres_binary_directory / "psql", "-XAt", shared_node.dsn, "-c", r"\l")
     assert output.stdout.startswith("postgres|postgres|UTF8|")
+
+
+@pytest.mark.parametrize("command", [r"\dt+", r"\di+", r"\d+", r"\d+ orders", r"\l+", r"\dn+",
+                                     r"\du+", r"\df+ lower", r"\d orders_id_seq", r"\dp"])
+def test_psql_command_with_server_specific_output(servers, postgres_binary_directory, command):
+    psql = postgres_binary_directory / "psql"
+    assert run_command(psql, "-XAt", servers[0].dsn, "-c", command).stdout
 
 
 def test_jdbc_metadata_equals_postgres(servers, request):

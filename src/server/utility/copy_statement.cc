@@ -137,7 +137,7 @@ uint64_t copy_from_client(Session& session, const std::string& table_name,
       if (field.is_null) {
         row[column_index] = {};
       } else if (options.format == CopyFormat::kBinary) {
-        row[column_index] = types::parse_binary(field.bytes, type);
+        row[column_index] = types::parse_binary(field.bytes, type, session.get_format_options());
       } else {
         if (!has_date_order && (type.oid == types::kDate || type.oid == types::kTimestamp ||
                                 type.oid == types::kTimestamptz)) {

@@ -33,19 +33,17 @@ class FetchCursor final : public sql::Cursor {
 
 }  // namespace
 
-CursorPtr execute_declare(Session& session, const NodePtr& statement) {
+CursorPtr execute_declare(Session& session, const sql::Node& statement, const PortalPtr& query) {
   for (const auto& [bit, construct] : kUnsupportedOptions) {
-    if (((*statement)["options"].get_integer() & bit) != 0) {
+    if ((statement["options"].get_integer() & bit) != 0) {
       throw_unsupported(construct);
     }
   }
   if (!session.get_transaction_block().is_in_block()) {
     throw make_no_block_error("DECLARE CURSOR");
   }
-  const auto portal =
-      std::make_shared<Portal>(prepare_nested_query(session, statement, (*statement)["query"]));
-  session.get_statements().add_portal((*statement)["portalname"].get_string(), portal);
-  portal->start(session);  // Fixes the cursor's snapshot.
+  session.get_statements().add_portal(statement["portalname"].get_string(), query);
+  query->start(session);  // Fixes the cursor's snapshot.
   return make_result("DECLARE CURSOR");
 }
 

@@ -6,15 +6,19 @@
 namespace walshift::server {
 namespace {
 
+// The result is valid until the session next waits.
+sql::BindEnvironment make_bind_environment(Session& session) {
+  return {.catalog = *session.get_transaction().get_catalog(),
+          .functions = session.get_engine().get_functions(),
+          .search_path = session.get_search_path()};
+}
+
 // An argument of EXECUTE follows the rules of a column default: no variables, an assignment cast.
 types::Value evaluate_argument(Session& session, const sql::Node& argument, size_t index,
                                types::Type type) {
-  const catalog::CatalogPtr catalog = session.get_transaction().get_catalog();
-  const sql::BindEnvironment environment{.catalog = *catalog,
-                                         .functions = session.get_engine().get_functions(),
-                                         .search_path = session.get_search_path()};
   const catalog::Column column{.name = fmt::format("${}", index + 1), .type = type};
-  return sql::StandaloneEvaluator(bind_default_expression(argument, column, environment), session)
+  return sql::StandaloneEvaluator(
+             bind_default_expression(argument, column, make_bind_environment(session)), session)
       .evaluate_row();
 }
 
@@ -23,7 +27,7 @@ types::Value evaluate_argument(Session& session, const sql::Node& argument, size
 CursorPtr execute_prepare(Session& session, const NodePtr& statement) {
   std::vector<Oid> parameter_oids;
   for (const sql::Node& type_name : (*statement)["argtypes"]) {
-    parameter_oids.push_back(sql::resolve_type_name(type_name).oid);
+    parameter_oids.push_back(sql::resolve_type_name(type_name, make_bind_environment(session)).oid);
   }
   session.get_statements().add_statement(
       (*statement)["name"].get_string(),

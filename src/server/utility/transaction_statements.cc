@@ -108,7 +108,7 @@ CursorPtr execute_transaction_statement(Session& session, const NodePtr& stateme
     return make_result(
         execute_savepoint_statement(session.get_transaction_block(), kind, name.get_string()));
   }
-  throw_unsupported("two-phase commit");
+  throw_unsupported("two-phase commit (PREPARE TRANSACTION, COMMIT PREPARED, ROLLBACK PREPARED)");
 }
 
 }  // namespace walshift::server

@@ -47,7 +47,7 @@ constexpr Utility kUtilities[] = {
     {"ClosePortalStmt", execute_close},
     {"CopyStmt", execute_copy},
     {"DeallocateStmt", execute_deallocate},
-    {"DeclareCursorStmt", execute_declare},
+    {"DeclareCursorStmt", nullptr, nullptr, execute_declare},
     {"DiscardStmt", execute_discard},
     {"ExecuteStmt", execute_prepared, describe_prepared},
     {"FetchStmt", execute_fetch, describe_fetch},

@@ -12,6 +12,9 @@ struct Utility {
   CursorPtr (*execute)(Session& session, const NodePtr& statement);
   // Null, or returns nullopt, for a statement without result rows.
   std::optional<ResultColumns> (*describe)(Session& session, const sql::Node& statement) = nullptr;
+  // Replaces `execute` for a statement that takes the parameters of its field "query".
+  CursorPtr (*execute_with_query)(Session& session, const sql::Node& statement,
+                                  const PortalPtr& query) = nullptr;
 };
 
 // Returns nullptr if `statement` is for the SQL engine.
@@ -51,7 +54,7 @@ CursorPtr execute_deallocate(Session& session, const NodePtr& statement);
 CursorPtr execute_copy(Session& session, const NodePtr& statement);
 
 // cursor_statements.cc
-CursorPtr execute_declare(Session& session, const NodePtr& statement);
+CursorPtr execute_declare(Session& session, const sql::Node& statement, const PortalPtr& query);
 CursorPtr execute_fetch(Session& session, const NodePtr& statement);
 std::optional<ResultColumns> describe_fetch(Session& session, const sql::Node& statement);
 CursorPtr execute_close(Session& session, const NodePtr& statement);

@@ -53,10 +53,12 @@ SecuredObject describe_object(const Catalog& catalog, Oid oid) {
   } else if (const catalog::Schema* schema = catalog.find_schema(oid)) {
     object = {"schema", schema->name, kInvalidOid, kUsage | kCreate};
     public_privileges = oid < catalog::kFirstUserOid ? kUsage : kNone;
+  } else if (const catalog::Enum* type = catalog.find_enum(oid)) {
+    object = {"type", type->name, type->schema_oid};
   } else if (catalog.get_publications().contains(oid)) {
     object = {"publication", catalog.get_publications().at(oid)->name};
   } else if (oid == kDatabaseOid) {
-    object = {"database", "postgres", kInvalidOid, kCreate | kTemporary | kConnect};
+    object = {"database", "of this cluster", kInvalidOid, kCreate | kTemporary | kConnect};
     public_privileges = kTemporary | kConnect;
   }
   if (const catalog::ObjectAccess* access = catalog.find_access(oid)) {

@@ -3,6 +3,7 @@
 #include "sql/binder/grouping.h"
 #include "sql/binder/modify_binder.h"
 #include "sql/binder/query_binder.h"
+#include "sql/ddl/statement_name.h"
 
 namespace walshift::sql {
 
@@ -10,8 +11,8 @@ BoundStatement bind_statement(const Node& statement, const BindEnvironment& envi
                               std::span<const Oid> parameter_oids) {
   BindState state{.environment = environment, .allows_parameters = true};
   for (const Oid oid : parameter_oids) {
-    state.parameter_types.emplace_back(oid == kInvalidOid ? types::kUnknown
-                                                          : types::get_type_info(oid).oid);
+    state.parameter_types.emplace_back(
+        oid == kInvalidOid ? types::kUnknown : environment.catalog.get_type_info(oid).oid);
   }
   Scope scope(state);
   BoundStatement result;
@@ -24,7 +25,7 @@ BoundStatement bind_statement(const Node& statement, const BindEnvironment& envi
   } else if (statement.has_type("DeleteStmt")) {
     result.body = bind_delete(statement, scope);
   } else {
-    throw_unsupported(fmt::format("statement {}", statement.get_type()));
+    throw_unsupported(get_statement_name(statement));
   }
   for (size_t index = 0; index < state.parameter_types.size(); ++index) {
     if (state.parameter_types[index].oid == types::kUnknown) {
@@ -34,6 +35,7 @@ BoundStatement bind_statement(const Node& statement, const BindEnvironment& envi
   result.parameter_types = std::move(state.parameter_types);
   result.variable_types = std::move(state.variable_types);
   result.tables = std::move(state.tables);
+  result.needs_literals = state.needs_literals;
   result.enclosing_view_oids = std::move(state.enclosing_view_oids);
   return result;
 }
@@ -64,7 +66,7 @@ StandaloneExpression bind_table_expression(const Node& expression, const catalog
   return result;
 }
 
-types::Type resolve_type_name(const Node& type_name) {
+types::Type resolve_type_name(const Node& type_name, const BindEnvironment& environment) {
   if (type_name["setof"] || type_name["pct_type"]) {
     throw_unsupported("SETOF or %TYPE");
   }
@@ -74,6 +76,17 @@ types::Type resolve_type_name(const Node& type_name) {
       throw Error(sql_state::kSyntaxError, "type modifiers must be integer constants");
     }
     modifiers.push_back(modifier["ival"]["ival"].get_integer());
+  }
+  const std::vector<std::string> names = type_name["names"].get_strings();
+  if (names.size() <= 2) {
+    if (const Oid oid = environment.catalog.resolve_user_type(
+            names.size() == 2 ? names[0] : "", names.back(), environment.search_path)) {
+      if (!modifiers.empty()) {
+        throw Error(sql_state::kSyntaxError, "type modifier is not allowed for type \"{}\"",
+                    names.back());
+      }
+      return type_name["arrayBounds"] ? types::get_array_type(oid) : oid;
+    }
   }
   return types::resolve_type(get_builtin_name(type_name["names"], sql_state::kUndefinedObject),
                              modifiers, !type_name["arrayBounds"].empty());

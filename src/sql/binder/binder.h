@@ -49,18 +49,26 @@ struct StandaloneExpression {
 StandaloneExpression bind_default_expression(const Node& expression, const catalog::Column& column,
                                              const BindEnvironment& environment);
 
-// Binds a CHECK, row filter or USING expression, converted to `type` as in an assignment. Variable
-// i is table.columns[i]. `clause_name` appears in errors, for example "check constraints".
+// Binds a CHECK, row filter or USING expression, converted to `type` as in an assignment. kUnknown
+// keeps its own type. Variable i is table.columns[i]. `clause_name` appears in errors, for example
+// "check constraints".
 StandaloneExpression bind_table_expression(const Node& expression, const catalog::Table& table,
                                            types::Type type, std::string_view clause_name,
                                            const BindEnvironment& environment);
 
 // Resolves a TypeName node with its modifiers and array bounds. Throws 42704 for an unknown type.
-types::Type resolve_type_name(const Node& type_name);
+types::Type resolve_type_name(const Node& type_name, const BindEnvironment& environment);
+
+struct Renaming {
+  std::string_view old_column_name;
+  std::string_view new_column_name;
+  // If set, types get the names that they have in this catalog.
+  const catalog::Catalog* new_catalog = nullptr;
+};
 
 // Returns SQL text that parse_expression reads back as `expression`, with unqualified column
-// names. References to `old_column_name` are written as `new_column_name`.
-std::string format_expression(const Node& expression, std::string_view old_column_name = {},
-                              std::string_view new_column_name = {});
+// names and with type names that do not depend on the search path.
+std::string format_expression(const Node& expression, const BindEnvironment& environment,
+                              const Renaming& renaming = {});
 
 }  // namespace walshift::sql

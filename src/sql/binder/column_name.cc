@@ -3,6 +3,10 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
 
+#include <algorithm>
+
+#include "sql/parser/parser.h"
+
 namespace walshift::sql {
 namespace {
 
@@ -78,6 +82,26 @@ std::string derive_column_name(const Node& expression) {
 std::string get_value_function_name(const Node& node) {
   return absl::AsciiStrToLower(
       absl::StripSuffix(absl::StripPrefix(node["op"].get_string(), "SVFOP_"), "_N"));
+}
+
+std::vector<std::string> list_index_column_names(const catalog::Table& table,
+                                                 const catalog::Index& index) {
+  std::vector<std::string> names;
+  const auto add_name = [&](const std::string& base_name) {
+    std::string name = base_name;
+    for (int suffix = 1; std::ranges::count(names, name) > 0; ++suffix) {
+      name = base_name + std::to_string(suffix);
+    }
+    names.push_back(std::move(name));
+  };
+  for (size_t i = 0; i < index.columns.size(); ++i) {
+    const std::string name =
+        index.columns[i] != 0 ? table.get_column(index.columns[i]).name
+                              : derive_column_name(*parse_expression(index.elements[i].expression));
+    add_name(name == "?column?" ? "expr" : name);
+  }
+  std::ranges::for_each(table.get_column_names(index.included_columns), add_name);
+  return names;
 }
 
 }  // namespace walshift::sql

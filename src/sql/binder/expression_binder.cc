@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "sql/binder/column_name.h"
+#include "sql/binder/index_binder.h"
 #include "sql/binder/record.h"
 #include "sql/binder/view_binder.h"
 #include "types/compare.h"
@@ -242,7 +243,7 @@ Expression bind_array(const Node& node, Scope& scope) {
 }
 
 Expression bind_cast(const Node& node, Scope& scope) {
-  const types::Type type = resolve_type_name(node["typeName"]);
+  const types::Type type = bind_type_name(node["typeName"], scope.state);
   Expression result;
   if (node["arg"].has_type("A_ArrayExpr") && types::is_array_type(type.oid)) {
     result = {ExpressionKind::kArray, type, bind_array_elements(node["arg"], scope)};
@@ -409,7 +410,12 @@ std::optional<Expression> bind_clause(const Node& node, const Clause& clause, Sc
   }
   const ScopedValue current_clause(scope.clause, clause);
   Expression expression = bind_expression(node, scope);
-  coerce_argument(expression, type, clause.name, scope);
+  if (type.oid == types::kUnknown) {
+    coerce_unknown_to_text(expression, scope);
+  } else {
+    coerce_argument(expression, type, clause.name, scope);
+  }
+  scope.state.needs_literals |= has_parameter_for_index_constant(expression, scope.state);
   return expression;
 }
 

@@ -22,7 +22,7 @@ bool is_star_expansion(const Node& node);
 void check_column_count(size_t column_count);
 // Returns the fields of a row constructor, or any other expression as the only element.
 std::vector<Expression> bind_row_fields(const Node& node, Scope& scope);
-// Returns the last element of a function, operator, type or collation name. All are built in.
+// Returns the last element of a function, operator, type or collation name that is built in.
 const std::string& get_builtin_name(const Node& qualified_name, SqlState error_state);
 
 // operator_binder.cc

@@ -5,6 +5,10 @@ namespace {
 
 using types::CastContext;
 
+std::string format_type_name(Oid type, const Scope& scope) {
+  return scope.state.environment.catalog.format_type(type, scope.state.environment.search_path);
+}
+
 // Each occurrence of a parameter is untyped until the first conversion of any of them.
 void infer_parameter_type(Expression& parameter, Oid type, CastContext context, Scope& scope) {
   types::Type& inferred = scope.state.parameter_types[parameter.index];
@@ -26,13 +30,18 @@ void fold_cast(Expression& constant, types::Type type, CastContext context,
                const BindEnvironment& environment) {
   const Oid source = constant.type.oid;
   const bool is_literal = source == types::kUnknown;
+  // A plan lasts only as long as its catalog.
+  const bool is_catalog_name =
+      is_literal && (types::is_user_type(type.oid) ||
+                     (environment.object_names != nullptr && types::is_oid_alias_type(type.oid)));
   if (!constant.value.is_null() && !types::is_immutable_cast(source, type.oid) &&
-      !(is_literal && environment.object_names != nullptr && types::is_oid_alias_type(type.oid))) {
+      !is_catalog_name) {
     return;
   }
   try {
-    constant.value = types::cast_value(constant.value, source, type, context,
-                                       {.object_names = environment.object_names});
+    constant.value = types::cast_value(
+        constant.value, source, type, context,
+        {.object_names = environment.object_names, .enums = &environment.catalog});
     constant.type = type;
   } catch (const Error&) {
     // An invalid literal is always an error, a failing cast only if it is evaluated.
@@ -136,8 +145,8 @@ void coerce_expression(Expression& expression, types::Type type, Scope& scope,
     return;
   }
   if (!types::can_cast(source, type.oid, context)) {
-    throw Error(sql_state::kCannotCoerce, "cannot cast type {} to {}", types::format_type(source),
-                types::format_type(type.oid));
+    throw Error(sql_state::kCannotCoerce, "cannot cast type {} to {}",
+                format_type_name(source, scope), format_type_name(type.oid, scope));
   }
   if (expression.kind == ExpressionKind::kConstant) {
     fold_cast(expression, type, context, scope.state.environment);
@@ -161,7 +170,8 @@ void coerce_to_column(Expression& expression, const catalog::Column& column, Sco
   if (!types::can_cast(expression.type.oid, column.type.oid, CastContext::kAssignment)) {
     throw Error(sql_state::kDatatypeMismatch,
                 "column \"{}\" is of type {} but expression is of type {}", column.name,
-                types::format_type(column.type.oid), types::format_type(expression.type.oid))
+                format_type_name(column.type.oid, scope),
+                format_type_name(expression.type.oid, scope))
         .with_hint("You will need to rewrite or cast the expression.");
   }
   coerce_expression(expression, column.type, scope, CastContext::kAssignment);

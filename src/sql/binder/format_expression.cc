@@ -24,8 +24,8 @@ std::string format_qualified_name(const Node& names) {
 // Writes parentheses around every operator, so that precedence never matters.
 class ExpressionFormatter {
  public:
-  ExpressionFormatter(std::string_view old_column_name, std::string_view new_column_name)
-      : old_column_name_(old_column_name), new_column_name_(new_column_name) {}
+  ExpressionFormatter(const BindEnvironment& environment, const Renaming& renaming)
+      : environment_(environment), renaming_(renaming) {}
 
   std::string format_node(const Node& node) const {
     using Self = ExpressionFormatter;
@@ -94,7 +94,8 @@ class ExpressionFormatter {
       throw_unsupported("* in a stored expression");
     }
     const std::string_view name = field.get_string();
-    return types::quote_identifier(name == old_column_name_ ? new_column_name_ : name);
+    return types::quote_identifier(name == renaming_.old_column_name ? renaming_.new_column_name
+                                                                     : name);
   }
 
   std::string format_operator(const Node& node) const {
@@ -187,9 +188,11 @@ class ExpressionFormatter {
   }
 
   std::string format_cast(const Node& node) const {
-    const types::Type type = resolve_type_name(node["typeName"]);
+    const types::Type type = resolve_type_name(node["typeName"], environment_);
     const std::string operand = format_node(node["arg"]);
-    std::string type_name = format_type(type);
+    std::string type_name =
+        (renaming_.new_catalog != nullptr ? *renaming_.new_catalog : environment_.catalog)
+            .format_type(type);
     // Without a length, these would be read back as character(1).
     if (type_name == "character" || type_name == "character[]") {
       absl::StrReplaceAll({{"character", "bpchar"}}, &type_name);
@@ -197,16 +200,16 @@ class ExpressionFormatter {
     return (node["arg"]["sval"] ? operand : "(" + operand + ")") + "::" + type_name;
   }
 
-  std::string_view old_column_name_;
-  std::string_view new_column_name_;
+  const BindEnvironment& environment_;
+  const Renaming renaming_;
   StackGuard stack_guard_;
 };
 
 }  // namespace
 
-std::string format_expression(const Node& expression, std::string_view old_column_name,
-                              std::string_view new_column_name) {
-  return ExpressionFormatter(old_column_name, new_column_name).format_node(expression);
+std::string format_expression(const Node& expression, const BindEnvironment& environment,
+                              const Renaming& renaming) {
+  return ExpressionFormatter(environment, renaming).format_node(expression);
 }
 
 }  // namespace walshift::sql

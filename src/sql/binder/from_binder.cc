@@ -2,6 +2,7 @@
 #include <map>
 
 #include "sql/binder/column_name.h"
+#include "sql/binder/index_binder.h"
 #include "sql/binder/query_binder.h"
 #include "sql/binder/view_binder.h"
 #include "sql/virtual_table.h"
@@ -129,6 +130,7 @@ std::optional<FromItem> find_catalog_relation(const Node& node, ScopeRelation& r
     item = expand_view(*match.table, relation, scope);
   } else {
     relation.columns = allocate_table_row(*item.table, item.variables, scope);
+    item.indexes = bind_indexes(*item.table, relation.columns, state);
   }
   for (size_t index = 0; index < relation.columns.size() && !relation.not_null_column_index;
        ++index) {

@@ -1,8 +1,8 @@
 #include "sql/binder/modify_binder.h"
 
 #include <algorithm>
-#include <set>
 
+#include "sql/binder/index_binder.h"
 #include "sql/binder/query_binder.h"
 #include "sql/parser/parser.h"
 
@@ -65,6 +65,7 @@ ModifyTarget bind_target(const Node& node, Scope& scope) {
         fmt::format("modification of system relation \"{}\"", relation["relname"].get_string()));
   }
   target.table = item.table;
+  target.indexes = item.indexes;
   target.old_row = target.new_row = item.variables;
   return target;
 }
@@ -249,42 +250,9 @@ void bind_insert_rows(const Node& node, Insert& insert, Scope& scope) {
   insert.rows.push_back(builder.finish_row());
 }
 
-std::vector<Oid> infer_arbiter_indexes(const Node& inference, const Table& table) {
-  std::set<catalog::AttributeNumber> columns;
-  for (const Node& element : inference["indexElems"]) {
-    if (element["expr"] || element["collation"] || element["opclass"]) {
-      throw_unsupported("an expression, collation or operator class in an ON CONFLICT target");
-    }
-    columns.insert(get_table_column(table, element["name"].get_string()).number);
-  }
-  const std::string& constraint_name = inference["conname"].get_string();
-  std::vector<Oid> oids;
-  for (const catalog::Index* index : table.list_indexes()) {
-    const bool matches = !inference ||
-                         std::set(index->columns.begin(), index->columns.end()) == columns ||
-                         (index->constraint_oid != kInvalidOid && index->name == constraint_name);
-    if (index->is_unique && matches) {
-      oids.push_back(index->oid);
-    }
-  }
-  if (oids.empty() && !constraint_name.empty()) {
-    throw Error(sql_state::kUndefinedObject,
-                "unique constraint \"{}\" for table \"{}\" does not exist", constraint_name,
-                table.name);
-  }
-  if (oids.empty() && inference) {
-    throw Error(
-        sql_state::kInvalidColumnReference,
-        "there is no unique or exclusion constraint matching the ON CONFLICT specification");
-  }
-  return oids;
-}
-
 OnConflict bind_on_conflict(const Node& node, const Table& table, Scope& scope) {
-  OnConflict result{infer_arbiter_indexes(node["infer"], table), static_cast<bool>(node["infer"])};
-  // The predicate only admits partial indexes; a complete index satisfies any predicate.
-  bind_clause(node["infer"]["whereClause"],
-              {.name = "index predicates", .allows_subqueries = false}, scope);
+  OnConflict result{infer_arbiter_indexes(node["infer"], table, scope),
+                    static_cast<bool>(node["infer"])};
   if (node["action"].get_string() == "ONCONFLICT_NOTHING") {
     return result;
   }

@@ -21,7 +21,10 @@ struct BindState {
   std::vector<Oid> enclosing_view_oids;
   std::vector<const catalog::Table*> expanding_views;        // The innermost is last.
   std::vector<catalog::ViewSource>* view_sources = nullptr;  // Set while a view is defined.
-  size_t join_count = 0;                                     // Includes WITH queries.
+  // The columns that an index expression or predicate combines with a constant.
+  std::vector<VariableIndex> index_constant_operands;
+  bool needs_literals = false;
+  size_t join_count = 0;  // Includes WITH queries.
   StackGuard stack_guard;
 };
 

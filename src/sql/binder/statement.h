@@ -234,6 +234,8 @@ struct BoundStatement {
   std::vector<std::shared_ptr<const catalog::Table>> tables;
   // Parallel to `tables`: the view whose query names the table, or kInvalidOid.
   std::vector<Oid> enclosing_view_oids;
+  // A condition has a parameter where a constant could match the definition of an index.
+  bool needs_literals = false;
 };
 
 }  // namespace walshift::sql

@@ -109,6 +109,21 @@ const catalog::ViewSource* find_view_source(const Node& node, const BindState& s
   return &*source;
 }
 
+types::Type bind_type_name(const Node& type_name, BindState& state) {
+  if (!state.expanding_views.empty()) {
+    for (const catalog::ViewSource& source : state.expanding_views.back()->view_sources) {
+      if (source.position == type_name.get_position()) {
+        return source.relation_oid;
+      }
+    }
+  }
+  const types::Type type = resolve_type_name(type_name, state.environment);
+  if (types::is_user_type(type.oid)) {
+    record_view_source(type_name, type.oid, {}, state);
+  }
+  return type;
+}
+
 void restore_source_columns(const catalog::ViewSource& source, ScopeRelation& relation) {
   std::vector<OutputColumn> columns;
   columns.reserve(source.columns.size());

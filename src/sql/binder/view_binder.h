@@ -12,6 +12,9 @@ FromItem expand_view(const catalog::Table& view, ScopeRelation& relation, Scope&
 // nullptr outside a view.
 const catalog::ViewSource* find_view_source(const Node& node, const BindState& state);
 
+// Like resolve_type_name. A view records its user-defined types as sources, as it does relations.
+types::Type bind_type_name(const Node& type_name, BindState& state);
+
 // Gives `relation` the columns and column names that `source` recorded.
 void restore_source_columns(const catalog::ViewSource& source, ScopeRelation& relation);
 

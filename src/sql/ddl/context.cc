@@ -2,6 +2,7 @@
 
 #include "common/checksum.h"
 #include "sql/ddl/access_statements.h"
+#include "sql/ddl/enum.h"
 #include "sql/engine.h"
 #include "types/identifier.h"
 #include "types/text.h"
@@ -41,6 +42,9 @@ BindEnvironment Context::make_bind_environment() {
 }
 
 void Context::apply_change(const catalog::Change& change) {
+  if (const auto* table = std::get_if<catalog::TablePtr>(&change.object)) {
+    lock_used_types(**table, *this);
+  }
   const auto is_secured_object = [&] {
     return !describe_object(*get_transaction().get_catalog(), change.oid).kind.empty();
   };
@@ -174,6 +178,9 @@ void Context::lock_publications() {
 bool Context::reserve_relation_name(Oid schema_oid, std::string_view name, bool is_duplicate_ok) {
   get_authorizer().check_privilege(schema_oid, privilege::kCreate);
   lock_name(schema_oid, name, LockMode::kAccessExclusive);
+  if (get_catalog().find_enum(schema_oid, name) != nullptr) {
+    throw Error(sql_state::kDuplicateObject, "type \"{}\" already exists", name);
+  }
   if (!get_catalog().find_relation(schema_oid, name)) {
     return true;
   }
@@ -231,6 +238,16 @@ const catalog::Column& require_column(const catalog::Table& table, std::string_v
     throw make_missing_column_error(table, name);
   }
   return *column;
+}
+
+std::vector<catalog::AttributeNumber> resolve_columns(const catalog::Table& table,
+                                                      const std::vector<std::string>& names) {
+  std::vector<catalog::AttributeNumber> columns;
+  columns.reserve(names.size());
+  for (const std::string& name : names) {
+    columns.push_back(require_column(table, name).number);
+  }
+  return columns;
 }
 
 }  // namespace walshift::sql::ddl

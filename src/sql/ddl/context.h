@@ -34,7 +34,7 @@ class Context {
   BindEnvironment make_bind_environment();
   Oid allocate_oid() { return get_transaction().allocate_oid(); }
 
-  // The session's role owns a new schema, relation or publication.
+  // The session's role owns a new schema, relation, type or publication.
   template <typename Object>
   void put_object(Object object) {
     apply_change(catalog::make_put_change(std::move(object)));
@@ -62,6 +62,9 @@ class Context {
   const catalog::Table& open_table(const Node& range_variable, LockMode mode,
                                    Privileges privileges = privilege::kOwnership);
 
+  // Throws 0A000 if `name` is qualified with another database.
+  void check_database_name(const QualifiedName& name) const;
+
   // Locks the schema against DROP. An empty `name` selects the first schema of the search path.
   const catalog::Schema& open_schema(std::string_view name);
 
@@ -86,7 +89,6 @@ class Context {
 
  private:
   void apply_change(const catalog::Change& change);
-  void check_database_name(const QualifiedName& name) const;
 
   SessionContext& session_;
   Engine& engine_;
@@ -105,6 +107,8 @@ void check_constraint_name(const catalog::Table& table, std::string_view name);
 
 // Throws 42703 if `table` has no such column.
 const catalog::Column& require_column(const catalog::Table& table, std::string_view name);
+std::vector<catalog::AttributeNumber> resolve_columns(const catalog::Table& table,
+                                                      const std::vector<std::string>& names);
 Error make_missing_column_error(const catalog::Table& table, std::string_view name);
 
 }  // namespace walshift::sql::ddl

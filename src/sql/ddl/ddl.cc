@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/ddl/access_statements.h"
+#include "sql/ddl/enum.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/view.h"
 #include "sql/parser/parser.h"
@@ -77,11 +78,14 @@ struct Handler {
 };
 
 constexpr Handler kHandlers[] = {
+    {"AlterEnumStmt", ddl::execute_alter_enum, "ALTER TYPE"},
     {"AlterOwnerStmt", ddl::execute_alter_owner, "ALTER ... OWNER TO"},
     {"AlterPublicationStmt", ddl::execute_alter_publication, "ALTER PUBLICATION"},
     {"AlterRoleStmt", ddl::execute_alter_role, "ALTER ROLE"},
     {"AlterSeqStmt", ddl::execute_alter_sequence, "ALTER SEQUENCE"},
     {"AlterTableStmt", ddl::execute_alter_table, "ALTER TABLE"},
+    {"CommentStmt", ddl::execute_comment, "COMMENT"},
+    {"CreateEnumStmt", ddl::execute_create_enum, "CREATE TYPE"},
     {"CreatePublicationStmt", ddl::execute_create_publication, "CREATE PUBLICATION"},
     {"CreateRoleStmt", ddl::execute_create_role, "CREATE ROLE"},
     {"CreateSchemaStmt", execute_create_schema, "CREATE SCHEMA"},

@@ -1,5 +1,6 @@
 #include <absl/algorithm/container.h>
 
+#include "sql/ddl/enum.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/view.h"
@@ -108,6 +109,11 @@ void drop_schema(const std::string& name, bool is_missing_ok, bool is_cascade, C
       drop_sequence(*sequence, is_cascade, context);
     }
   }
+  for (const Oid oid : lock_members(context.get_catalog().get_enums(), "type")) {
+    if (const catalog::Enum* type = context.get_catalog().find_enum(oid)) {
+      drop_enum(*type, is_cascade, context);
+    }
+  }
   edit_publications(context, [&](catalog::Publication& publication) {
     return std::erase(publication.schema_oids, schema->oid) > 0;
   });
@@ -146,6 +152,11 @@ std::string execute_drop(const Node& statement, Context& context) {
     } else if (kind == "SEQUENCE") {
       if (const catalog::Relation relation = open_relation(object, RelationKind::kSequence)) {
         drop_sequence(*relation.sequence, is_cascade, context);
+      }
+    } else if (kind == "TYPE") {
+      if (const catalog::Enum* type =
+              open_enum(object["names"], LockMode::kAccessExclusive, context, is_missing_ok)) {
+        drop_enum(*type, is_cascade, context);
       }
     } else if (kind == "SCHEMA") {
       drop_schema(object.get_string(), is_missing_ok, is_cascade, context);

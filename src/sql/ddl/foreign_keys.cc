@@ -15,15 +15,6 @@ using catalog::ForeignKey;
 using catalog::Table;
 using Columns = std::vector<catalog::AttributeNumber>;
 
-Columns resolve_columns(const Table& table, const std::vector<std::string>& names) {
-  Columns columns;
-  columns.reserve(names.size());
-  for (const std::string& name : names) {
-    columns.push_back(require_column(table, name).number);
-  }
-  return columns;
-}
-
 // Without `columns`, returns the primary key.
 const catalog::Index& resolve_parent_index(const Table& parent, const Columns& columns) {
   if (columns.empty()) {
@@ -38,7 +29,8 @@ const catalog::Index& resolve_parent_index(const Table& parent, const Columns& c
                 "foreign key referenced-columns list must not contain duplicates");
   }
   for (const catalog::Index* index : parent.list_indexes()) {
-    if (index->is_unique && std::ranges::is_permutation(index->columns, columns)) {
+    if (index->is_unique && index->is_valid && !index->has_expressions() &&
+        std::ranges::is_permutation(index->columns, columns)) {
       return *index;
     }
   }

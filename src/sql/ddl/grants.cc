@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/ddl/access_statements.h"
+#include "sql/ddl/enum.h"
 #include "sql/ddl/statements.h"
 #include "sql/system/system_catalog.h"
 
@@ -162,7 +163,7 @@ std::string execute_grant(const Node& statement, Context& context) {
 
 std::string execute_alter_owner(const Node& statement, Context& context) {
   const std::string keyword = describe_enumerator(statement["objectType"].get_string());
-  if (keyword != "SCHEMA" && keyword != "PUBLICATION") {
+  if (keyword != "SCHEMA" && keyword != "PUBLICATION" && keyword != "TYPE") {
     throw_unsupported(fmt::format("ALTER {} ... OWNER TO", keyword));
   }
   const std::string& name = statement["object"].get_string();
@@ -173,6 +174,10 @@ std::string execute_alter_owner(const Node& statement, Context& context) {
     context.get_authorizer().check_privilege(oid, privilege::kOwnership);
     check_transfer(owner, context.get_session().get_role_oid(), kDatabaseOid, context);
     assign_owner(oid, owner.oid, context);
+  } else if (keyword == "TYPE") {
+    const catalog::Enum& type = *open_enum(statement["object"], kGrantLockMode, context);
+    check_transfer(owner, owner.oid, type.schema_oid, context);
+    assign_owner(type.oid, owner.oid, context);
   } else {
     const catalog::Publication& publication = *open_publication(name, context);
     check_transfer(owner, owner.oid, kDatabaseOid, context);

@@ -4,9 +4,7 @@
 
 #include "sql/ddl/statements.h"
 #include "sql/ddl/time_literals.h"
-#include "sql/functions/function.h"
 #include "sql/system/system_catalog.h"
-#include "types/cast.h"
 #include "types/identifier.h"
 
 namespace walshift::sql::ddl {
@@ -43,12 +41,7 @@ void apply_options(Publication& publication, const Node& options) {
   }
 }
 
-// A filter must give the same result on every node and in every replay.
-bool is_mutable_node(const Expression& node) {
-  return (node.function != nullptr && node.function->volatility != Volatility::kImmutable) ||
-         (node.kind == ExpressionKind::kCast && !is_time_literal(node) &&
-          !types::is_immutable_cast(node.arguments[0].type.oid, node.type.oid));
-}
+bool has_user_type(const Expression& node) { return types::is_user_type(node.type.oid); }
 
 PublicationTable read_table_entry(const Node& specification, Context& context) {
   const catalog::Table& table =
@@ -67,12 +60,14 @@ PublicationTable read_table_entry(const Node& specification, Context& context) {
     const StandaloneExpression bound =
         bind_table_expression(filter, table, types::kBool, "publication WHERE expressions",
                               context.make_bind_environment());
-    if (contains_node(bound.expression, is_mutable_node)) {
+    // A filter must give the same result on every node and in every replay.
+    if (!is_immutable(bound.expression) || contains_node(bound.expression, has_user_type)) {
       throw Error(sql_state::kFeatureNotSupported, "invalid publication WHERE expression")
-          .with_detail("Mutable functions and casts are not allowed.");
+          .with_detail("Mutable functions and casts, and user-defined types, are not allowed.");
     }
     entry.row_filter =
-        resolve_time_literals(format_expression(filter), bound.expression, context.get_session());
+        resolve_time_literals(format_expression(filter, context.make_bind_environment()),
+                              bound.expression, context.get_session());
     entry.row_filter_columns = bound.columns;
   }
   return entry;

@@ -67,7 +67,7 @@ void apply_options(catalog::Sequence& sequence, const Options& options, bool is_
                    Context& context) {
   for (const auto& [name, argument] : options) {
     if (name == "as") {
-      set_type(sequence, resolve_type_name(*argument).oid);
+      set_type(sequence, resolve_type_name(*argument, context.make_bind_environment()).oid);
     } else if (name == "owned_by") {
       set_owner(sequence, argument->get_strings(), context);
     } else if ((name == "cycle" && argument->get_boolean()) || name == "sequence_name") {
@@ -122,6 +122,19 @@ void store_sequence(catalog::Sequence sequence, Context& context) {
   context.put_object(std::move(sequence));
 }
 
+std::string reserve_sequence_name(const Node& names, const catalog::Table& table,
+                                  Context& context) {
+  const QualifiedName name = make_qualified_name(names.get_strings());
+  if (!name.schema_name.empty() && context.open_creation_schema(name) != table.schema_oid) {
+    throw_unsupported("SEQUENCE NAME in another schema than the table's");
+  }
+  if (name.name == table.name) {
+    throw Error(sql_state::kDuplicateTable, "relation \"{}\" already exists", name.name);
+  }
+  context.reserve_relation_name(table.schema_oid, name.name);
+  return name.name;
+}
+
 // Collects, for each nextval call on a constant in `node`, the text that names its sequence fully.
 void collect_sequence_calls(const Node& node, Context& context,
                             std::map<std::string, std::string>& replacements) {
@@ -139,7 +152,7 @@ void collect_sequence_calls(const Node& node, Context& context,
     const catalog::Relation relation =
         context.open_relation(make_qualified_name(names), RelationKind::kSequence,
                               LockMode::kAccessShare, false, privilege::kNone);
-    replacements[format_expression(node)] =
+    replacements[format_expression(node, context.make_bind_environment())] =
         format_sequence_reference(*relation.sequence, context.get_catalog());
   }
 }
@@ -155,18 +168,23 @@ std::string format_sequence_reference(const catalog::Sequence& sequence,
 std::string format_default(const Node& expression, Context& context) {
   std::map<std::string, std::string> replacements;
   collect_sequence_calls(expression, context, replacements);
-  return absl::StrReplaceAll(format_expression(expression), replacements);
+  return absl::StrReplaceAll(format_expression(expression, context.make_bind_environment()),
+                             replacements);
 }
 
 std::string create_column_sequence(const catalog::Table& table, const catalog::Column& column,
                                    const Node& options, Context& context) {
-  catalog::Sequence sequence{.oid = context.allocate_oid(),
-                             .schema_oid = table.schema_oid,
-                             .name = context.generate_relation_name(table, column.name, "seq"),
-                             .type_oid = column.type.oid,
-                             .owner_table_oid = table.oid,
-                             .owner_column = column.number};
-  apply_options(sequence, read_options(options), true, context);
+  Options arguments = read_options(options);
+  const auto name_option = arguments.extract("sequence_name");
+  catalog::Sequence sequence{
+      .oid = context.allocate_oid(),
+      .schema_oid = table.schema_oid,
+      .name = name_option ? reserve_sequence_name(*name_option.mapped(), table, context)
+                          : context.generate_relation_name(table, column.name, "seq"),
+      .type_oid = column.type.oid,
+      .owner_table_oid = table.oid,
+      .owner_column = column.number};
+  apply_options(sequence, arguments, true, context);
   store_sequence(sequence, context);
   if (context.get_catalog().find_table(table.oid) != nullptr) {
     assign_owner(sequence.oid, get_owner_oid(context.get_catalog(), table.oid), context);
@@ -215,14 +233,16 @@ std::string execute_create_sequence(const Node& statement, Context& context) {
   return "CREATE SEQUENCE";
 }
 
+void alter_sequence(catalog::Sequence sequence, const Node& options, Context& context) {
+  apply_options(sequence, read_options(options), false, context);
+  store_sequence(std::move(sequence), context);
+}
+
 std::string execute_alter_sequence(const Node& statement, Context& context) {
   if (const catalog::Relation relation = context.open_relation(
           read_range_variable(statement["sequence"]), RelationKind::kSequence,
           LockMode::kShareRowExclusive, statement["missing_ok"].get_boolean())) {
-    const Options options = read_options(statement["options"]);
-    catalog::Sequence sequence = *relation.sequence;
-    apply_options(sequence, options, false, context);
-    store_sequence(std::move(sequence), context);
+    alter_sequence(*relation.sequence, statement["options"], context);
   }
   return "ALTER SEQUENCE";
 }

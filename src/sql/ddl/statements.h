@@ -12,6 +12,9 @@ std::string execute_create_index(const Node& statement, Context& context);
 std::string execute_rename(const Node& statement, Context& context);
 std::string execute_truncate(const Node& statement, Context& context);
 
+// comment.cc
+std::string execute_comment(const Node& statement, Context& context);
+
 // drop.cc
 std::string execute_drop(const Node& statement, Context& context);
 // Drops the sequences of one column, or with `column` = 0, of all columns of a table.
@@ -21,6 +24,8 @@ void drop_owned_sequences(Oid table_oid, catalog::AttributeNumber column, bool i
 // sequence.cc
 std::string execute_create_sequence(const Node& statement, Context& context);
 std::string execute_alter_sequence(const Node& statement, Context& context);
+// Applies a list of DefElem nodes to `sequence`, which is locked.
+void alter_sequence(catalog::Sequence sequence, const Node& options, Context& context);
 // Returns the nextval call by which every stored default references `sequence`.
 std::string format_sequence_reference(const catalog::Sequence& sequence,
                                       const catalog::Catalog& catalog);

@@ -47,6 +47,13 @@ void check_storage_parameters(const Node& options) {
   }
 }
 
+void check_collation(const Node& collation) {
+  const std::string name = collation ? collation.get_strings().back() : "default";
+  if (name != "C" && name != "POSIX" && name != "default") {
+    throw_unsupported(fmt::format("collation \"{}\"", name));
+  }
+}
+
 std::map<std::string, const Node*> read_options(const Node& options) {
   std::map<std::string, const Node*> arguments;
   for (const Node& option : options) {

@@ -1,6 +1,7 @@
 #include <absl/algorithm/container.h>
 
 #include "sql/ddl/access_statements.h"
+#include "sql/ddl/enum.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
@@ -25,6 +26,12 @@ void apply_table_command(const Node& command, TableEditor& editor) {
     editor.set_column_not_null(name, type == "AT_SetNotNull");
   } else if (type == "AT_AlterColumnType") {
     editor.set_column_type(name, definition);
+  } else if (type == "AT_AddIdentity") {
+    editor.add_identity(name, definition);
+  } else if (type == "AT_SetIdentity") {
+    editor.alter_identity(name, definition);
+  } else if (type == "AT_DropIdentity") {
+    editor.drop_identity(name, is_conditional);
   } else if (type == "AT_AddConstraint") {
     editor.add_constraint(definition);
   } else if (type == "AT_DropConstraint") {
@@ -163,9 +170,7 @@ std::string execute_alter_table(const Node& statement, Context& context) {
 
 std::string execute_create_index(const Node& statement, Context& context) {
   reject_fields(statement, {{"concurrent", "CREATE INDEX CONCURRENTLY"},
-                            {"whereClause", "a partial index"},
-                            {"indexIncludingParams", "INCLUDE"},
-                            {"nulls_not_distinct", "NULLS NOT DISTINCT"},
+
                             {"tableSpace", "TABLESPACE"}});
   if (const std::string& method = statement["accessMethod"].get_string(); method != "btree") {
     throw_unsupported(fmt::format("index access method \"{}\"", method));
@@ -189,6 +194,11 @@ std::string execute_rename(const Node& statement, Context& context) {
   if (type == "OBJECT_PUBLICATION") {
     rename_publication(statement["object"].get_string(), new_name, context);
     return "ALTER PUBLICATION";
+  }
+  if (type == "OBJECT_TYPE") {
+    rename_enum(*open_enum(statement["object"], LockMode::kAccessExclusive, context), new_name,
+                context);
+    return "ALTER TYPE";
   }
   const bool is_column =
       type == "OBJECT_COLUMN" && statement["relationType"].get_string() == "OBJECT_TABLE";

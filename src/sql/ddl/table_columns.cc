@@ -28,20 +28,17 @@ std::optional<Oid> find_serial_type(const Node& type_name) {
   return match->second;
 }
 
-types::Type resolve_column_type(std::string_view column_name, const Node& definition) {
+types::Type resolve_column_type(std::string_view column_name, const Node& definition,
+                                Context& context) {
   reject_fields(definition, {{"compression", "COMPRESSION"}, {"fdwoptions", "column OPTIONS"}});
   reject_fields(definition["typeName"], {{"setof", "a SETOF column"}});
-  if (const Node& collation = definition["collClause"]) {
-    const std::string name = collation["collname"].get_strings().back();
-    if (name != "C" && name != "POSIX" && name != "default") {
-      throw_unsupported(fmt::format("collation \"{}\"", name));
-    }
-  }
+  check_collation(definition["collClause"]["collname"]);
   if (const std::optional<Oid> serial_type = find_serial_type(definition["typeName"]);
       serial_type && definition["colname"]) {
     return *serial_type;
   }
-  const types::Type type = resolve_type_name(definition["typeName"]);
+  const types::Type type =
+      resolve_type_name(definition["typeName"], context.make_bind_environment());
   check_column_type(column_name, type);
   return type;
 }
@@ -80,8 +77,7 @@ Error make_duplicate_column_error(const catalog::Table& table, std::string_view 
 }  // namespace
 
 void check_column_type(std::string_view column_name, types::Type type) {
-  const Oid base_type =
-      types::is_array_type(type.oid) ? types::get_element_type(type.oid) : type.oid;
+  const Oid base_type = types::get_scalar_type(type.oid);
   const types::Category category = types::get_type_info(base_type).category;
   if (category == types::Category::kPseudo || category == types::Category::kUnknown) {
     throw Error(sql_state::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}", column_name,
@@ -126,7 +122,7 @@ std::vector<const Node*> TableEditor::add_column(const Node& definition, bool is
     return {};
   }
   catalog::Column column{name, get_next_column_number(table_.columns),
-                         resolve_column_type(name, definition)};
+                         resolve_column_type(name, definition, context_)};
   const auto set_default = [&](std::string expression) {
     if (!column.default_expression.empty()) {
       throw Error(sql_state::kSyntaxError,
@@ -174,6 +170,12 @@ std::vector<const Node*> TableEditor::add_column(const Node& definition, bool is
   return table_constraints;
 }
 
+void TableEditor::drop_column_sequences(catalog::AttributeNumber number, bool is_cascade) {
+  context_.put_object(table_);
+  drop_owned_sequences(table_.oid, number, is_cascade, context_);
+  table_ = *context_.get_catalog().find_table(table_.oid);
+}
+
 void TableEditor::drop_column(const std::string& name, bool is_missing_ok, bool is_cascade) {
   if (table_.find_column(name) == nullptr) {
     context_.throw_unless_tolerated(is_missing_ok, make_missing_column_error(table_, name));
@@ -201,24 +203,25 @@ void TableEditor::drop_column(const std::string& name, bool is_missing_ok, bool 
   drop_dependent_views(table_.oid, number, fmt::format("column {} of table {}", name, table_.name),
                        is_cascade, context_);
 
-  // Dropping a sequence can remove the defaults of this table's other columns.
-  context_.put_object(table_);
-  drop_owned_sequences(table_.oid, number, is_cascade, context_);
-  table_ = *context_.get_catalog().find_table(table_.oid);
+  drop_column_sequences(number, is_cascade);
 
   const auto has_column = [&](const auto& object) {
     return absl::c_linear_search(object.columns, number);
   };
   std::erase_if(table_.foreign_keys, has_column);
+  const auto uses_column = [&](const catalog::Index& index) {
+    return has_column(index) || absl::c_linear_search(index.expression_columns, number) ||
+           absl::c_linear_search(index.included_columns, number);
+  };
   for (const catalog::Index* index : original_->list_indexes()) {
-    if (has_column(*index)) {
+    if (uses_column(*index)) {
       drop_index_dependents(index->oid, fmt::format("column {} of table {}", name, table_.name),
                             is_cascade);
     }
   }
   std::erase_if(table_.checks, has_column);
-  std::erase_if(table_.indexes, has_column);
-  if (table_.primary_key && has_column(*table_.primary_key)) {
+  std::erase_if(table_.indexes, uses_column);
+  if (table_.primary_key && uses_column(*table_.primary_key)) {
     table_.primary_key.reset();
     needs_rewrite_ = true;
   }
@@ -231,10 +234,11 @@ void TableEditor::rename_column(const std::string& old_name, const std::string& 
   }
   column.name = new_name;
   const auto rename_references = [&](std::string& expression) {
-    expression = format_expression(*parse_expression(expression), old_name, new_name);
+    expression = format_expression(*parse_expression(expression), context_.make_bind_environment(),
+                                   {old_name, new_name});
   };
-  for (catalog::CheckConstraint& check : table_.checks) {
-    rename_references(check.expression);
+  for (std::string* expression : list_stored_expressions(table_)) {
+    rename_references(*expression);
   }
   edit_publications(context_, [&](catalog::Publication& publication) {
     for (catalog::PublicationTable& entry : publication.tables) {
@@ -276,7 +280,7 @@ void TableEditor::set_column_not_null(const std::string& name, bool is_not_null)
 
 void TableEditor::set_column_type(const std::string& name, const Node& definition) {
   catalog::Column& column = get_mutable_column(name);
-  const types::Type type = resolve_column_type(name, definition);
+  const types::Type type = resolve_column_type(name, definition, context_);
   for (const auto& [oid, publication] : context_.get_catalog().get_publications()) {
     if (references_column(*publication, table_.oid, column.number)) {
       throw_unsupported(fmt::format(
@@ -309,7 +313,9 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
   if (!column.default_expression.empty() &&
       (*parse_expression(column.default_expression))["sval"]) {
     column.default_expression +=
-        "::" + types::quote_identifier(types::get_type_info(column.type.oid).name);
+        "::" + (types::is_user_type(column.type.oid)
+                    ? context_.get_catalog().format_type(column.type)
+                    : types::quote_identifier(types::get_type_info(column.type.oid).name));
   }
   column.type = type;
   if (!column.default_expression.empty()) {
@@ -319,6 +325,12 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
     for (const catalog::Sequence& sequence :
          open_owned_sequences(table_.oid, column.number, context_)) {
       change_sequence_type(sequence, type.oid, context_);
+    }
+  }
+  for (catalog::Index& index : table_.indexes) {
+    if (absl::c_linear_search(index.expression_columns, column.number)) {
+      bind_index_expressions(index);
+      needs_rewrite_ = true;
     }
   }
   for (const catalog::CheckConstraint& check : table_.checks) {

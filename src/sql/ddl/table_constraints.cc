@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/column_name.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/ddl/view.h"
@@ -11,18 +12,6 @@ namespace walshift::sql::ddl {
 namespace {
 
 constexpr size_t kMaxIndexColumnCount = 32;
-
-// Returns the column that an IndexElem node names.
-std::string read_index_element(const Node& element) {
-  reject_fields(element, {{"expr", "an index on an expression"},
-                          {"collation", "COLLATE in an index"},
-                          {"opclass", "an operator class"}});
-  if (element["ordering"].get_string() == "SORTBY_DESC" ||
-      element["nulls_ordering"].get_string() == "SORTBY_NULLS_FIRST") {
-    throw_unsupported("DESC or NULLS FIRST in an index");
-  }
-  return element["name"].get_string();
-}
 
 }  // namespace
 
@@ -43,8 +32,7 @@ void TableEditor::add_constraint(const Node& constraint, const std::string& colu
   const std::string& type = constraint["contype"].get_string();
   reject_fields(constraint, {{"deferrable", "DEFERRABLE"},
                              {"skip_validation", "NOT VALID"},
-                             {"nulls_not_distinct", "NULLS NOT DISTINCT"},
-                             {"including", "INCLUDE"},
+
                              {"indexname", "USING INDEX"},
                              {"indexspace", "TABLESPACE"},
                              {"generated_when", "a generated column"}});
@@ -66,10 +54,11 @@ void TableEditor::add_constraint(const Node& constraint, const std::string& colu
 void TableEditor::add_check(const Node& constraint) {
   const Node& expression = constraint["raw_expr"];
   const StandaloneExpression bound = bind_check(expression);
-  catalog::CheckConstraint check{context_.allocate_oid(), constraint["conname"].get_string(),
-                                 resolve_time_literals(format_expression(expression),
-                                                       bound.expression, context_.get_session()),
-                                 bound.columns};
+  catalog::CheckConstraint check{
+      context_.allocate_oid(), constraint["conname"].get_string(),
+      resolve_time_literals(format_expression(expression, context_.make_bind_environment()),
+                            bound.expression, context_.get_session()),
+      bound.columns};
   if (check.name.empty()) {
     check.name = generate_name(
         table_.name, check.columns.size() == 1 ? table_.get_column(check.columns[0]).name : "",
@@ -82,25 +71,21 @@ void TableEditor::add_check(const Node& constraint) {
   needs_validation_ = true;
 }
 
-catalog::Index TableEditor::make_index(const std::string& name,
-                                       const std::vector<std::string>& column_names,
-                                       std::string_view label) {
-  if (column_names.size() > kMaxIndexColumnCount) {
+void TableEditor::assign_index_identifiers(catalog::Index& index, std::string_view label) {
+  if (index.columns.size() + index.included_columns.size() > kMaxIndexColumnCount) {
     throw Error(sql_state::kTooManyColumns, "cannot use more than {} columns in an index",
                 kMaxIndexColumnCount);
   }
   const bool is_primary_key = label == "pkey";
-  catalog::Index index{context_.allocate_oid(), name, is_primary_key ? 0 : context_.allocate_oid()};
-  for (const std::string& column_name : column_names) {
-    index.columns.push_back(require_column(table_, column_name).number);
-  }
-  if (name.empty()) {
+  index.oid = context_.allocate_oid();
+  index.storage_id = is_primary_key ? 0 : context_.allocate_oid();
+  if (index.name.empty()) {
     index.name = context_.generate_relation_name(
-        table_, is_primary_key ? "" : absl::StrJoin(column_names, "_"), label);
+        table_, is_primary_key ? "" : absl::StrJoin(list_index_column_names(table_, index), "_"),
+        label);
   } else {
-    reserve_index_name(name);
+    reserve_index_name(index.name);
   }
-  return index;
 }
 
 void TableEditor::add_key(const Node& constraint, const std::vector<std::string>& column_names) {
@@ -109,15 +94,21 @@ void TableEditor::add_key(const Node& constraint, const std::vector<std::string>
     throw Error(sql_state::kInvalidTableDefinition,
                 "multiple primary keys for table \"{}\" are not allowed", table_.name);
   }
+  catalog::Index index{
+      .name = constraint["conname"].get_string(),
+      .columns = resolve_columns(table_, column_names),
+      .is_unique = true,
+      .included_columns = resolve_columns(table_, constraint["including"].get_strings()),
+      .are_nulls_distinct = !constraint["nulls_not_distinct"]};
   // Like PostgreSQL, CREATE TABLE omits a UNIQUE constraint that repeats another key.
   for (const catalog::Index* key : table_.list_indexes()) {
     if (original_ == nullptr && !is_primary && !constraint["conname"] &&
-        table_.get_column_names(key->columns) == column_names) {
+        key->columns == index.columns && key->included_columns == index.included_columns &&
+        key->are_nulls_distinct == index.are_nulls_distinct) {
       return;
     }
   }
-  catalog::Index index =
-      make_index(constraint["conname"].get_string(), column_names, is_primary ? "pkey" : "key");
+  assign_index_identifiers(index, is_primary ? "pkey" : "key");
   check_constraint_name(table_, index.name);
   for (const std::string& name : column_names) {
     if (absl::c_count(column_names, name) > 1) {
@@ -128,7 +119,7 @@ void TableEditor::add_key(const Node& constraint, const std::vector<std::string>
       set_column_not_null(name, true);
     }
   }
-  index.is_unique = true;
+
   index.constraint_oid = context_.allocate_oid();
   if (is_primary) {
     table_.primary_key = std::move(index);
@@ -136,16 +127,6 @@ void TableEditor::add_key(const Node& constraint, const std::vector<std::string>
   } else {
     table_.indexes.push_back(std::move(index));
   }
-}
-
-void TableEditor::add_index(const Node& statement) {
-  std::vector<std::string> column_names;
-  for (const Node& element : statement["indexParams"]) {
-    column_names.push_back(read_index_element(element));
-  }
-  catalog::Index index = make_index(statement["idxname"].get_string(), column_names, "idx");
-  index.is_unique = statement["unique"].get_boolean();
-  table_.indexes.push_back(std::move(index));
 }
 
 void TableEditor::drop_constraint(const std::string& name, bool is_missing_ok, bool is_cascade) {
@@ -225,6 +206,9 @@ void TableEditor::set_replica_identity(const Node& definition) {
   if (!index->is_unique) {
     throw Error(sql_state::kWrongObjectType,
                 "cannot use non-unique index \"{}\" as replica identity", name);
+  }
+  if (index->has_expressions()) {
+    throw_unsupported("a partial or expression index as replica identity");
   }
   for (const catalog::AttributeNumber number : index->columns) {
     if (const catalog::Column& column = table_.get_column(number); !column.is_not_null) {

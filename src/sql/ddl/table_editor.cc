@@ -34,8 +34,8 @@ void TableEditor::apply_edits() {
 
 void TableEditor::check_index_types() const {
   for (const catalog::Index* index : table_.list_indexes()) {
-    for (const catalog::AttributeNumber number : index->columns) {
-      if (table_.get_column(number).type.oid == types::kJson) {
+    for (size_t position = 0; position < index->columns.size(); ++position) {
+      if (table_.get_key_type(*index, position).oid == types::kJson) {
         throw Error(sql_state::kUndefinedObject,
                     "data type json has no default operator class for access method \"btree\"");
       }
@@ -146,6 +146,24 @@ std::function<void(const types::Row&)> TableEditor::make_row_validator() {
       }
     }
   };
+}
+
+std::vector<std::string*> list_stored_expressions(catalog::Table& table) {
+  std::vector<std::string*> expressions;
+  for (catalog::Column& column : table.columns) {
+    expressions.push_back(&column.default_expression);
+  }
+  for (catalog::CheckConstraint& check : table.checks) {
+    expressions.push_back(&check.expression);
+  }
+  for (catalog::Index& index : table.indexes) {
+    expressions.push_back(&index.predicate);
+    for (catalog::IndexElement& element : index.elements) {
+      expressions.push_back(&element.expression);
+    }
+  }
+  std::erase_if(expressions, [](const std::string* text) { return text->empty(); });
+  return expressions;
 }
 
 void assign_new_storage(catalog::Table& table, Context& context) {

@@ -23,12 +23,19 @@ class TableEditor {
   void set_column_not_null(const std::string& name, bool is_not_null);
   void set_column_type(const std::string& name, const Node& definition);
 
+  // table_identity.cc
+  void add_identity(const std::string& name, const Node& constraint);
+  void alter_identity(const std::string& name, const Node& options);
+  void drop_identity(const std::string& name, bool is_missing_ok);
+
+  // table_indexes.cc
+  void add_index(const Node& statement);
+
   // table_constraints.cc
   // `column_name` is set for a constraint in a column definition.
   void add_constraint(const Node& constraint, const std::string& column_name = {});
   void drop_constraint(const std::string& name, bool is_missing_ok, bool is_cascade);
   void rename_constraint(const std::string& old_name, const std::string& new_name);
-  void add_index(const Node& statement);
   void rename_index(const std::string& old_name, const std::string& new_name);
   void set_replica_identity(const Node& definition);
 
@@ -49,8 +56,12 @@ class TableEditor {
   void drop_index_dependents(Oid index_oid, std::string_view object, bool is_cascade);
   void add_check(const Node& constraint);
   void add_key(const Node& constraint, const std::vector<std::string>& column_names);
-  catalog::Index make_index(const std::string& name, const std::vector<std::string>& column_names,
-                            std::string_view label);
+  // Assigns the OID and storage, and reserves the name. A generated name ends with `label`.
+  void assign_index_identifiers(catalog::Index& index, std::string_view label);
+  // Sets the types and expression_columns of `index` from its stored expressions.
+  void bind_index_expressions(catalog::Index& index);
+  // Drops the sequences of a column, which can change other columns too.
+  void drop_column_sequences(catalog::AttributeNumber number, bool is_cascade);
   StandaloneExpression bind_check(const Node& expression);
   // Also resolves the time literals in the stored text.
   StandaloneExpression bind_default(catalog::Column& column);
@@ -83,6 +94,9 @@ void check_column_type(std::string_view column_name, types::Type type);
 
 // Throws 54011 if a relation cannot have another column.
 catalog::AttributeNumber get_next_column_number(const std::vector<catalog::Column>& columns);
+
+// Returns the text of each default, check, index expression and index predicate of `table`.
+std::vector<std::string*> list_stored_expressions(catalog::Table& table);
 
 // Gives `table` and its indexes new, empty storage.
 void assign_new_storage(catalog::Table& table, Context& context);

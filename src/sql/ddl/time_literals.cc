@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_replace.h>
 
+#include "sql/functions/function.h"
+#include "types/cast.h"
 #include "types/format.h"
 #include "types/identifier.h"
 
@@ -12,6 +14,14 @@ bool is_time_literal(const Expression& node) {
          (node.type.oid == types::kTimestamptz ||
           types::get_element_type(node.type.oid) == types::kTimestamptz) &&
          node.arguments[0].type.oid == types::kUnknown && !node.arguments[0].value.is_null();
+}
+
+bool is_immutable(const Expression& expression) {
+  return !contains_node(expression, [](const Expression& node) {
+    return (node.function != nullptr && node.function->volatility != Volatility::kImmutable) ||
+           (node.kind == ExpressionKind::kCast && !is_time_literal(node) &&
+            !types::is_immutable_cast(node.arguments[0].type.oid, node.type.oid));
+  });
 }
 
 std::string resolve_time_literals(const std::string& text, const Expression& expression,

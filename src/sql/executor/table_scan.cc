@@ -108,11 +108,13 @@ RowStream TableScan::open_stream(Execution& execution) const {
     co_return;
   }
   const auto list = std::ranges::find_if_not(path.equalities, &KeyEquality::has_single_value);
+  const size_t list_position = list - path.equalities.begin();
   const bool has_list = list != path.equalities.end();
   RowStream list_values;
   if (has_list) {
-    list_values = open_key_stream(*list, path.is_backward,
-                                  range.equal_values[list - path.equalities.begin()], execution);
+    list_values = open_key_stream(
+        *list, path.is_backward != path.index->get_order(list_position).is_descending,
+        range.equal_values[list_position], execution);
   }
 
   transaction::Transaction& transaction = execution.get_transaction();

@@ -226,7 +226,7 @@ void add_aggregate_functions(FunctionRegistry& registry) {
   }
   for (const Oid type :
        {kInt2, kInt4, kInt8, kNumeric, kFloat4, kFloat8, kText, kBpchar, kBytea, kOid, kDate, kTime,
-        kTimestamp, kTimestamptz, kInterval, kPgLsn, kXid8, kAnyArray}) {
+        kTimestamp, kTimestamptz, kInterval, kPgLsn, kXid8, kAnyArray, kAnyEnum}) {
     add_aggregate<ExtremumAccumulator>(registry, "min", {type}, type, -1);
     add_aggregate<ExtremumAccumulator>(registry, "max", {type}, type, 1);
   }

@@ -13,6 +13,7 @@ void add_comparison_operators(FunctionRegistry& registry);
 void add_datetime_constructors(FunctionRegistry& registry);
 void add_datetime_formatting(FunctionRegistry& registry);
 void add_datetime_functions(FunctionRegistry& registry);
+void add_enum_functions(FunctionRegistry& registry);
 void add_json_constructors(FunctionRegistry& registry);
 void add_json_functions(FunctionRegistry& registry);
 void add_math_functions(FunctionRegistry& registry);

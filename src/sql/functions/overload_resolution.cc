@@ -72,12 +72,14 @@ bool bind_types(Candidate& candidate, std::span<const Type> inputs) {
     const Oid element = parameter == kAnyArray || parameter == kAnyCompatibleArray
                             ? get_element_type(input)
                             : input;
-    if (element == kInvalidOid || (parameter == kAnyNonArray && is_array_type(input))) {
+    if (element == kInvalidOid || (parameter == kAnyNonArray && is_array_type(input)) ||
+        (parameter == kAnyEnum && !is_enum_type(input))) {
       return false;
     }
     if (parameter == kAnyCompatible || parameter == kAnyCompatibleArray) {
       compatible_types.emplace_back(element);
-    } else if (parameter == kAnyElement || parameter == kAnyArray || parameter == kAnyNonArray) {
+    } else if (parameter == kAnyElement || parameter == kAnyArray || parameter == kAnyNonArray ||
+               parameter == kAnyEnum) {
       if (candidate.element_type != kUnknown && candidate.element_type != element) {
         return false;
       }
@@ -88,6 +90,11 @@ bool bind_types(Candidate& candidate, std::span<const Type> inputs) {
     } else if (!can_cast(input, parameter, CastContext::kImplicit)) {
       return false;
     }
+  }
+  // Untyped inputs alone cannot select an enum.
+  if (candidate.element_type == kUnknown &&
+      std::ranges::count(candidate.parameter_types, kAnyEnum) > 0) {
+    return false;
   }
   const auto common_type = find_common_type(compatible_types);
   candidate.compatible_type = common_type.value_or(kUnknown).oid;
@@ -185,6 +192,7 @@ void keep_best_candidates(std::vector<Candidate>& candidates, std::span<const Ty
 Oid substitute_type(const Candidate& candidate, Oid type) {
   switch (type) {
     case kAnyElement:
+    case kAnyEnum:
     case kAnyNonArray:
       if (candidate.element_type == kUnknown) {
         throw Error(sql_state::kDatatypeMismatch,

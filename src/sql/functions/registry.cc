@@ -77,6 +77,7 @@ FunctionRegistry::FunctionRegistry() {
   add_datetime_constructors(*this);
   add_datetime_formatting(*this);
   add_datetime_functions(*this);
+  add_enum_functions(*this);
   add_json_constructors(*this);
   add_json_functions(*this);
   add_math_functions(*this);
@@ -165,6 +166,16 @@ ResolvedFunction FunctionRegistry::resolve_operator(std::string_view name,
               operand_types.size() == 2 ? format_type(operand_types[0].oid) + " " : "", name,
               format_type(operand_types.back().oid))
       .with_hint(kCastHint);
+}
+
+std::vector<const Function*> FunctionRegistry::list_functions() const {
+  std::vector<const Function*> functions;
+  for (const auto& [name, overloads] : overloads_) {
+    for (const Function& function : overloads) {
+      functions.push_back(&function);
+    }
+  }
+  return functions;
 }
 
 bool FunctionRegistry::is_aggregate(std::string_view name) const {

@@ -63,6 +63,9 @@ class FunctionRegistry {
 
   bool is_aggregate(std::string_view name) const;
 
+  // Returns every overload of every function and operator, ordered by name.
+  std::vector<const Function*> list_functions() const;
+
  private:
   using Overloads = std::map<std::string, std::list<Function>, std::less<>>;
 

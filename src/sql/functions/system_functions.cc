@@ -3,6 +3,7 @@
 #include "catalog/catalog.h"
 #include "runtime/task.h"
 #include "sql/functions/builtins.h"
+#include "sql/functions/object_names.h"
 #include "sql/session_context.h"
 #include "transaction/transaction.h"
 
@@ -59,6 +60,10 @@ Value format_type_name(const FunctionCall& call) {
   // The name "character" would be read back as character(1).
   if (type == kBpchar && !call[1].is_null()) {
     return Value::from_text("bpchar");
+  }
+  if (is_user_type(type.oid)) {
+    return Value::from_text(
+        CatalogNameResolver(call.session).find_object_name(kRegtype, type.oid).value_or("???"));
   }
   return Value::from_text(find_type(type.oid) != nullptr ? format_type(type)
                           : type.oid == kInvalidOid      ? "-"

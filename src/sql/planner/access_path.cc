@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "sql/binder/implication.h"
+
 namespace walshift::sql {
 namespace {
 
@@ -10,14 +12,23 @@ namespace {
 class IndexMatcher {
  public:
   IndexMatcher(const FromItem& item, const catalog::Index& index)
-      : item_(item), index_(index), table_variables_(make_variable_set(item.variables)) {}
+      : item_(item), index_(index), table_variables_(make_variable_set(item.variables)) {
+    const auto bound = std::ranges::find(item.indexes, &index, &BoundIndex::index);
+    bound_ = bound != item.indexes.end() ? &*bound : nullptr;
+  }
+
+  // False for a partial index that could lack a row that satisfies `conditions`.
+  bool has_all_rows(const Expressions& conditions) const {
+    return index_.predicate.empty() ||
+           (bound_ != nullptr && is_implied(*bound_->predicate, conditions));
+  }
 
   AccessChoice match_index(const Expressions& conditions, const OrderRequest& order) const {
     AccessChoice choice{.path = {.index = &index_}, .remaining_conditions = conditions};
     AccessPath& path = choice.path;
-    for (const catalog::AttributeNumber column : index_.columns) {
-      if (!take_equality(get_variable(column), choice)) {
-        take_bounds(get_variable(column), choice);
+    for (size_t position = 0; position < index_.columns.size(); ++position) {
+      if (!take_equality(position, choice)) {
+        take_bounds(position, choice);
         break;
       }
     }
@@ -26,7 +37,7 @@ class IndexMatcher {
       path.has_whole_primary_key = is_primary_key();
     } else if (!path.equalities.empty()) {
       choice.selectivity = Selectivity::kEquality;
-    } else if (path.lower_bound || path.upper_bound) {
+    } else if (path.lower_bound || path.upper_bound || !index_.predicate.empty()) {
       choice.selectivity = Selectivity::kRange;
     }
     if (order.has_limit || is_primary_key() || choice.selectivity != Selectivity::kWholeTable) {
@@ -40,37 +51,40 @@ class IndexMatcher {
     return item_.table->primary_key && item_.table->primary_key->oid == index_.oid;
   }
 
-  VariableIndex get_variable(catalog::AttributeNumber column) const {
-    return item_.variables.first + column - 1;
+  bool is_key(const Expression& expression, size_t position) const {
+    if (const catalog::AttributeNumber column = index_.columns[position]) {
+      return is_variable_reference(expression, item_.variables.first + column - 1);
+    }
+    return bound_ != nullptr &&
+           are_expressions_equal(remove_key_preserving_casts(expression),
+                                 remove_key_preserving_casts(bound_->keys[position]));
   }
 
-  std::optional<Comparison> match_column(const Expression& condition,
-                                         VariableIndex variable) const {
+  std::optional<Comparison> match_column(const Expression& condition, size_t position) const {
     const auto comparison = match_comparison(condition, table_variables_);
-    return comparison && is_variable_reference(*comparison->inner, variable) ? comparison
-                                                                             : std::nullopt;
+    return comparison && is_key(*comparison->inner, position) ? comparison : std::nullopt;
   }
 
-  // Returns values of which `variable` must have one for `condition` to hold. Clears
+  // Returns values of which the key at `position` must have one for `condition` to hold. Clears
   // `is_sufficient` if the condition can be false even then.
-  std::optional<KeyEquality> match_equality(const Expression& condition, VariableIndex variable,
+  std::optional<KeyEquality> match_equality(const Expression& condition, size_t position,
                                             bool& is_sufficient) const {
     switch (condition.kind) {
       case ExpressionKind::kOr:
-        return match_disjunction(condition, variable, is_sufficient);
+        return match_disjunction(condition, position, is_sufficient);
       case ExpressionKind::kAnd:
         is_sufficient = false;
         for (const Expression& operand : condition.arguments) {
-          if (auto equality = match_equality(operand, variable, is_sufficient)) {
+          if (auto equality = match_equality(operand, position, is_sufficient)) {
             return equality;
           }
         }
         return std::nullopt;
       case ExpressionKind::kAnyElement:
       case ExpressionKind::kAnyRow:
-        return match_any_test(condition, variable, is_sufficient);
+        return match_any_test(condition, position, is_sufficient);
       default:
-        if (const auto match = match_column(condition, variable);
+        if (const auto match = match_column(condition, position);
             match && match->kind == ComparisonKind::kEqual) {
           return KeyEquality{{{match->outer, match->inner}}};
         }
@@ -78,11 +92,11 @@ class IndexMatcher {
     }
   }
 
-  std::optional<KeyEquality> match_disjunction(const Expression& condition, VariableIndex variable,
+  std::optional<KeyEquality> match_disjunction(const Expression& condition, size_t position,
                                                bool& is_sufficient) const {
     KeyEquality result;
     for (const Expression& operand : condition.arguments) {
-      const auto equality = match_equality(operand, variable, is_sufficient);
+      const auto equality = match_equality(operand, position, is_sufficient);
       if (!equality) {
         return std::nullopt;
       }
@@ -92,9 +106,9 @@ class IndexMatcher {
     return result;
   }
 
-  std::optional<KeyEquality> match_any_test(const Expression& condition, VariableIndex variable,
+  std::optional<KeyEquality> match_any_test(const Expression& condition, size_t position,
                                             bool& is_sufficient) const {
-    auto equality = match_equality(condition.arguments.back(), variable, is_sufficient);
+    auto equality = match_equality(condition.arguments.back(), position, is_sufficient);
     if (!equality || !equality->has_single_value()) {
       return std::nullopt;
     }
@@ -107,7 +121,7 @@ class IndexMatcher {
   }
 
   // Prefers a condition with a single value to one with a list.
-  bool take_equality(VariableIndex variable, AccessChoice& choice) const {
+  bool take_equality(size_t position, AccessChoice& choice) const {
     const bool allows_list =
         std::ranges::all_of(choice.path.equalities, &KeyEquality::has_single_value);
     Expressions& conditions = choice.remaining_conditions;
@@ -115,7 +129,7 @@ class IndexMatcher {
     auto enforced_condition = conditions.end();
     for (auto condition = conditions.begin(); condition != conditions.end(); ++condition) {
       bool is_sufficient = true;
-      auto equality = match_equality(**condition, variable, is_sufficient);
+      auto equality = match_equality(**condition, position, is_sufficient);
       if (equality && (equality->has_single_value() || (allows_list && !best))) {
         best = std::move(equality);
         enforced_condition = is_sufficient ? condition : conditions.end();
@@ -131,10 +145,10 @@ class IndexMatcher {
     return true;
   }
 
-  void take_bounds(VariableIndex variable, AccessChoice& choice) const {
+  void take_bounds(size_t position, AccessChoice& choice) const {
     using enum ComparisonKind;
     std::erase_if(choice.remaining_conditions, [&](const Expression* condition) {
-      const auto match = match_column(*condition, variable);
+      const auto match = match_column(*condition, position);
       if (!match || match->kind == kEqual) {
         return false;
       }
@@ -150,8 +164,7 @@ class IndexMatcher {
 
   bool is_constant_column(const Expression& expression, const AccessPath& path) const {
     for (size_t i = 0; i < path.equalities.size(); ++i) {
-      if (path.equalities[i].has_single_value() &&
-          is_variable_reference(expression, get_variable(index_.columns[i]))) {
+      if (path.equalities[i].has_single_value() && is_key(expression, i)) {
         return true;
       }
     }
@@ -174,14 +187,16 @@ class IndexMatcher {
       if (position == index_.columns.size()) {
         return false;
       }
-      const catalog::Column& column = item_.table->get_column(index_.columns[position]);
-      const bool can_be_null = !column.is_not_null && position >= restricted_count;
-      if (!is_variable_reference(*key.expression, get_variable(column.number)) ||
-          is_backward.value_or(key.is_descending) != key.is_descending ||
-          (can_be_null && key.nulls_first != key.is_descending)) {
+      const catalog::AttributeNumber column = index_.columns[position];
+      const bool can_be_null = (column == 0 || !item_.table->get_column(column).is_not_null) &&
+                               position >= restricted_count;
+      const types::KeyOrder stored_order = index_.get_order(position);
+      const bool is_reversed = key.is_descending != stored_order.is_descending;
+      if (!is_key(*key.expression, position) || is_backward.value_or(is_reversed) != is_reversed ||
+          (can_be_null && (key.nulls_first != stored_order.are_nulls_first) != is_reversed)) {
         return false;
       }
-      is_backward = key.is_descending;
+      is_backward = is_reversed;
       ++position;
     }
     path.is_backward = is_backward.value_or(false);
@@ -191,6 +206,7 @@ class IndexMatcher {
   const FromItem& item_;
   const catalog::Index& index_;
   const VariableSet table_variables_;
+  const BoundIndex* bound_;  // Null for an index without expressions.
 };
 
 // A higher rank is better.
@@ -201,7 +217,8 @@ auto rank_choice(const AccessChoice& choice) {
       choice.selectivity,
       is_unique && std::ranges::all_of(path.equalities, &KeyEquality::has_single_value),
       path.has_whole_primary_key, path.equalities.size(),
-      path.lower_bound.has_value() + path.upper_bound.has_value(), choice.provides_order);
+      path.lower_bound.has_value() + path.upper_bound.has_value(), choice.provides_order,
+      path.index != nullptr && !path.index->predicate.empty());
 }
 
 }  // namespace
@@ -210,7 +227,11 @@ AccessChoice choose_access_path(const FromItem& item, const Expressions& conditi
                                 const OrderRequest& order) {
   AccessChoice best{.remaining_conditions = conditions};
   for (const catalog::Index* index : item.table->list_indexes()) {
-    AccessChoice choice = IndexMatcher(item, *index).match_index(conditions, order);
+    const IndexMatcher matcher(item, *index);
+    if (!index->is_valid || !matcher.has_all_rows(conditions)) {
+      continue;
+    }
+    AccessChoice choice = matcher.match_index(conditions, order);
     if (rank_choice(choice) > rank_choice(best)) {
       best = std::move(choice);
     }

@@ -99,14 +99,19 @@ std::optional<Comparison> match_comparison(const Expression& expression,
                        : Comparison{&right, match->commuted_kind, &left};
 }
 
-bool is_variable_reference(const Expression& expression, VariableIndex variable) {
+const Expression& remove_key_preserving_casts(const Expression& expression) {
   if (expression.kind != ExpressionKind::kCast) {
-    return expression.kind == ExpressionKind::kVariable && expression.index == variable;
+    return expression;
   }
   const Expression& source = expression.arguments[0];
-  return get_key_type(source.type.oid) == get_key_type(expression.type.oid) &&
-         types::is_identity_cast(source.type, expression.type) &&
-         is_variable_reference(source, variable);
+  const bool preserves_key = get_key_type(source.type.oid) == get_key_type(expression.type.oid) &&
+                             types::is_identity_cast(source.type, expression.type);
+  return preserves_key ? remove_key_preserving_casts(source) : expression;
+}
+
+bool is_variable_reference(const Expression& expression, VariableIndex variable) {
+  const Expression& operand = remove_key_preserving_casts(expression);
+  return operand.kind == ExpressionKind::kVariable && operand.index == variable;
 }
 
 }  // namespace walshift::sql

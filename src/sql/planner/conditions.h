@@ -42,6 +42,8 @@ struct Comparison {
 std::optional<Comparison> match_comparison(const Expression& expression,
                                            const VariableSet& inner_variables);
 
+const Expression& remove_key_preserving_casts(const Expression& expression);
+
 // True if `expression` is `variable`, possibly under casts that preserve its key encoding.
 bool is_variable_reference(const Expression& expression, VariableIndex variable);
 

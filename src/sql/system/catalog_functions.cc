@@ -1,9 +1,12 @@
 // The functions that clients call on the rows of the system catalogs.
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
 
 #include "sql/engine.h"
 #include "sql/functions/object_names.h"
 #include "sql/functions/registry.h"
+#include "sql/parser/lexer.h"
+#include "sql/parser/parser.h"
 #include "sql/system/relation_builder.h"
 #include "types/identifier.h"
 
@@ -27,6 +30,52 @@ std::string format_columns(const catalog::Table& table,
       [](std::string* output, const std::string& name) { *output += quote_identifier(name); });
 }
 
+std::string format_index_key(const catalog::Table& table, const catalog::Index& index,
+                             size_t position) {
+  if (const catalog::AttributeNumber column = index.columns[position]) {
+    return quote_identifier(table.get_column(column).name);
+  }
+  const std::string& text = index.elements[position].expression;
+  const auto expression = parse_expression(text);
+  const bool is_call = expression->has_type("FuncCall") || expression->has_type("CoalesceExpr") ||
+                       expression->has_type("MinMaxExpr");
+  return is_call ? text : '(' + text + ')';
+}
+
+// The pretty format omits the parentheses that a stored operator expression has around it.
+std::string_view format_stored_expression(std::string_view text, bool is_pretty) {
+  if (!is_pretty || !text.starts_with('(')) {
+    return text;
+  }
+  Lexer lexer(text);
+  int depth = 0;
+  Token token;
+  do {
+    token = lexer.read_token();
+    depth += token.text == "(" ? 1 : token.text == ")" ? -1 : 0;
+  } while (depth > 0 && token.kind != TokenKind::kEnd);
+  return token.text == ")" && token.text.end() == text.end() ? text.substr(1, text.size() - 2)
+                                                             : text;
+}
+
+std::string format_order(KeyOrder order) {
+  const std::string direction = order.is_descending ? " DESC" : "";
+  if (order.are_nulls_first == order.is_descending) {
+    return direction;
+  }
+  return direction + (order.are_nulls_first ? " NULLS FIRST" : " NULLS LAST");
+}
+
+std::string format_included_columns(const catalog::Table& table, const catalog::Index& index) {
+  return index.included_columns.empty()
+             ? ""
+             : fmt::format(" INCLUDE ({})", format_columns(table, index.included_columns));
+}
+
+std::string_view format_null_treatment(const catalog::Index& index) {
+  return index.are_nulls_distinct ? "" : " NULLS NOT DISTINCT";
+}
+
 Value get_index_definition(const FunctionCall& call) {
   const auto [table, index, sequence] = find_relation_argument(call);
   if (index == nullptr) {
@@ -34,13 +83,11 @@ Value get_index_definition(const FunctionCall& call) {
   }
   const auto position = static_cast<size_t>(call[1].get_integer());
   if (position == 0) {
-    return Value::from_text(
-        format_index_definition(get_session_catalog(call.session), *table, *index));
+    return Value::from_text(format_index_definition(get_session_catalog(call.session), *table,
+                                                    *index, call[2].get_bool()));
   }
   return Value::from_text(
-      position > index->columns.size()
-          ? ""
-          : quote_identifier(table->get_column(index->columns[position - 1]).name));
+      position > index->columns.size() ? "" : format_index_key(*table, *index, position - 1));
 }
 
 std::string format_action(std::string_view event, catalog::ReferentialAction action) {
@@ -77,16 +124,18 @@ Value get_constraint_definition(const FunctionCall& call) {
     return {};
   }
   if (index != nullptr) {
-    return Value::from_text(fmt::format("{} ({})",
-                                        index->is_primary_key() ? "PRIMARY KEY" : "UNIQUE",
-                                        format_columns(*table, index->columns)));
+    return Value::from_text(
+        fmt::format("{}{} ({}){}", index->is_primary_key() ? "PRIMARY KEY" : "UNIQUE",
+                    format_null_treatment(*index), format_columns(*table, index->columns),
+                    format_included_columns(*table, *index)));
   }
   const auto key = std::ranges::find(table->foreign_keys, oid, &catalog::ForeignKey::oid);
   if (key != table->foreign_keys.end()) {
     return Value::from_text(format_foreign_key(*table, *key, call.session));
   }
   const auto check = std::ranges::find(table->checks, oid, &catalog::CheckConstraint::oid);
-  return Value::from_text(fmt::format("CHECK ({})", check->expression));
+  return Value::from_text(
+      fmt::format("CHECK ({})", format_stored_expression(check->expression, call[1].get_bool())));
 }
 
 Value get_view_definition(const FunctionCall& call) {
@@ -120,10 +169,13 @@ Value get_serial_sequence(const FunctionCall& call) {
   return {};
 }
 
-// The text of a regclass is qualified exactly if the relation is not visible.
-Value is_table_visible(const FunctionCall& call) {
-  const auto name =
-      CatalogNameResolver(call.session).find_object_name(kRegclass, get_oid_argument(call));
+// The text of a regclass or regtype is qualified exactly if the object is not visible.
+template <Oid kAliasType>
+Value is_object_visible(const FunctionCall& call) {
+  const auto name = CatalogNameResolver(call.session)
+                        .find_object_name(kAliasType, kAliasType == kRegtype
+                                                          ? get_scalar_type(get_oid_argument(call))
+                                                          : get_oid_argument(call));
   return name ? Value::from_bool(split_identifiers(*name).size() == 1) : Value();
 }
 
@@ -149,13 +201,9 @@ RowGenerator expand_array(const FunctionCall& call) {
   return make_row_generator(std::move(rows));
 }
 
-// Walshift has no comments, extended statistics, partitions or temporary schemas.
+// Walshift has no triggers, extended statistics, partitions or temporary schemas.
 void add_absent_object_functions(FunctionRegistry& registry) {
   const auto return_null = [](const FunctionCall&) { return Value(); };
-  registry.add_scalar("obj_description", {kOid, {kName, "", Value::from_text("")}}, kText,
-                      return_null);
-  registry.add_scalar("shobj_description", {kOid, kName}, kText, return_null);
-  registry.add_scalar("col_description", {kOid, kInt4}, kText, return_null);
   registry.add_scalar("pg_get_viewdef", {kOid}, kText, get_view_definition);
   registry.add_scalar("pg_get_viewdef", {kOid, kBool}, kText, get_view_definition);
   registry.add_scalar("pg_get_triggerdef", {kOid, kBool}, kText, return_null);
@@ -173,12 +221,44 @@ void add_absent_object_functions(FunctionRegistry& registry) {
 
 }  // namespace
 
+std::string format_visible_default(const catalog::Column& column, SessionContext& session) {
+  if (!has_visible_default(column)) {
+    return {};
+  }
+  const catalog::Catalog& catalog = get_session_catalog(session);
+  const std::string& text = column.default_expression;
+  const auto expression = parse_expression(text);
+  const bool has_enum_cast = is_user_type(column.type.oid) && expression->has_type("TypeCast");
+  if (const Node& literal = (has_enum_cast ? (*expression)["arg"] : *expression)["sval"]) {
+    const std::string type_name = catalog.format_type(column.type.oid, session.get_search_path());
+    // Without a length, "character" would be read back as character(1).
+    const bool is_padded = get_scalar_type(column.type.oid) == kBpchar;
+    return quote_literal(literal["sval"].get_string()) + "::" +
+           (is_padded ? absl::StrReplaceAll(type_name, {{"character", "bpchar"}}) : type_name);
+  }
+  const Node& sequence_name = (*expression)["args"].at(0)["arg"]["sval"]["sval"];
+  if (!text.starts_with("nextval(") || !sequence_name) {
+    return text;
+  }
+  const FormatOptions& options = session.get_format_options();
+  const Value sequence = parse_text(sequence_name.get_string(), kRegclass, options);
+  return fmt::format("nextval({}::regclass)",
+                     quote_literal(format_text(sequence, kRegclass, options)));
+}
+
 std::string format_index_definition(const catalog::Catalog& catalog, const catalog::Table& table,
-                                    const catalog::Index& index) {
-  return fmt::format("CREATE {}INDEX {} ON {} USING btree ({})", index.is_unique ? "UNIQUE " : "",
-                     quote_identifier(index.name),
+                                    const catalog::Index& index, bool is_pretty) {
+  std::vector<std::string> keys;
+  for (size_t position = 0; position < index.columns.size(); ++position) {
+    keys.push_back(format_index_key(table, index, position) +
+                   format_order(index.get_order(position)));
+  }
+  return fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}{}{}{}",
+                     index.is_unique ? "UNIQUE " : "", quote_identifier(index.name),
                      catalog.format_qualified_name(table.schema_oid, table.name),
-                     format_columns(table, index.columns));
+                     fmt::join(keys, ", "), format_included_columns(table, index),
+                     format_null_treatment(index), index.predicate.empty() ? "" : " WHERE ",
+                     format_stored_expression(index.predicate, is_pretty));
 }
 
 void add_catalog_functions(FunctionRegistry& registry) {
@@ -188,19 +268,22 @@ void add_catalog_functions(FunctionRegistry& registry) {
   };
   const FunctionParameter is_pretty(kBool, "", Value::from_bool(false));
   // A pg_node_tree value is already SQL text.
-  add_stable("pg_get_expr", {kPgNodeTree, kOid, is_pretty}, kText,
-             [](const FunctionCall& call) { return call[0]; });
+  add_stable("pg_get_expr", {kPgNodeTree, kOid, is_pretty}, kText, [](const FunctionCall& call) {
+    return Value::from_text(format_stored_expression(call[0].get_text(), call[2].get_bool()));
+  });
   add_stable("pg_get_indexdef", {kOid, {kInt4, "", Value::from_integer(0)}, is_pretty}, kText,
              get_index_definition);
   add_stable("pg_get_constraintdef", {kOid, is_pretty}, kText, get_constraint_definition);
   add_stable("pg_get_replica_identity_index", {kRegclass}, kRegclass, get_replica_identity_index);
   add_stable("pg_get_serial_sequence", {kText, kText}, kText, get_serial_sequence);
-  add_stable("pg_table_is_visible", {kOid}, kBool, is_table_visible);
+  add_stable("pg_table_is_visible", {kOid}, kBool, is_object_visible<kRegclass>);
   add_stable("to_regclass", {kText}, kRegclass, find_object_by_name);
   add_stable("to_regtype", {kText}, kRegtype, find_object_by_name);
   add_stable("to_regnamespace", {kText}, kRegnamespace, find_object_by_name);
   add_stable("pg_type_is_visible", {kOid}, kBool, [](const FunctionCall& call) {
-    return make_nullable(find_type(get_oid_argument(call)) != nullptr, true);
+    const Oid oid = get_oid_argument(call);
+    return is_user_type(oid) ? is_object_visible<kRegtype>(call)
+                             : make_nullable(find_type(oid) != nullptr, true);
   });
   add_stable("pg_relation_is_publishable", {kRegclass}, kBool, [](const FunctionCall& call) {
     return Value::from_bool(find_relation_argument(call).is_table());

@@ -1,4 +1,4 @@
-// The catalogs whose contents no DDL changes.
+// The catalogs of types, and those whose contents no DDL changes.
 #include "sql/functions/object_names.h"
 #include "sql/system/relation_builder.h"
 
@@ -9,22 +9,45 @@ using catalog::Catalog;
 
 constexpr Oid kDefaultCollationOid = 100;
 
-void add_type_rows(const Catalog&, RowBuilder& rows) {
+void add_type_row(const types::TypeInfo& type, RowBuilder& rows) {
+  const bool is_pseudo =
+      type.category == types::Category::kPseudo || type.category == types::Category::kUnknown;
+  rows.add_row({{"oid", type.oid},
+                {"typname", type.name},
+                {"typlen", type.length},
+                {"typbyval", type.length > 0 && type.length <= 8},
+                {"typtype", is_pseudo ? 'p' : 'b'},
+                {"typcategory", type.category},
+                {"typispreferred", type.is_preferred},
+                {"typelem", type.element_type},
+                {"typarray", type.array_type},
+                {"typinput", type.name.starts_with('_') ? kArrayInputFunctionOid : kInvalidOid},
+                {"typstorage", get_type_storage(type)},
+                {"typcollation", get_type_collation(type)}});
+}
+
+void add_type_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const types::TypeInfo& type : types::get_all_types()) {
-    const bool is_pseudo =
-        type.category == types::Category::kPseudo || type.category == types::Category::kUnknown;
-    rows.add_row({{"oid", type.oid},
-                  {"typname", type.name},
-                  {"typlen", type.length},
-                  {"typbyval", type.length > 0 && type.length <= 8},
-                  {"typtype", is_pseudo ? 'p' : 'b'},
-                  {"typcategory", type.category},
-                  {"typispreferred", type.is_preferred},
-                  {"typelem", type.element_type},
-                  {"typarray", type.array_type},
-                  {"typinput", type.name.starts_with('_') ? kArrayInputFunctionOid : kInvalidOid},
-                  {"typstorage", get_type_storage(type)},
-                  {"typcollation", get_type_collation(type)}});
+    add_type_row(type, rows);
+  }
+  for (const auto& [oid, type] : catalog.get_enums()) {
+    for (const Oid type_oid : {oid, types::get_array_type(oid)}) {
+      add_type_row(catalog.get_type_info(type_oid), rows);
+      rows.update_last_row({{"typnamespace", type->schema_oid},
+                            {"typowner", get_owner_oid(catalog, oid)},
+                            {"typtype", type_oid == oid ? 'e' : 'b'}});
+    }
+  }
+}
+
+void add_enum_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, type] : catalog.get_enums()) {
+    for (int number = 0; const catalog::EnumLabel& label : type->labels) {
+      rows.add_row({{"oid", label.oid},
+                    {"enumtypid", oid},
+                    {"enumsortorder", types::Value::from_float(++number)},
+                    {"enumlabel", label.name}});
+    }
   }
 }
 
@@ -57,7 +80,7 @@ void add_global_catalogs(VirtualTableRegistry& registry) {
   add_relations(
       registry, "pg_catalog",
       {
-          {"pg_type", 1247,
+          {"pg_type", kTypeCatalogOid,
            "oid:oid typname:name typnamespace:oid=11 typowner:oid=10 typlen:int2 typbyval:bool "
            "typtype:char typcategory:char typispreferred:bool typisdefined:bool=t typdelim:char=, "
            "typrelid:oid=0 typelem:oid typarray:oid typinput:regproc typstorage:char "
@@ -72,14 +95,18 @@ void add_global_catalogs(VirtualTableRegistry& registry) {
           // psql 15 reads daticulocale, which PostgreSQL 17 renamed to datlocale.
           {"pg_database", 1262,
            "oid:oid datname:name datdba:oid=10 encoding:int4=6 datlocprovider:char=c "
-           "datistemplate:bool=f datallowconn:bool=t datconnlimit:int4=-1 datcollate:text=C "
+           "datistemplate:bool=f datallowconn:bool=t datconnlimit:int4=-1 dattablespace:oid=1663 "
+           "datcollate:text=C "
            "datctype:text=C datlocale:text daticulocale:text daticurules:text datacl:_text",
            add_database_rows},
-          {"pg_description", 2609, "objoid:oid classoid:oid objsubid:int4 description:text"},
-          {"pg_enum", 3501, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"},
+
+          {"pg_enum", 3501, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name",
+           add_enum_rows},
           {"pg_extension", 3079,
            "oid:oid extname:name extowner:oid extnamespace:oid extversion:text"},
           {"pg_inherits", 2611, "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
+          {"pg_opclass", 2616,
+           "oid:oid opcmethod:oid opcname:name opcnamespace:oid opcdefault:bool"},
           {"pg_partitioned_table", 3350,
            "partrelid:oid partstrat:char partnatts:int2 partattrs:int2vector"},
           {"pg_policy", 3256,
@@ -90,6 +117,8 @@ void add_global_catalogs(VirtualTableRegistry& registry) {
            "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxkeys:int2vector "
            "stxstattarget:int2 stxkind:_char stxexprs:pg_node_tree"},
           {"pg_subscription_rel", 6102, "srsubid:oid srrelid:oid srsubstate:char srsublsn:pg_lsn"},
+          {"pg_tablespace", 1213, "oid:oid=1663 spcname:name=pg_default spcowner:oid=10",
+           [](const Catalog&, RowBuilder& rows) { rows.add_row({}); }},
           {"pg_trigger", 2620,
            "oid:oid tgrelid:oid tgparentid:oid tgname:name tgenabled:char tgisinternal:bool "
            "tgconstraint:oid"},

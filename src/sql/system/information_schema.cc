@@ -59,18 +59,22 @@ void add_column_rows(const Catalog& catalog, RowBuilder& rows) {
       if (column.is_dropped) {
         continue;
       }
-      const types::TypeInfo& type = types::get_type_info(column.type.oid);
+      const types::TypeInfo type = catalog.get_type_info(column.type.oid);
       add_table_row(catalog, *table, rows);
       rows.update_last_row(
           {{"column_name", column.name},
            {"ordinal_position", column.number},
-           {"column_default",
-            make_nullable(has_visible_default(column), column.default_expression)},
+           {"column_default", make_nullable(has_visible_default(column),
+                                            format_visible_default(column, rows.get_session()))},
            {"is_nullable", column.is_not_null ? "NO" : "YES"},
            {"data_type", type.element_type != kInvalidOid ? "ARRAY" : type.sql_name},
            {"udt_name", type.name},
            {"is_identity", column.identity == catalog::Identity::kNone ? "NO" : "YES"}});
       assign_type_limits(column.type, rows);
+      if (const catalog::Enum* definition = catalog.find_enum(types::get_scalar_type(type.oid))) {
+        rows.update_last_row({{"data_type", definition->oid == type.oid ? "USER-DEFINED" : "ARRAY"},
+                              {"udt_schema", catalog.find_schema(definition->schema_oid)->name}});
+      }
     }
   }
 }

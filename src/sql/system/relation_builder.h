@@ -86,8 +86,17 @@ void add_table_catalogs(VirtualTableRegistry& registry);
 void add_global_catalogs(VirtualTableRegistry& registry);
 void add_publication_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
 void add_access_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
+void add_comment_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
+void add_function_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
+void add_size_functions(FunctionRegistry& registry);
 void add_information_schema(VirtualTableRegistry& registry);
 void add_catalog_functions(FunctionRegistry& registry);
+
+// The OIDs of the catalogs, which identify kinds of objects in pg_depend and pg_description.
+inline constexpr Oid kTypeCatalogOid = 1247;
+inline constexpr Oid kClassCatalogOid = 1259;
+inline constexpr Oid kConstraintCatalogOid = 2606;
+inline constexpr Oid kNamespaceCatalogOid = 2615;
 
 inline constexpr Oid kHeapMethodOid = 2;
 inline constexpr Oid kBtreeMethodOid = 403;
@@ -104,8 +113,11 @@ inline bool has_visible_default(const catalog::Column& column) {
   return !column.default_expression.empty() && column.identity == catalog::Identity::kNone;
 }
 
+// Returns the default of `column` as PostgreSQL shows it, if it is a string or a sequence.
+std::string format_visible_default(const catalog::Column& column, SessionContext& session);
+
 // Returns the result of pg_get_indexdef.
 std::string format_index_definition(const catalog::Catalog& catalog, const catalog::Table& table,
-                                    const catalog::Index& index);
+                                    const catalog::Index& index, bool is_pretty = false);
 
 }  // namespace walshift::sql::system

@@ -10,6 +10,9 @@ void add_system_catalog(VirtualTableRegistry& tables, FunctionRegistry& function
   system::add_publication_catalogs(tables, functions);
   system::add_information_schema(tables);
   system::add_access_catalogs(tables, functions);
+  system::add_comment_catalogs(tables, functions);
+  system::add_function_catalogs(tables, functions);
+  system::add_size_functions(functions);
   system::add_catalog_functions(functions);
 }
 

@@ -1,4 +1,5 @@
 // The catalogs that describe schemas, tables, indexes and sequences.
+#include "sql/binder/column_name.h"
 #include "sql/system/relation_builder.h"
 
 namespace walshift::sql::system {
@@ -9,6 +10,12 @@ using catalog::Catalog;
 // PostgreSQL implements foreign keys as triggers, and psql lists them only if a table has some.
 bool has_triggers(const catalog::Table& table) {
   return !table.foreign_keys.empty() || !table.child_oids.empty();
+}
+
+std::vector<catalog::AttributeNumber> list_all_columns(const catalog::Index& index) {
+  std::vector<catalog::AttributeNumber> columns = index.columns;
+  columns.insert(columns.end(), index.included_columns.begin(), index.included_columns.end());
+  return columns;
 }
 
 void add_namespace_rows(const Catalog& catalog, RowBuilder& rows) {
@@ -47,7 +54,7 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
                           {"relhastriggers", has_triggers(*table)},
                           {"relreplident", table->replica_identity}});
     for (const catalog::Index* index : indexes) {
-      add_class(*index, table->schema_oid, 'i', index->columns.size());
+      add_class(*index, table->schema_oid, 'i', list_all_columns(*index).size());
       rows.update_last_row({{"relam", kBtreeMethodOid}, {"relfilenode", index->storage_id}});
     }
   }
@@ -57,8 +64,8 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
-  const auto add_attribute = [&](Oid relation_oid, int number, const auto& column) {
-    const types::TypeInfo& type = types::get_type_info(column.type.oid);
+  const auto add_attribute = [&](Oid relation_oid, int number, const VirtualColumn& column) {
+    const types::TypeInfo type = catalog.get_type_info(column.type.oid);
     rows.add_row({{"attrelid", relation_oid},
                   {"attname", column.name},
                   {"atttypid", type.oid},
@@ -76,7 +83,10 @@ void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
   }
   for (const auto& [oid, table] : catalog.list_tables()) {
     for (const catalog::Column& column : table->columns) {
-      add_attribute(oid, column.number, column);
+      // The type of a dropped column can be dropped too.
+      const bool has_type = !column.is_dropped || !types::is_user_type(column.type.oid);
+      add_attribute(oid, column.number,
+                    VirtualColumn{column.name, has_type ? column.type : types::kInt4});
       rows.update_last_row({{"attnotnull", column.is_not_null},
                             {"atthasdef", has_visible_default(column)},
                             {"attidentity", column.identity},
@@ -84,8 +94,12 @@ void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
                             {"atttypid", column.is_dropped ? kInvalidOid : column.type.oid}});
     }
     for (const catalog::Index* index : table->list_indexes()) {
-      for (int number = 0; const catalog::AttributeNumber column : index->columns) {
-        add_attribute(index->oid, ++number, table->get_column(column));
+      const std::vector<std::string> names = list_index_column_names(*table, *index);
+      for (int i = 0; const catalog::AttributeNumber column : list_all_columns(*index)) {
+        add_attribute(
+            index->oid, i + 1,
+            {names[i], column != 0 ? table->get_column(column).type : index->elements[i].type});
+        ++i;
       }
     }
   }
@@ -95,8 +109,9 @@ void add_default_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const auto& [oid, table] : catalog.list_tables()) {
     for (const catalog::Column& column : table->columns) {
       if (has_visible_default(column)) {
-        rows.add_row(
-            {{"adrelid", oid}, {"adnum", column.number}, {"adbin", column.default_expression}});
+        rows.add_row({{"adrelid", oid},
+                      {"adnum", column.number},
+                      {"adbin", format_visible_default(column, rows.get_session())}});
       }
     }
   }
@@ -107,17 +122,31 @@ void add_index_rows(const Catalog& catalog, RowBuilder& rows) {
     for (const catalog::Index* index : table->list_indexes()) {
       const size_t column_count = index->columns.size();
       const Cell zeros(std::vector<int>(column_count), 0);
+      std::vector<int> options;
+      std::vector<std::string> expressions;
+      for (size_t i = 0; i < column_count; ++i) {
+        const types::KeyOrder order = index->get_order(i);
+        options.push_back((order.is_descending ? 1 : 0) | (order.are_nulls_first ? 2 : 0));
+        if (index->columns[i] == 0) {
+          expressions.push_back(index->elements[i].expression);
+        }
+      }
       rows.add_row({{"indexrelid", index->oid},
                     {"indrelid", oid},
-                    {"indnatts", column_count},
+                    {"indnatts", list_all_columns(*index).size()},
                     {"indnkeyatts", column_count},
                     {"indisunique", index->is_unique},
                     {"indisprimary", index->is_primary_key()},
                     {"indisreplident", index->oid == table->replica_identity_index_oid},
-                    {"indkey", Cell(index->columns, 0)},
+                    {"indkey", Cell(list_all_columns(*index), 0)},
                     {"indcollation", zeros},
                     {"indclass", zeros},
-                    {"indoption", zeros}});
+                    {"indoption", Cell(options, 0)},
+                    {"indnullsnotdistinct", !index->are_nulls_distinct},
+                    {"indisvalid", index->is_valid},
+                    {"indexprs", make_nullable(!expressions.empty(),
+                                               fmt::to_string(fmt::join(expressions, ", ")))},
+                    {"indpred", make_nullable(!index->predicate.empty(), index->predicate)}});
     }
   }
 }
@@ -166,6 +195,21 @@ void add_sequence_rows(const Catalog& catalog, RowBuilder& rows) {
   }
 }
 
+// Clients read pg_depend to find the sequence of a column.
+void add_dependency_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, sequence] : catalog.list_sequences()) {
+    if (const catalog::Table* table = catalog.find_table(sequence->owner_table_oid)) {
+      const catalog::Column& column = table->get_column(sequence->owner_column);
+      rows.add_row({{"classid", kClassCatalogOid},
+                    {"objid", oid},
+                    {"refclassid", kClassCatalogOid},
+                    {"refobjid", table->oid},
+                    {"refobjsubid", column.number},
+                    {"deptype", column.identity == catalog::Identity::kNone ? 'a' : 'i'}});
+    }
+  }
+}
+
 void add_view_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const auto& [oid, table] : catalog.list_tables()) {
     if (table->is_view()) {
@@ -207,9 +251,9 @@ void add_table_catalogs(VirtualTableRegistry& registry) {
   add_relations(
       registry, "pg_catalog",
       {
-          {"pg_namespace", 2615, "oid:oid nspname:name nspowner:oid=10 nspacl:_text",
-           add_namespace_rows},
-          {"pg_class", 1259,
+          {"pg_namespace", kNamespaceCatalogOid,
+           "oid:oid nspname:name nspowner:oid=10 nspacl:_text", add_namespace_rows},
+          {"pg_class", kClassCatalogOid,
            "oid:oid relname:name relnamespace:oid reltype:oid=0 reloftype:oid=0 relowner:oid=10 "
            "relam:oid=0 relfilenode:oid=0 reltablespace:oid=0 relpages:int4=0 reltuples:float4=-1 "
            "reltoastrelid:oid=0 relhasindex:bool=f relisshared:bool=f relpersistence:char=p "
@@ -233,7 +277,7 @@ void add_table_catalogs(VirtualTableRegistry& registry) {
            "indislive:bool=t indisreplident:bool indkey:int2vector indcollation:oidvector "
            "indclass:oidvector indoption:int2vector indexprs:pg_node_tree indpred:pg_node_tree",
            add_index_rows},
-          {"pg_constraint", 2606,
+          {"pg_constraint", kConstraintCatalogOid,
            "oid:oid conname:name connamespace:oid contype:char condeferrable:bool=f "
            "condeferred:bool=f conenforced:bool=t convalidated:bool=t conrelid:oid contypid:oid=0 "
            "conindid:oid=0 conparentid:oid=0 confrelid:oid=0 confupdtype:char confdeltype:char "
@@ -244,6 +288,10 @@ void add_table_catalogs(VirtualTableRegistry& registry) {
            "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 "
            "seqcache:int8=1 seqcycle:bool=f",
            add_sequence_rows},
+          {"pg_depend", 2608,
+           "classid:oid objid:oid objsubid:int4=0 refclassid:oid refobjid:oid refobjsubid:int4 "
+           "deptype:char",
+           add_dependency_rows},
           {"pg_tables", kInvalidOid,
            "schemaname:name tablename:name tableowner:name tablespace:name hasindexes:bool "
            "hasrules:bool=f hastriggers:bool=f rowsecurity:bool=f",

@@ -1,0 +1,96 @@
+#include "sql/ddl/enum.h"
+#include "sql/ddl/statements.h"
+
+namespace walshift::sql::ddl {
+namespace {
+
+// Conflicts with itself and with DROP, but not with reads and writes of rows.
+constexpr LockMode kCommentLockMode = LockMode::kShareUpdateExclusive;
+
+struct Target {
+  Oid container_oid;  // The locked object whose ObjectComments has the comment.
+  Oid object_oid = container_oid;
+  catalog::AttributeNumber column = 0;
+};
+
+Oid require_constraint(const catalog::Table& table, const std::string& name) {
+  if (!table.has_constraint(name)) {
+    throw Error(sql_state::kUndefinedObject, "constraint \"{}\" for table \"{}\" does not exist",
+                name, table.name);
+  }
+  const auto check = std::ranges::find(table.checks, name, &catalog::CheckConstraint::name);
+  if (check != table.checks.end()) {
+    return check->oid;
+  }
+  const auto key = std::ranges::find(table.foreign_keys, name, &catalog::ForeignKey::name);
+  return key != table.foreign_keys.end() ? key->oid : table.find_index(name)->constraint_oid;
+}
+
+Target open_column_or_constraint(std::vector<std::string> names, bool is_column, Context& context) {
+  const std::string part_name = names.back();
+  names.pop_back();
+  if (names.empty()) {
+    throw Error(sql_state::kSyntaxError, "column name must be qualified");
+  }
+  const QualifiedName name = make_qualified_name(names);
+  const catalog::Table* match =
+      context.get_catalog()
+          .resolve_relation(name.schema_name, name.name, context.get_session().get_search_path())
+          .table;
+  const bool is_view = match != nullptr && match->is_view();
+  const catalog::Table& table =
+      *context
+           .open_relation(name, is_view ? RelationKind::kView : RelationKind::kTable,
+                          kCommentLockMode)
+           .table;
+  return is_column ? Target{table.oid, table.oid, require_column(table, part_name).number}
+                   : Target{table.oid, require_constraint(table, part_name)};
+}
+
+Target open_target(const std::string& kind, const Node& name, Context& context) {
+  static const std::map<std::string, RelationKind> kRelationKinds = {
+      {"TABLE", RelationKind::kTable},
+      {"INDEX", RelationKind::kIndex},
+      {"SEQUENCE", RelationKind::kSequence},
+      {"VIEW", RelationKind::kView}};
+  if (kRelationKinds.contains(kind)) {
+    const auto [table, index, sequence] = context.open_relation(
+        make_qualified_name(name.get_strings()), kRelationKinds.at(kind), kCommentLockMode);
+    return sequence != nullptr ? Target{sequence->oid}
+                               : Target{table->oid, index != nullptr ? index->oid : table->oid};
+  }
+  if (kind == "COLUMN" || kind == "TABCONSTRAINT") {
+    return open_column_or_constraint(name.get_strings(), kind == "COLUMN", context);
+  }
+  if (kind == "TYPE") {
+    return {open_enum(name["names"], kCommentLockMode, context)->oid};
+  }
+  if (kind != "SCHEMA") {
+    throw_unsupported("COMMENT ON " + kind);
+  }
+  const Oid oid = context.open_schema(name.get_string()).oid;
+  context.get_authorizer().check_privilege(oid, privilege::kOwnership);
+  context.lock_relation(oid, kCommentLockMode);
+  return {oid};
+}
+
+}  // namespace
+
+std::string execute_comment(const Node& statement, Context& context) {
+  const Target target = open_target(describe_enumerator(statement["objtype"].get_string()),
+                                    statement["object"], context);
+  const catalog::ObjectComments* old_comments =
+      context.get_catalog().find_comments(target.container_oid);
+  catalog::ObjectComments comments =
+      old_comments != nullptr ? *old_comments : catalog::ObjectComments{target.container_oid};
+  std::erase_if(comments.entries, [&](const catalog::Comment& entry) {
+    return entry.object_oid == target.object_oid && entry.column == target.column;
+  });
+  if (const std::string& text = statement["comment"].get_string(); !text.empty()) {
+    comments.entries.push_back({target.object_oid, target.column, text});
+  }
+  context.put_object(std::move(comments));
+  return "COMMENT";
+}
+
+}  // namespace walshift::sql::ddl

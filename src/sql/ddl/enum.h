@@ -1,0 +1,23 @@
+#pragma once
+
+#include "sql/ddl/context.h"
+
+// The statements for enum types. The execute functions return the command tag.
+namespace walshift::sql::ddl {
+
+std::string execute_create_enum(const Node& statement, Context& context);
+std::string execute_alter_enum(const Node& statement, Context& context);
+
+// Locks the type that a list of String nodes names, which the session's role must own. Returns
+// nullptr only if `is_missing_ok`.
+const catalog::Enum* open_enum(const Node& names, LockMode mode, Context& context,
+                               bool is_missing_ok = false);
+
+// Both need the kAccessExclusive lock of `type`.
+void rename_enum(catalog::Enum type, const std::string& new_name, Context& context);
+void drop_enum(const catalog::Enum& type, bool is_cascade, Context& context);
+
+// Locks the types that `table` uses against DROP and RENAME. Throws 42704 if one no longer exists.
+void lock_used_types(const catalog::Table& table, Context& context);
+
+}  // namespace walshift::sql::ddl

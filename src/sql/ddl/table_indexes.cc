@@ -1,0 +1,100 @@
+#include <set>
+
+#include "sql/binder/column_name.h"
+#include "sql/ddl/table_editor.h"
+#include "sql/ddl/time_literals.h"
+#include "sql/parser/parser.h"
+
+namespace walshift::sql::ddl {
+namespace {
+
+// Under the C collation, these are the same as the default operator classes.
+void check_operator_class(const Node& element, types::Type type) {
+  reject_fields(element, {{"opclassopts", "an operator class option"}});
+  if (!element["opclass"]) {
+    return;
+  }
+  const std::string name = element["opclass"].get_strings().back();
+  const bool is_default = type.oid == types::kBpchar
+                              ? name == "bpchar_pattern_ops"
+                              : types::is_string_type(type.oid) &&
+                                    (name == "text_pattern_ops" || name == "varchar_pattern_ops");
+  if (!is_default) {
+    throw_unsupported(fmt::format("operator class \"{}\" for type {}", name, format_type(type)));
+  }
+}
+
+types::KeyOrder read_order(const Node& element) {
+  const bool is_descending = element["ordering"].get_string() == "SORTBY_DESC";
+  const std::string& nulls = element["nulls_ordering"].get_string();
+  return {is_descending,
+          nulls == "SORTBY_NULLS_DEFAULT" ? is_descending : nulls == "SORTBY_NULLS_FIRST"};
+}
+
+}  // namespace
+
+void TableEditor::bind_index_expressions(catalog::Index& index) {
+  std::set<catalog::AttributeNumber> columns;
+  const auto bind_text = [&](std::string& text, types::Type type, std::string_view clause_name) {
+    const StandaloneExpression bound = bind_table_expression(
+        *parse_expression(text), table_, type, clause_name, context_.make_bind_environment());
+    if (!is_immutable(bound.expression)) {
+      throw Error(sql_state::kInvalidObjectDefinition, "functions in {} must be marked IMMUTABLE",
+                  clause_name);
+    }
+    text = resolve_time_literals(text, bound.expression, context_.get_session());
+    columns.insert(bound.columns.begin(), bound.columns.end());
+    return bound.expression.type;
+  };
+  for (catalog::IndexElement& element : index.elements) {
+    if (!element.expression.empty()) {
+      element.type = bind_text(element.expression, types::kUnknown, "index expression");
+      check_column_type(element.expression, element.type);
+    }
+  }
+  if (!index.predicate.empty()) {
+    bind_text(index.predicate, types::kBool, "index predicate");
+  }
+  index.expression_columns.assign(columns.begin(), columns.end());
+}
+
+void TableEditor::add_index(const Node& statement) {
+  catalog::Index index{.name = statement["idxname"].get_string(),
+                       .is_unique = statement["unique"].get_boolean(),
+                       .are_nulls_distinct = !statement["nulls_not_distinct"]};
+  // Binds first, for the errors of the expression as it was written.
+  const auto make_stored_text = [&](const Node& expression) {
+    const BindEnvironment environment = context_.make_bind_environment();
+    bind_table_expression(expression, table_, types::kUnknown, "index expressions", environment);
+    return format_expression(expression, environment);
+  };
+  for (const Node& element : statement["indexParams"]) {
+    const Node& expression = element["expr"];
+    if (expression && !expression.has_type("ColumnRef")) {
+      index.columns.push_back(0);
+      index.elements.push_back(
+          {.expression = make_stored_text(expression), .order = read_order(element)});
+    } else {
+      index.columns.push_back(require_column(table_, expression ? derive_column_name(expression)
+                                                                : element["name"].get_string())
+                                  .number);
+      index.elements.push_back({.order = read_order(element)});
+    }
+    check_collation(element["collation"]);
+  }
+  for (const Node& element : statement["indexIncludingParams"]) {
+    reject_fields(element, {{"expr", "an expression in INCLUDE"}});
+    index.included_columns.push_back(require_column(table_, element["name"].get_string()).number);
+  }
+  if (const Node& predicate = statement["whereClause"]) {
+    index.predicate = make_stored_text(predicate);
+  }
+  bind_index_expressions(index);
+  for (size_t position = 0; const Node& element : statement["indexParams"]) {
+    check_operator_class(element, table_.get_key_type(index, position++));
+  }
+  assign_index_identifiers(index, "idx");
+  table_.indexes.push_back(std::move(index));
+}
+
+}  // namespace walshift::sql::ddl

@@ -1,0 +1,89 @@
+// The functions that report the row store's estimates of sizes.
+#include "sql/functions/registry.h"
+#include "sql/system/relation_builder.h"
+#include "transaction/database.h"
+#include "types/cast.h"
+
+namespace walshift::sql::system {
+namespace {
+
+using namespace types;
+
+struct Parts {
+  bool includes_relation;
+  bool includes_indexes;
+};
+
+uint64_t estimate_size(const catalog::Relation& relation, Parts parts, SessionContext& session) {
+  const transaction::Database& database = session.get_transaction().get_database();
+  uint64_t size = 0;
+  if (relation.is_table()) {
+    size +=
+        parts.includes_relation ? database.estimate_storage_size(relation.table->storage_id) : 0;
+    for (const catalog::Index& index : relation.table->indexes) {
+      size += parts.includes_indexes ? database.estimate_storage_size(index.storage_id) : 0;
+    }
+  } else if (parts.includes_relation && relation.index != nullptr &&
+             !relation.index->is_primary_key()) {
+    size = database.estimate_storage_size(relation.index->storage_id);
+  }
+  return size;
+}
+
+Value get_relation_size(Parts parts, const FunctionCall& call) {
+  const catalog::CatalogPtr catalog = call.session.get_transaction().get_catalog();
+  const catalog::Relation relation =
+      catalog->find_relation(static_cast<Oid>(call[0].get_integer()));
+  return make_nullable(static_cast<bool>(relation), estimate_size(relation, parts, call.session));
+}
+
+Value get_database_size(const FunctionCall& call) {
+  const Oid type = call.argument_types[0].oid;
+  if (type == kOid ? call[0].get_integer() != kDatabaseOid
+                   : call[0].get_text() != call.session.get_database_name()) {
+    throw Error(sql_state::kInvalidCatalogName, "database \"{}\" does not exist",
+                format_text(call[0], type));
+  }
+  uint64_t size = 0;
+  for (const auto& [oid, table] : get_session_catalog(call.session).list_tables()) {
+    size += estimate_size({table.get()}, {true, true}, call.session);
+  }
+  return Cell(size).value;
+}
+
+Value format_size(const FunctionCall& call) {
+  constexpr std::string_view kUnits[] = {"bytes", "kB", "MB", "GB", "TB", "PB"};
+  constexpr int64_t kMaxCount = 10 * 1024 - 1;
+  const __int128 size =
+      cast_value(call[0], call.argument_types[0].oid, kInt8, CastContext::kAssignment)
+          .get_integer();
+  for (size_t unit = 0;; ++unit) {
+    const __int128 unit_size = __int128{1} << (10 * unit);
+    const __int128 count = (size + (size < 0 ? -unit_size : unit_size) / 2) / unit_size;
+    if ((count >= -kMaxCount && count <= kMaxCount) || unit + 1 == std::size(kUnits)) {
+      return Value::from_text(fmt::format("{} {}", count, kUnits[unit]));
+    }
+  }
+}
+
+}  // namespace
+
+void add_size_functions(FunctionRegistry& registry) {
+  constexpr std::pair<const char*, Parts> kFunctions[] = {{"pg_relation_size", {true, false}},
+                                                          {"pg_table_size", {true, false}},
+                                                          {"pg_indexes_size", {false, true}},
+                                                          {"pg_total_relation_size", {true, true}}};
+  for (const auto& [name, parts] : kFunctions) {
+    registry.add_scalar(name, {kRegclass}, kInt8, std::bind_front(get_relation_size, parts),
+                        Volatility::kVolatile);
+  }
+  for (const Oid type : {kName, kOid}) {
+    registry.add_scalar("pg_database_size", {type}, kInt8, get_database_size,
+                        Volatility::kVolatile);
+  }
+  for (const Oid type : {kInt8, kNumeric}) {
+    registry.add_scalar("pg_size_pretty", {type}, kText, format_size);
+  }
+}
+
+}  // namespace walshift::sql::system
