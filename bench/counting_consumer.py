@@ -21,18 +21,18 @@ COMMIT_FRAME_SIZE = 56
 class CountingConsumer:
     """Creates its slot on construction, and never confirms a position."""
 
-    SLOT_NAME = "counting"
-
-    def __init__(self, server: Server) -> None:
+    def __init__(self, server: Server, slot_name: str = "counting") -> None:
         self._server = server
-        server.execute("SELECT pg_create_logical_replication_slot(%s, 'pgoutput')",
-                       [self.SLOT_NAME])
+        self._slot_name = slot_name
+        server.execute("SELECT pg_create_logical_replication_slot(%s, 'pgoutput')", [slot_name])
+
+    def count_transactions(self) -> int:
+        return sum(map(len, self._read_commit_times()))
 
     def measure_drain_rate(self) -> float:
         """Returns transactions/s, including the connection's startup."""
         start_time = time.monotonic()
-        received_count = sum(map(len, self._read_commit_times()))
-        return received_count / (time.monotonic() - start_time)
+        return self.count_transactions() / (time.monotonic() - start_time)
 
     def measure_delivery_ms(self) -> list[float]:
         """Returns the time from each transaction's commit timestamp until its receipt."""
@@ -48,13 +48,13 @@ class CountingConsumer:
                                           options="-c wal_sender_timeout=0")) as connection:
             # libpq sends the command; the stream is then read from its socket.
             connection.pgconn.send_query(
-                f"START_REPLICATION SLOT {self.SLOT_NAME} LOGICAL 0/0 "
+                f"START_REPLICATION SLOT {self._slot_name} LOGICAL 0/0 "
                 "(proto_version '1', publication_names 'all_tables')".encode())
             data = b""
             while b"\0stream_markers\0" not in data:
                 if not (select.select([connection], [], [], DRAIN_TIMEOUT)[0]
                         and (chunk := os.read(connection.fileno(), READ_SIZE))):
                     raise CommandError(
-                        f"slot {self.SLOT_NAME} on {self._server.name} delivered no marker")
+                        f"slot {self._slot_name} on {self._server.name} delivered no marker")
                 data = data[1 - COMMIT_FRAME_SIZE:] + chunk
                 yield COMMIT_PATTERN.findall(data)

@@ -16,7 +16,7 @@ import psycopg2  # type: ignore[import]
 from bench.checker import Violation
 from bench.consumer import PLUGIN_OPTIONS
 from bench.server import BaseCluster, Connection, format_lsn
-from bench.system import run_command
+from bench.system import run_command, wait_until
 from bench.workload import PGBENCH_THREAD_COUNT
 
 PIPELINE_LENGTH = 20
@@ -220,6 +220,11 @@ def measure_plugin(subject: Subject, plugin: str, suffix: str, row_count: int) -
 
 
 def measure_decoding(subject: Subject) -> Iterator[Result]:
+    def is_idle() -> bool:
+        cpu_seconds = subject.cluster.measure_cpu_seconds()
+        time.sleep(0.2)
+        return subject.cluster.measure_cpu_seconds() - cpu_seconds < 0.05
+
     session_count = 50
     script_count = subject.options.statements // session_count
     for transaction_size in 1, subject.options.rows:
@@ -235,6 +240,7 @@ def measure_decoding(subject: Subject) -> Iterator[Result]:
             row_count = transaction_size
             subject.connection.execute(INSERT_EVENTS.format(row_count=row_count))
         subject.cluster.wait_for_replay()
+        wait_until(is_idle, "the background work of the inserts to end")
         for plugin in subject.options.plugins:
             yield from measure_plugin(subject, plugin,
                                       f"{transaction_size}-row commits, per row", row_count)

@@ -3,12 +3,13 @@
 import itertools
 import time
 from collections.abc import Callable, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
 
+from bench.checker import Violation
 from bench.checker.streams import read_transactions
 from bench.cluster import Cluster
 from bench.consumer import Consumer
@@ -134,25 +135,37 @@ def measure_backlog_drain(experiment: Experiment, load: Load) -> Figures:
     return {"transactions/s": drain_rate, "counted only, 1/s": counter.measure_drain_rate()}
 
 
-def measure_fan_out(experiment: Experiment, load: Load) -> Figures:
+def measure_fan_out(is_counting: bool, experiment: Experiment, load: Load) -> Figures:
+    """pg_recvlogical makes a system call per message, so the target rate needs counting clients."""
     cluster = experiment.cluster
     primary = cluster.get_primary()
-    consumers = [experiment.attach_consumer(primary) for _ in range(load.consumer_count)]
-    counter = CountingConsumer(primary)
-    initial_cpu_seconds = cluster.measure_cpu_seconds()
-    with ThreadPoolExecutor(1) as executor:
-        delays_ms = executor.submit(counter.measure_delivery_ms)
+    consumers = [experiment.attach_consumer(primary)
+                 for _ in range(1 if is_counting else load.consumer_count)]
+    counters = [CountingConsumer(primary, f"counting{index}")
+                for index in range(load.consumer_count if is_counting else 1)]
+    with ProcessPoolExecutor(len(counters)) as executor:
+        delays_ms = executor.submit(counters[0].measure_delivery_ms)
+        counts = [executor.submit(counter.count_transactions) for counter in counters[1:]]
         try:
-            traffic = experiment.start_traffic(load.session_count, load.seconds, load.equal_rate)
+            wait_until(lambda: primary.fetch_value(
+                "SELECT bool_and(active) FROM pg_replication_slots"), "all streams to start")
+            initial_cpu_seconds = cluster.measure_cpu_seconds()
+            traffic = experiment.start_traffic(
+                load.session_count, load.seconds,
+                load.target_rate if is_counting else load.equal_rate)
             traffic.wait_for_process()
         finally:
             experiment.drain_consumers(*consumers)
     cpu_seconds = cluster.measure_cpu_seconds() - initial_cpu_seconds
-    row_count = sum(len(each.changes) for each in read_transactions(consumers[0].stream))
+    row_counts = [len(each.changes) for each in read_transactions(consumers[0].stream)]
+    # A counting client can stop inside the marker's transaction.
+    if any(len(row_counts) - count.result() not in (0, 1) for count in counts):
+        raise Violation(f"a counting client did not receive {len(row_counts)} transactions")
     entries = exclude_warmup(traffic.wait_for_exit())
-    return {"server CPU/row, us": cpu_seconds * 1e6 / (row_count * (len(consumers) + 1)),
+    return {"server CPU/row, us": cpu_seconds * 1e6 / (sum(row_counts) * (load.consumer_count + 1)),
             "delivery p99, ms": compute_percentile(delays_ms.result()[-len(entries):], 99),
-            "commit p99, ms": compute_latency_ms(entries, 99)}
+            "commit p99, ms": compute_latency_ms(entries, 99),
+            "commits/s": compute_throughput(entries)}
 
 
 def measure_wal_bytes(is_rich: bool, experiment: Experiment, load: Load) -> Figures:
@@ -219,7 +232,8 @@ TARGETS = [
     Target("T4", "slot creation, mix", partial(measure_slot_creation, MIX_WEIGHTS)),
     Target("T4", "slot creation, scan", partial(measure_slot_creation, SCAN_WEIGHTS)),
     Target("T5", "backlog drain", measure_backlog_drain, is_higher_better=True),
-    Target("T6", "fan-out", measure_fan_out),
+    Target("T6", "fan-out", partial(measure_fan_out, False)),
+    Target("T6", "fan-out, counting", partial(measure_fan_out, True)),
     Target("T7", "lean WAL", partial(measure_wal_bytes, False), postgres_wal_level="replica"),
     Target("T7", "rich WAL", partial(measure_wal_bytes, True)),
     Target("T8", "write gap", measure_write_gaps, postgres_wal_level=None),
