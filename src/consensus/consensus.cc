@@ -100,6 +100,10 @@ MemberState& Consensus::get_member(NodeId id) {
   return member;
 }
 
+const Member& Consensus::get_own_member() const {
+  return *std::ranges::find(configuration_.initial_members, configuration_.node_id, &Member::id);
+}
+
 bool Consensus::has_responsive_quorum(const Membership& membership, QuorumRule rule,
                                       TimePoint now) const {
   return has_quorum(membership, rule, [&](const MemberState& peer) {

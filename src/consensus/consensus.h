@@ -155,6 +155,11 @@ class Consensus {
 
   // Returns the primary's membership, or the newest one that this node has heard of.
   const Membership& get_membership() const { return announced_membership_; }
+
+  // Returns the members, this node, and any node whose removal is unfinished and that this one may
+  // need for WAL or a vote. Call it when the membership or the primary has changed.
+  std::vector<Member> list_contacts() const;
+
   const MemberState& get_member_state(NodeId id) const { return members_.at(id); }
 
   // Returns the first commit LSN that this node learned, as a voter, from a primary with a lease.
@@ -171,6 +176,7 @@ class Consensus {
 
   // consensus.cc
   MemberState& get_member(NodeId id);
+  const Member& get_own_member() const;
   Duration get_lease_duration() const { return 3 * configuration_.heartbeat_interval; }
   void save_state();
   void send_message(NodeId recipient_id, Message message);
@@ -248,6 +254,7 @@ class Consensus {
   DurableState state_;
   DurableState saved_state_;
   NodeId primary_id_ = kNoNode;
+  Member followed_primary_;
   // While a primary is known, the local log is a prefix of the log with this history.
   wal::TermHistory primary_history_;
   Lsn commit_lsn_;

@@ -16,6 +16,8 @@ void write_field(ByteWriter& writer, T& field) {
     field.encode(writer);
   } else if constexpr (std::is_same_v<T, Membership>) {
     writer.write_string(encode_membership(field));
+  } else if constexpr (std::is_same_v<T, std::string>) {
+    writer.write_string(field);
   } else if constexpr (std::is_same_v<T, std::vector<Lsn>>) {
     writer.write_varint(field.size());
     for (const Lsn lsn : field) {
@@ -38,6 +40,8 @@ void read_field(ByteReader& reader, T& field) {
     field = wal::TermHistory::decode(reader);
   } else if constexpr (std::is_same_v<T, Membership>) {
     field = decode_membership(reader.read_string());
+  } else if constexpr (std::is_same_v<T, std::string>) {
+    field = reader.read_string();
   } else if constexpr (std::is_same_v<T, std::vector<Lsn>>) {
     for (uint64_t count = reader.read_varint(); count > 0; --count) {
       field.push_back(reader.read_fixed<Lsn>());

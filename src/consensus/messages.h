@@ -70,10 +70,13 @@ struct Heartbeat {
   wal::TermHistory history;          // Without its memberships.
   Membership membership;
   std::vector<Lsn> durable_lsns;  // For each member of `membership`.
+  // A primary that was elected during its own removal is not in `membership`.
+  std::string primary_name;
+  std::string primary_address;
 
   auto get_fields() {
     return std::tie(term, sent_at, end_lsn, commit_lsn, is_commit_current, is_upstream_lagging,
-                    history, membership, durable_lsns);
+                    history, membership, durable_lsns, primary_name, primary_address);
   }
 };
 

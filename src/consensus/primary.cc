@@ -99,7 +99,9 @@ void Consensus::send_heartbeats(TimePoint now) {
                       .commit_lsn = commit_lsn_,
                       .is_commit_current = is_commit_current(now),
                       .history = primary_history_,
-                      .membership = membership_};
+                      .membership = membership_,
+                      .primary_name = get_own_member().name,
+                      .primary_address = get_own_member().peer_address};
   for (const Member& member : membership_.members) {
     heartbeat.durable_lsns.push_back(get_member(member.id).durable_lsn);
   }

@@ -36,6 +36,22 @@ void Consensus::observe_membership(const Membership& membership) {
   }
 }
 
+std::vector<Member> Consensus::list_contacts() const {
+  std::vector<Member> contacts = announced_membership_.members;
+  const auto add_contact = [&](const Member& member) {
+    if (std::ranges::count(contacts, member.id, &Member::id) == 0) {
+      contacts.push_back(member);
+    }
+  };
+  add_contact(get_own_member());
+  if (primary_id_ == kNoNode) {
+    std::ranges::for_each(membership_.members, add_contact);
+  } else if (!is_primary()) {
+    add_contact(followed_primary_);
+  }
+  return contacts;
+}
+
 void Consensus::append_membership(const Membership& membership, TimePoint now) {
   environment_.append_membership(state_.term, encode_membership(membership));
   load_membership();

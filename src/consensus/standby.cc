@@ -15,6 +15,7 @@ void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat,
     WALSHIFT_CHECK(primary_id_ == kNoNode);
     step_down(now);
     follow_primary(sender.id, heartbeat.history);
+    followed_primary_ = {sender.id, heartbeat.primary_name, heartbeat.primary_address};
     forget_lost_commits(heartbeat.end_lsn);
   }
   heartbeat_sent_at_ = std::max(heartbeat_sent_at_, heartbeat.sent_at);

@@ -89,7 +89,7 @@ class Replicator::Implementation final : private consensus::Environment {
   void start() {
     loop_.spawn([this] { run_timer(); });
     loop_.spawn([this] { run_acceptor(); });
-    loop_.post([this] { network_.update_connectors(); });
+    loop_.post([this] { update_contacts(); });
   }
 
   void stop() {
@@ -290,7 +290,7 @@ class Replicator::Implementation final : private consensus::Environment {
   void publish_changes() {
     if (consensus_.get_membership() != status_.membership) {
       publish_membership();
-      network_.update_connectors();
+      update_contacts();
       log_info("members are {}", format_membership(status_.membership));
     }
     if (consensus_.is_removed() && !std::exchange(is_removed_, true)) {
@@ -301,6 +301,9 @@ class Replicator::Implementation final : private consensus::Environment {
                                 consensus_.is_primary()};
     const NodeId upstream_id = consensus_.get_upstream_id();
     const bool has_leadership_changed = leadership != status_.leadership;
+    if (has_leadership_changed) {
+      update_contacts();
+    }
     if (has_leadership_changed || upstream_id != status_.upstream_id) {
       if (upstream_id != kNoNode) {
         log_info("upstream is {}", get_member(options_, upstream_id).name);
@@ -350,8 +353,12 @@ class Replicator::Implementation final : private consensus::Environment {
             report.upstream_id};
   }
 
+  void update_contacts() {
+    options_.members = consensus_.list_contacts();
+    network_.update_connectors();
+  }
+
   void publish_membership() {
-    options_.members = consensus_.get_membership().members;
     const std::lock_guard lock(mutex_);
     status_.membership = consensus_.get_membership();
     status_.peers.clear();

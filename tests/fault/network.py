@@ -32,8 +32,10 @@ def enter_private_namespaces():
         os.execvp(command[0], command)
     run_command("mount", "-t", "tmpfs", "tmpfs", "/run")  # For the names of `ip netns`.
     run_ip_commands(["link set lo up", f"address add {ROUTER_ADDRESS} dev lo"])
-    for name, value in ("ip_forward", 1), ("conf/all/rp_filter", 0), ("conf/default/rp_filter", 0):
-        Path("/proc/sys/net/ipv4", name).write_text(str(value))
+    Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+    # A new namespace inherits these settings from the host.
+    for name in "all/rp_filter", "default/rp_filter", "all/arp_ignore", "default/arp_ignore":
+        Path("/proc/sys/net/ipv4/conf", name).write_text("0")
 
 
 def run_ip_commands(commands, namespace=None):

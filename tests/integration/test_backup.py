@@ -101,6 +101,27 @@ def test_lagging_standby_includes_acknowledged_commits(cluster, tmp_path, restor
         assert restored.nodes[0].fetch_value("SELECT count(*) FROM items") == 1
 
 
+def test_unfinished_chunked_commit_is_not_restored(start_cluster, tmp_path, restore_backup):
+    node = start_cluster(1, {"transaction_spill_threshold": "64kB"}).nodes[0]
+    node.execute("CREATE TABLE items (id serial PRIMARY KEY, data text)")
+    statement = "INSERT INTO items (data) SELECT repeat('x', 200) FROM generate_series(1, 5000)"
+    node.execute(statement)
+    point = "'chunked_commit_before_commit'"
+    node.execute(f"SELECT injection_points_attach({point}, 'hold')")
+    with futures.ThreadPoolExecutor(1) as executor:
+        executor.submit(node.execute, statement)
+        try:
+            wait_until(lambda: node.fetch_value(f"SELECT injection_points_hit_count({point})"),
+                       "the chunks")
+            node.execute("CHECKPOINT")
+            run_command(*format_create_command(node, tmp_path / "backup"))
+        finally:
+            node.execute(f"SELECT injection_points_detach({point})")
+    with restore_backup(tmp_path / "backup", 2)[1] as restored:
+        restored.nodes[0].execute(statement)
+        assert restored.nodes[0].fetch_value("SELECT count(*) FROM items") == 10000
+
+
 @pytest.fixture(scope="module")
 def intact_backup(shared_node, tmp_path_factory):
     shared_node.execute("CREATE TABLE items (id int PRIMARY KEY)")

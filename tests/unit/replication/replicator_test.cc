@@ -139,5 +139,35 @@ TEST_F(ClusterTest, DeliversApplicationMessagesInOrder) {
   EXPECT_THAT(get_node(1).get_messages(), ElementsAre("4:a", "4:", "1:b"));
 }
 
+TEST_F(ClusterTest, NodeWithItsOwnUncommittedRemovalPassesOnTheLog) {
+  start_cluster();
+  replicate_record("first");
+  const consensus::Membership joint = get_node(1).get_status().membership.begin_removal(2);
+  const Term term = get_node(1).get_status().leadership.term + 100;
+  for (TestNode& node : nodes) {
+    node.replicator.reset();
+  }
+  // Node 1 was the primary. Its last record, which ends the removal, reached only node 2.
+  const Lsn end_lsn = std::ranges::min({get_node(2).wal->get_insert_position().lsn,
+                                        get_node(3).wal->get_insert_position().lsn,
+                                        get_node(4).wal->get_insert_position().lsn});
+  for (const NodeId id : {2, 3, 4}) {
+    wal::Wal& wal = *get_node(id).wal;
+    wal.truncate(end_lsn);
+    wal.begin_term(term);
+    std::ignore = wal.append(wal::RecordType::kMembership, encode_membership(joint), term);
+    if (id == 2) {
+      std::ignore =
+          wal.append(wal::RecordType::kMembership, encode_membership(joint.finish_change()), term);
+    }
+    get_node(id).stop();
+    get_node(id).start();
+  }
+  ASSERT_TRUE(wait_until([&] { return get_node(3).is_primary() || get_node(4).is_primary(); }));
+  get_node(2).stop();
+  replicate_record("second");
+  EXPECT_EQ(format_membership(get_node(3).get_status().membership), "node1, node3, node4");
+}
+
 }  // namespace
 }  // namespace walshift::replication
