@@ -1,4 +1,6 @@
-# Foreign keys with one row lock mode
+# Foreign keys and row lock modes
+
+## First design: a second lock per key
 
 **Problem.** A child insert must keep its parent's key alive until it commits. Rows have only an
 exclusive lock, and a row that is locked but not written stays locked until the commit is visible.
@@ -18,8 +20,27 @@ newest snapshot, and no more can appear. It locks each child to learn of pending
 longer matches, it scans again, because the row may only have a new primary key.
 
 **Cost.** The row lock precedes the reference lock, which allows one deadlock that PostgreSQL does
-not have (docs/transactions.md).
+not have.
 
 **Catalog.** A key is stored in its child table. The parent lists child OIDs and tolerates stale
 entries, so that dropping a key edits one table. Adding a key always stores the parent again, which
 gives 40001 to a `REPEATABLE READ` writer whose snapshot does not have the key.
+
+## Current design: PostgreSQL's four modes
+
+**Problem.** Applications need a `FOR SHARE` that is shared, and the reference lock gave three
+two-session schedules another ending than PostgreSQL's: `FOR UPDATE` of a parent did not block child
+inserts, removing a key waited for updates of its children, and a waiting delete could deadlock.
+
+**The two objections above were wrong guesses.** PostgreSQL's row modes conflict exactly like four of
+its table modes, which the lock table already had.
+
+- `UPDATE` takes `NO KEY UPDATE`, the lock that it always took, and upgrades only where index upkeep
+  has already found a changed unique key. `DELETE` asks for the strongest mode at once. Neither adds
+  a lock table call to the order workload. The change was not timed.
+- Pending versions still have one writer. Only the two exclusive modes are released early: a shared
+  lock does not exclude the next writer, so its release could overwrite a newer pending version.
+
+The reference lock is gone. A transaction that wrote the parent takes no lock for its children. A
+later deleter gets that parent's pending version and waits for it before it scans for children.
+`test_isolation.py` compares every pair of modes, and the three schedules, with PostgreSQL.

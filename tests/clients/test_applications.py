@@ -62,7 +62,8 @@ def run_asyncpg(server):
             async with pool.acquire() as connection, connection.transaction():
                 await connection.execute("SELECT pg_advisory_xact_lock($1)", 1)
                 return [tuple(row) async for row in connection.cursor(
-                    "SELECT * FROM orders WHERE state = ANY ($1) ORDER BY id", ["paid"], prefetch=2)]
+                    "SELECT * FROM orders WHERE state = ANY ($1) ORDER BY id", ["paid"],
+                    prefetch=2)]
 
     return asyncio.run(run_statements())
 

@@ -27,7 +27,8 @@ class Order(Base):
     id = sa.Column(sa.BigInteger, sa.Identity(start=100), primary_key=True)
     customer_id = sa.Column(sa.ForeignKey(Customer.id, ondelete="CASCADE"), index=True)
     status = sa.Column(sa.Enum("new", "paid", name="order_status"), server_default="new")
-    quantity = sa.Column(sa.Integer, sa.CheckConstraint("quantity > 0"), server_default=sa.text("1"))
+    quantity = sa.Column(sa.Integer, sa.CheckConstraint("quantity > 0"),
+                         server_default=sa.text("1"))
     total = sa.Column(sa.Numeric(10, 2), nullable=False)
     tags = sa.Column(postgresql.ARRAY(sa.Text))
     placed_at = sa.Column(sa.DateTime(timezone=True), server_default=sa.func.now())

@@ -191,7 +191,8 @@ def normalize_pgoutput(messages):
 
 def replace_type_oids(server, plugin, messages):
     """Replaces the OIDs of user-defined types, which differ between servers, with their names."""
-    for oid, name in server.execute("SELECT oid, typname FROM pg_type WHERE typname ~ 'mood|Stage'"):
+    for oid, name in server.execute(
+            "SELECT oid, typname FROM pg_type WHERE typname ~ 'mood|Stage'"):
         binary_oid = re.escape(oid.to_bytes(4, "big"))
         # In pgoutput, an OID starts a Type message, or follows a column name or an array's flags.
         pattern = (rb"(?<=^Y)%s|(?<=[\x00\x01])%s" % (binary_oid, binary_oid)

@@ -63,3 +63,25 @@ def test_planner_uses_the_index(connection, definition, clauses):
         connection.execute(query)
     connection.execute(f"CREATE INDEX ON items {definition}")
     assert connection.execute(query).fetchall() == [(2,)]
+
+
+def test_functions_that_read_the_time_zone_are_not_immutable(shared_node, postgres):
+    """An index on such a function would lose its entries. A third argument is a time zone."""
+    query = """SELECT proname, proargtypes::text FROM pg_proc WHERE provolatile {} 'i'
+        AND 'timestamptz'::regtype = ANY (proargtypes) AND pronargs < 3"""
+    immutable_functions = set(shared_node.execute(query.format("=")))
+    assert not immutable_functions & set(postgres.execute(query.format("<>")))
+
+
+def test_index_on_enum_survives_restart(cluster):
+    cluster.get_primary().execute("""
+        CREATE TYPE status AS ENUM ('open', 'closed');
+        CREATE TABLE tickets (name text, state status);
+        CREATE UNIQUE INDEX ON tickets (lower(name) DESC) WHERE state = 'open'::status;
+        COMMENT ON TABLE tickets IS 'Requests';
+        INSERT INTO tickets VALUES ('A', 'open')""")
+    cluster.kill()
+    cluster.start()
+    assert cluster.get_primary().execute("""
+        INSERT INTO tickets VALUES ('a', 'open'), ('a', 'closed') ON CONFLICT DO NOTHING
+        RETURNING state, obj_description('tickets'::regclass)""") == [("closed", "Requests")]

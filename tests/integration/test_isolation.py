@@ -263,8 +263,17 @@ def test_row_lock_modes_match_postgres(runners, level):
                       [[f"a: {first}", f"b: {second}", "a: COMMIT"] for first, second in pairs])
 
 
+def test_drop_type_and_its_first_use_exclude_each_other(runners, shared_node):
+    drop, create = "DROP TYPE raced", "CREATE TABLE racer (a text DEFAULT 'a'::raced)"
+    for first, second, expected in (drop, create, "42704"), (create, drop, "2BP01"):
+        shared_node.execute("CREATE TYPE raced AS ENUM ('a')")
+        results, _ = runners[0].run_schedule("READ COMMITTED", [f"a: {first}", f"b: {second}"])
+        assert results[1] == (f"b: {second}", expected)
+
+
 def test_advisory_locks_match_postgres(runners):
-    locks = [f"advisory_{scope}lock{mode}(7)" for scope in ["", "xact_"] for mode in ["", "_shared"]]
+    locks = [f"advisory_{scope}lock{mode}(7)"
+             for scope in ["", "xact_"] for mode in ["", "_shared"]]
     unlock = "SELECT pg_advisory_unlock_all()"
     schedules = [
         [f"a: SELECT pg_{first}", f"b: SELECT pg_try_{second}", "b: SELECT pg_advisory_lock(0, 7)",

@@ -14,6 +14,7 @@ void add_datetime_constructors(FunctionRegistry& registry);
 void add_datetime_formatting(FunctionRegistry& registry);
 void add_datetime_functions(FunctionRegistry& registry);
 void add_enum_functions(FunctionRegistry& registry);
+void add_hash_functions(FunctionRegistry& registry);
 void add_json_constructors(FunctionRegistry& registry);
 void add_json_functions(FunctionRegistry& registry);
 void add_math_functions(FunctionRegistry& registry);

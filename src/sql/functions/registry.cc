@@ -78,6 +78,7 @@ FunctionRegistry::FunctionRegistry() {
   add_datetime_formatting(*this);
   add_datetime_functions(*this);
   add_enum_functions(*this);
+  add_hash_functions(*this);
   add_json_constructors(*this);
   add_json_functions(*this);
   add_math_functions(*this);

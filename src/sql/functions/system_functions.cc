@@ -119,6 +119,7 @@ void add_system_functions(FunctionRegistry& registry) {
   registry.add_function({.name = "format_type",
                          .parameters = {kOid, kInt4},
                          .result_type = kText,
+                         .volatility = Volatility::kStable,
                          .is_strict = false,
                          .evaluate = format_type_name});
   registry.add_function({.name = "pg_typeof",

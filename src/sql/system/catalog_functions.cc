@@ -193,19 +193,9 @@ Value find_object_by_name(const FunctionCall& call) {
   }
 }
 
-RowGenerator expand_array(const FunctionCall& call) {
-  std::vector<Row> rows;
-  for (const Value& element : call[0].get_array().elements) {
-    rows.push_back({element, Value::from_integer(std::ssize(rows) + 1)});
-  }
-  return make_row_generator(std::move(rows));
-}
-
 // Walshift has no triggers, extended statistics, partitions or temporary schemas.
 void add_absent_object_functions(FunctionRegistry& registry) {
   const auto return_null = [](const FunctionCall&) { return Value(); };
-  registry.add_scalar("pg_get_viewdef", {kOid}, kText, get_view_definition);
-  registry.add_scalar("pg_get_viewdef", {kOid, kBool}, kText, get_view_definition);
   registry.add_scalar("pg_get_triggerdef", {kOid, kBool}, kText, return_null);
   registry.add_scalar("pg_get_statisticsobjdef_columns", {kOid}, kText, return_null);
   registry.add_scalar("pg_is_other_temp_schema", {kOid}, kBool,
@@ -273,6 +263,7 @@ void add_catalog_functions(FunctionRegistry& registry) {
   });
   add_stable("pg_get_indexdef", {kOid, {kInt4, "", Value::from_integer(0)}, is_pretty}, kText,
              get_index_definition);
+  add_stable("pg_get_viewdef", {kRegclass, is_pretty}, kText, get_view_definition);
   add_stable("pg_get_constraintdef", {kOid, is_pretty}, kText, get_constraint_definition);
   add_stable("pg_get_replica_identity_index", {kRegclass}, kRegclass, get_replica_identity_index);
   add_stable("pg_get_serial_sequence", {kText, kText}, kText, get_serial_sequence);
@@ -291,10 +282,6 @@ void add_catalog_functions(FunctionRegistry& registry) {
   add_stable("pg_encoding_to_char", {kInt4}, kName, [](const FunctionCall& call) {
     return Value::from_text(call[0].get_integer() == kUtf8EncodingId ? "UTF8" : "");
   });
-  registry.add_function({.name = "_pg_expandarray",
-                         .parameters = {kAnyArray},
-                         .output_columns = {{"x", kAnyElement}, {"n", kInt4}},
-                         .generate = expand_array});
   add_absent_object_functions(registry);
 }
 

@@ -32,3 +32,4 @@ SELECT div(1, 0)
 SELECT num_nulls(1, NULL, 'a'), num_nonnulls(1, NULL, 'a'), num_nulls(VARIADIC ARRAY[1, NULL]), to_hex(255), to_hex(-1), to_hex(-1::int8), regexp_substr('abc', '(b|bc)'), regexp_substr('a', 'b')
 SELECT i, justify_hours(i), justify_days(i), justify_interval(i) FROM (SELECT make_interval(months => m, days => d, hours => h) AS i FROM generate_series(-1, 1) m, unnest(ARRAY[-65, -30, -1, 0, 1, 35]) d, unnest(ARRAY[-800, -24, -1, 0, 1, 30]) h) s
 WITH v (t) AS (VALUES (date '2024-01-01'), ('2024-01-02'), ('2024-01-03'), ('infinity'), (NULL)) SELECT *, (a.t, b.t) OVERLAPS (c.t, d.t), isfinite(a.t), isfinite(a.t::timestamp) FROM v a, v b, v c, v d
+SELECT hashtext(t), hashtextextended(t, 0), hashtextextended(t, -7) FROM generate_series(0, 26) n, left('abcdéfghijklmnopqrstuvwxyz', n) t
