@@ -30,7 +30,7 @@ from bench.workload import (MIX_WEIGHTS, UNLIMITED_SECONDS, PgbenchRun, compute_
                             exclude_warmup, load_schema)
 
 SLOT_NAME = "large"
-SESSION_COUNT = 32
+SESSION_COUNT = 100
 TIMEOUT = 900
 # The large statements skip the multiples of this id, which a small writer updates meanwhile.
 ID_STRIDE = 1000
@@ -44,6 +44,8 @@ DDL_STATEMENTS = ["CREATE INDEX CONCURRENTLY parcels_depot ON parcels (depot_id)
                   "DROP INDEX CONCURRENTLY parcels_depot", "DROP INDEX CONCURRENTLY bulk_amount"]
 READ_TOTALS = f"SELECT count(*), coalesce(sum(amount), 0) FROM bulk WHERE id % {ID_STRIDE} <> 0"
 LINE_PATTERN = re.compile(rb"^(?:COMMIT|table public\.bulk: \w+: id\[bigint\]:(\d+))", re.M)
+
+phases: list[tuple[str, float, float]] = []  # Description, start time and end time.
 
 
 def generate_ids(row_count: int) -> Iterator[int]:
@@ -66,9 +68,10 @@ def copy_rows(connection: Connection, row_count: int, row_size: int) -> None:
 
 @contextlib.contextmanager
 def report_duration(description: str) -> Iterator[None]:
-    start_time = time.monotonic()
+    start_time = time.time()
     yield
-    print_progress(f"{description}: {time.monotonic() - start_time:.2f} s")
+    phases.append((description, start_time, time.time()))
+    print_progress(f"{description}: {time.time() - start_time:.2f} s")
 
 
 @contextlib.contextmanager
@@ -94,20 +97,21 @@ def run_traffic(primary: Server, arguments: argparse.Namespace, output_directory
         small_writer = executor.submit(measure_small_writes)
         try:
             orders.wait_for_commits()
-            time.sleep(2)
+            with report_duration("baseline"):
+                time.sleep(10)
             yield
         finally:
             is_stopping.set()
             orders.process.send_signal(signal.SIGALRM)  # Ends pgbench as its --time does.
     entries = exclude_warmup(orders.wait_for_exit(allow_disconnect=True, allow_errors=True))
-    slowest = max(entries, key=lambda entry: entry.end_time - entry.scheduled_time)
-    print_progress(
-        f"{len(entries)} order transactions, {len(orders.attempts) - len(orders.entries)} failed"
-        f"{', then disconnected' if orders.was_interrupted else ''}: "
-        + ", ".join(f"p{percent} {compute_latency_ms(entries, percent):.1f} ms"
-                    for percent in (50, 99, 100))
-        + f" ({time.time() - slowest.end_time:.0f} s ago); slowest write to another row of the "
-        f"table {1000 * small_writer.result():.1f} ms")
+    for description, start_time, end_time in [*phases, ("all", 0, time.time())]:
+        if selected := [entry for entry in entries if start_time <= entry.end_time <= end_time]:
+            print_progress(f"{len(selected)} orders during {description}: " + ", ".join(
+                f"p{percent} {compute_latency_ms(selected, percent):.1f} ms"
+                for percent in (50, 99, 100)))
+    print_progress(f"{len(orders.attempts) - len(orders.entries)} orders failed"
+                   f"{', and pgbench was disconnected' if orders.was_interrupted else ''}; slowest "
+                   f"write to another row of the table: {1000 * small_writer.result():.1f} ms")
 
 
 def consume_slot(server: Server, expected_ids: Iterator[int], megabytes_per_second: int) -> None:
@@ -205,7 +209,8 @@ def run_case(servers: list[Server], primary: Server, case: str,
         if arguments.event == "slot-before-commit":
             create_slot(old_totals)
         is_acknowledged = commit_with_event(primary, connection, row_count, run_event)
-    check_nodes(servers, [new_totals] if is_acknowledged else [old_totals, new_totals])
+    with report_duration("drain and check"):
+        check_nodes(servers, [new_totals] if is_acknowledged else [old_totals, new_totals])
     if is_acknowledged and arguments.event != "failover":
         primary.execute("UPDATE bulk SET amount = amount + 1 WHERE id = 0")
         delivered_count = row_count if arguments.event == "slot-before-commit" else 0

@@ -100,6 +100,7 @@ class Session final : public sql::SessionContext {
   transaction::Transaction& get_transaction() override {
     return transaction_block_.get_transaction();
   }
+  bool is_in_transaction_block() const override { return transaction_block_.is_in_block(); }
   std::optional<std::string> find_setting(std::string_view name) const override;
   void set_setting(std::string_view name, std::string_view value, bool is_local) override;
   const std::vector<std::string>& get_search_path() const override { return search_path_; }

@@ -43,6 +43,7 @@ class SessionContext {
 
   // Returns the current transaction, which exists whenever a statement is prepared or executed.
   virtual transaction::Transaction& get_transaction() = 0;
+  virtual bool is_in_transaction_block() const { return false; }
 
   // Returns the value as SHOW prints it, or nullopt if no setting is named `name`.
   virtual std::optional<std::string> find_setting(std::string_view name) const = 0;

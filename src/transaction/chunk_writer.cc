@@ -7,6 +7,8 @@ namespace {
 
 // Another commit waits for the apply of at most this many chunks of each large transaction.
 constexpr size_t kMaxUnappliedChunkCount = 4;
+// While nobody else commits, a larger window keeps replication and apply busy.
+constexpr size_t kMaxExclusiveChunkCount = 16;
 constexpr uint64_t kDiskCheckIntervalSize = uint64_t{4} << 20;
 
 class ChunkWriter {
@@ -43,20 +45,24 @@ class ChunkWriter {
   }
 
   void append_chunk(std::string_view payload) {
-    if (unapplied_lsns_.size() == kMaxUnappliedChunkCount) {
+    while (unapplied_lsns_.size() >=
+           std::clamp(adjacent_chunk_count_, kMaxUnappliedChunkCount, kMaxExclusiveChunkCount)) {
       state_.wait_until_visible(unapplied_lsns_.front());
       unapplied_lsns_.pop_front();
     }
-    while (state_.get_store().is_backlogged()) {
-      runtime::sleep_for(kBacklogRetryInterval);
-    }
+    state_.wait_while_backlogged();
     // The drain writes the staged mutations once more, when it is too late to abort.
     appended_size_ += payload.size();
     if (appended_size_ >= checked_size_ + kDiskCheckIntervalSize) {
       runtime::run_blocking([&] { state_.get_spill_directory().check_disk_space(appended_size_); });
       checked_size_ = appended_size_;
     }
-    unapplied_lsns_.push_back(*state_.append_record(wal::RecordType::kChunk, payload));
+    const Lsn end_lsn = *state_.append_record(wal::RecordType::kChunk, payload);
+    const bool is_adjacent =
+        !unapplied_lsns_.empty() &&
+        end_lsn - unapplied_lsns_.back() == wal::kRecordHeaderSize + payload.size();
+    adjacent_chunk_count_ = is_adjacent ? adjacent_chunk_count_ + 1 : 0;
+    unapplied_lsns_.push_back(end_lsn);
     runtime::pause_at_injection_point("chunked_commit_after_chunk");
     runtime::check_interrupts();
   }
@@ -66,6 +72,7 @@ class ChunkWriter {
   const bool is_rich_;
   WriteEncoder encoder_;
   std::deque<Lsn> unapplied_lsns_;
+  size_t adjacent_chunk_count_ = 0;  // Since the last record of anyone else.
   uint64_t appended_size_ = 0;
   uint64_t checked_size_ = 0;
 };

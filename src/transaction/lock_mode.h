@@ -20,6 +20,7 @@ enum class LockMode : uint8_t {
 enum class RowLockMode : uint8_t { kKeyShare = 1, kShare = 2, kNoKeyUpdate = 7, kUpdate = 8 };
 
 // What to do when a lock is taken: wait, throw 55P03 (NOWAIT) or skip the row (SKIP LOCKED).
-enum class WaitPolicy : uint8_t { kWait, kError, kSkip };
+// kWaitIntermittently, for table locks, keeps leaving the queue so that later requests can pass.
+enum class WaitPolicy : uint8_t { kWait, kError, kSkip, kWaitIntermittently };
 
 }  // namespace walshift::transaction

@@ -1,5 +1,6 @@
 #include "transaction/lock_table.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
@@ -7,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <mutex>
+#include <random>
 
 #include "common/checksum.h"
 #include "runtime/wait.h"
@@ -228,6 +230,9 @@ LockTable::AcquireResult LockTable::acquire_lock(std::string_view key, LockReque
   // The lock is contended, so others will queue behind this task until its transaction ends.
   runtime::Task::get_current().set_urgent(true);
   try {
+    if (options.is_intermittent) {
+      wait_intermittently(request, options.deadline);
+    }
     wait_for_grant(request, options.deadline);
   } catch (...) {
     release_lock(request);
@@ -245,6 +250,40 @@ void LockTable::wait_for_grant(LockRequest& request, TimePoint deadline) {
       throw Error(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
     }
     resolve_deadlock(request);
+  }
+}
+
+// Returns when `request` is granted, or is queued and `deadline` has passed.
+void LockTable::wait_intermittently(LockRequest& request, TimePoint deadline) {
+  constexpr Duration kMaxQueueTime = 50ms;
+  runtime::Task& task = runtime::Task::get_current();
+  LockEntry& entry = *request.entry;
+  // With equal pauses, the requests of a deadlock might never be queued at the same time.
+  std::minstd_rand random(std::random_device{}());
+  const auto wait_for = [&](Duration duration) {
+    return task.wait_until([&] { return request.is_granted.load(); },
+                           std::min(deadline, make_deadline(duration))) ||
+           get_monotonic_time() >= deadline;
+  };
+  while (!wait_for(kMaxQueueTime)) {
+    resolve_deadlock(request);
+    const auto update_queue = [&](bool should_queue) {
+      WakeupList wakeups;
+      const std::lock_guard guard(entry.shard.mutex);
+      if (request.is_granted) {
+        return;
+      }
+      request.owner->waiting_request = should_queue ? &request : nullptr;
+      if (should_queue) {
+        entry.add_waiter(request, false);
+      } else {
+        std::erase(entry.waiting, &request);
+      }
+      entry.grant_waiters(wakeups);
+    };
+    update_queue(false);
+    const absl::Cleanup queue_again = [&] { update_queue(true); };
+    wait_for(100ms + static_cast<int>(random() % 200) * 1ms);
   }
 }
 

@@ -54,6 +54,7 @@ class LockTable {
     std::string* value_buffer = nullptr;
     // If set, is true while the request is queued.
     std::atomic<bool>* is_waiting = nullptr;
+    bool is_intermittent = false;  // See WaitPolicy::kWaitIntermittently.
   };
 
   struct AcquireResult {
@@ -80,6 +81,7 @@ class LockTable {
  private:
   LockShard& get_shard(std::string_view key);
   void wait_for_grant(LockRequest& request, TimePoint deadline);
+  void wait_intermittently(LockRequest& request, TimePoint deadline);
   void resolve_deadlock(LockRequest& request);
 
   const Duration deadlock_timeout_;

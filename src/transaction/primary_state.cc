@@ -27,6 +27,12 @@ void PrimaryState::wait_until_visible(Lsn end_lsn, runtime::Interrupts interrupt
   }
 }
 
+void PrimaryState::wait_while_backlogged() const {
+  while (store_.is_backlogged()) {
+    runtime::sleep_for(kBacklogRetryInterval);
+  }
+}
+
 void PrimaryState::retain_workspace(Lsn end_lsn, std::unique_ptr<Workspace> workspace) {
   const std::lock_guard guard(mutex_);
   if (end_lsn > resolved_watermark_.get_lsn()) {

@@ -30,7 +30,6 @@ class PrimaryState {
 
   Term get_term() const { return term_; }
   wal::Wal& get_wal() { return wal_; }
-  const storage::Store& get_store() const { return store_; }
   SpillDirectory& get_spill_directory() { return spill_directory_; }
   SpilledLocks& get_spilled_locks() { return spilled_locks_; }
   LockTable& get_lock_table() { return lock_table_; }
@@ -43,6 +42,9 @@ class PrimaryState {
   // Waits until the appended record is committed and published. Throws 40001 if it never will be.
   void wait_until_visible(Lsn end_lsn,
                           runtime::Interrupts interrupts = runtime::Interrupts::kAll) const;
+
+  // Bulk writers call this, so that the store never has to delay other commits.
+  void wait_while_backlogged() const;
 
   // Keeps the locks and pending versions of a commit whose session stopped waiting for it.
   void retain_workspace(Lsn end_lsn, std::unique_ptr<Workspace> workspace);

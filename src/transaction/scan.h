@@ -35,6 +35,7 @@ struct ScanRange {
   std::optional<ScanBound> upper_bound;
   storage::Direction direction = storage::Direction::kForward;
   types::ColumnMask unused_columns = 0;  // Their values in the returned rows are unspecified.
+  std::string first_key;                 // Also excludes the store keys below this one.
 };
 
 // Returns rows in index order, as of the statement that opened it. The table must outlive it.

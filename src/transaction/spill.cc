@@ -115,9 +115,11 @@ uint64_t Spill::add_batch(std::span<const Write* const> writes,
   const uint64_t start_offset = file_.get_size();
   absl::Cleanup undo_appends = [&] { file_.truncate(start_offset); };
   absl::btree_map<std::string_view, KeyState> states;
+  auto position = states.end();  // Of the previous key, which usually precedes the next.
   const auto get_state = [&](std::string_view key) -> KeyState& {
-    const auto [position, is_new] = states.try_emplace(key);
-    if (is_new) {
+    const size_t key_count = states.size();
+    position = states.try_emplace(position == states.end() ? position : std::next(position), key);
+    if (states.size() > key_count) {
       position->second = read_key_state(key);
     }
     return position->second;

@@ -170,8 +170,8 @@ bool Transaction::acquire_object_lock(uint64_t object_id, LockMode mode, WaitPol
     }
     return false;
   }
-  const LockTable::Outcome outcome = get_workspace().lock_object(
-      object_id, mode, policy == WaitPolicy::kWait, get_lock_deadline());
+  const LockTable::Outcome outcome =
+      get_workspace().lock_object(object_id, mode, policy, get_lock_deadline());
   if (outcome == LockTable::Outcome::kUnavailable) {
     const catalog::Table* table =
         object_id <= UINT32_MAX ? catalog.find_table(static_cast<Oid>(object_id)) : nullptr;
@@ -250,7 +250,8 @@ Lsn Transaction::emit_message(const LogicalMessage& message) {
 // view unchanged. The result lives as long as `sequence` and `newest_catalog`.
 const catalog::Sequence& Transaction::lock_sequence(const catalog::Sequence& sequence,
                                                     catalog::CatalogPtr& newest_catalog) {
-  get_workspace().lock_object(sequence.oid, LockMode::kRowExclusive, true, get_lock_deadline());
+  get_workspace().lock_object(sequence.oid, LockMode::kRowExclusive, WaitPolicy::kWait,
+                              get_lock_deadline());
   const catalog::Catalog& own_catalog = *get_catalog();
   if (committed_catalog_->get_version() == database_.catalog_version_ ||
       own_catalog.find_sequence(sequence.oid) != committed_catalog_->find_sequence(sequence.oid)) {
@@ -383,6 +384,13 @@ Lsn Transaction::commit() {
     wait_for_commit(end_lsn);
   }
   return end_lsn;
+}
+
+void Transaction::commit_and_restart() {
+  commit();
+  options_.isolation_level = IsolationLevel::kReadCommitted;
+  xid_ = 0;
+  catalog_ = nullptr;
 }
 
 void Transaction::rollback() {

@@ -141,12 +141,13 @@ class Transaction {
   bool lock_referenced_key(const catalog::Table& table, const catalog::Index& index,
                            const RowValues& values);
 
-  // Locks up to `max_row_count` of the newest rows in `range` for which `is_match` is true, at any
-  // isolation level. The caller's kUpdate lock of the referenced row must prevent new matches.
-  std::vector<LockedRow> lock_referencing_rows(
-      const catalog::Table& table, const ScanRange& range,
-      const std::function<bool(const RowValues&)>& is_match, size_t max_row_count,
-      RowLockMode mode);
+  // Locks and visits the newest rows in `range` for which `is_match` is true, at any isolation
+  // level. The caller's kUpdate lock of the referenced row must prevent new matches. `visit` may
+  // write the row, and can get it again if it still matches. Returns false as soon as `visit` does.
+  using RowVisitor = std::function<bool(const LockedRow&)>;
+  bool lock_referencing_rows(const catalog::Table& table, const ScanRange& range,
+                             const std::function<bool(const RowValues&)>& is_match,
+                             RowLockMode mode, const RowVisitor& visit);
 
   // Returns nullopt, and keeps no lock, if the row does not exist or is skipped. Needs no earlier
   // read. Under REPEATABLE READ, throws 40001 if the snapshot's version is not the newest.
@@ -190,6 +191,12 @@ class Transaction {
   // Fills the new secondary `index` from `table`, locked in kShare mode or higher. Throws 23505.
   void build_index(const catalog::Table& table, const catalog::Index& index);
 
+  // Locks some rows of `table`, from the key `first_key` on, and adds them to the invalid `index`.
+  // Returns the key at which to continue, or nullopt after the last row. Throws 23505.
+  std::optional<std::string> backfill_index(const catalog::Table& table,
+                                            const catalog::Index& index,
+                                            const std::string& first_key);
+
   // Copies each row, changed by `convert_row`, to `new_table`, whose storage ids are all new.
   // Consumers see no changes. Needs the kAccessExclusive lock. Throws 23505.
   void rewrite_table(const catalog::Table& old_table, const catalog::Table& new_table,
@@ -217,6 +224,9 @@ class Transaction {
   // without changes. Ignores cancellation once the record is appended. Throws 40001 if the node's
   // term ended without the commit, or a fatal 08007 if a fatal interrupt left the outcome unknown.
   Lsn commit();
+
+  // Commits, and continues as a new READ COMMITTED transaction.
+  void commit_and_restart();
 
   // Does not wait. Has no effect after commit or rollback.
   void rollback();

@@ -35,7 +35,10 @@ class MergingScan final : public Scan {
                                                                                  : nullptr),
         is_forward_(range.direction == storage::Direction::kForward),
         unused_columns_(range.unused_columns) {
-    const storage::KeyRange key_range = make_key_range(table, range);
+    storage::KeyRange key_range = make_key_range(table, range);
+    if (range.first_key > key_range.begin) {
+      key_range.begin = range.first_key;
+    }
     if (view_.write_count > 0) {
       writes_.emplace(source.workspace->share_write_set(), view_.write_count, key_range,
                       range.direction);

@@ -59,24 +59,24 @@ bool Transaction::lock_referenced_key(const catalog::Table& table, const catalog
   }
 }
 
-std::vector<LockedRow> Transaction::lock_referencing_rows(
-    const catalog::Table& table, const ScanRange& range,
-    const std::function<bool(const RowValues&)>& is_match, size_t max_row_count, RowLockMode mode) {
-  std::vector<LockedRow> rows;
+bool Transaction::lock_referencing_rows(const catalog::Table& table, const ScanRange& range,
+                                        const std::function<bool(const RowValues&)>& is_match,
+                                        RowLockMode mode, const RowVisitor& visit) {
   // A row that no longer matches can have a new primary key, which only a later snapshot shows.
   for (bool needs_scan = true; needs_scan;) {
     needs_scan = false;
-    rows.clear();
     wait_for_dependencies();
     const auto scan = open_latest_scan(table, range);
-    for (TableRow scanned; rows.size() < max_row_count && scan->read_row(scanned);) {
+    for (TableRow scanned; scan->read_row(scanned);) {
       if (!is_match(scanned.values)) {
         continue;
       }
       const LockedKey locked = *try_lock_key(scanned.key, true, mode);
       if (locked.value) {
-        if (LockedRow row = make_locked_row(table, locked); is_match(row.values)) {
-          rows.push_back(std::move(row));
+        if (const LockedRow row = make_locked_row(table, locked); is_match(row.values)) {
+          if (!visit(row)) {
+            return false;
+          }
           continue;
         }
       }
@@ -84,7 +84,7 @@ std::vector<LockedRow> Transaction::lock_referencing_rows(
       needs_scan = true;
     }
   }
-  return rows;
+  return true;
 }
 
 }  // namespace walshift::transaction

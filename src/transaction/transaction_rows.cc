@@ -327,6 +327,9 @@ void Transaction::remove_index_entry(const IndexEntry& entry) {
   }
   const LockedKey locked =
       entry.is_unique() ? lock_key(entry.key) : LockedKey{workspace_->copy_bytes(entry.key), ""};
+  if (locked.value != entry.value) {
+    return;  // An invalid index can lack the row, or have its duplicate.
+  }
   workspace_->get_write_set().add_write(
       {.type = EntryType::kErase, .key = locked.key, .old_value = locked.value});
 }
@@ -450,6 +453,44 @@ void Transaction::build_index(const catalog::Table& table, const catalog::Index&
       throw_unique_violation(*this, table, index, row.values, true);
     }
   }
+}
+
+std::optional<std::string> Transaction::backfill_index(const catalog::Table& table,
+                                                       const catalog::Index& index,
+                                                       const std::string& first_key) {
+  get_primary_state().wait_while_backlogged();
+  const auto scan = open_latest_scan(table, {.first_key = first_key});
+  size_t row_count = 0;
+  for (TableRow row; scan->read_row(row); ++row_count) {
+    // Only the first row waits, so that no writer waits behind this transaction for another one.
+    const bool should_wait = row_count == 0;
+    const bool is_full = row_count == kMaxChunkEntryCount ||
+                         workspace_->get_write_set().get_memory_size() >= 4 * kMaxChunkSize;
+    const auto locked =
+        is_full ? std::nullopt : try_lock_key(row.key, should_wait, RowLockMode::kShare);
+    if (!locked) {
+      return row.key;
+    }
+    if (!locked->value) {
+      continue;
+    }
+    table.decode_row(*locked->value, row.values);
+    const IndexEntry entry =
+        make_index_entry(table, index, row.values, row.key, options_.index_evaluator);
+    if (entry.is_unique()) {
+      const auto locked_entry = try_lock_key(entry.key, should_wait);
+      if (!locked_entry) {
+        return row.key;
+      }
+      if (locked_entry->value == entry.value) {
+        continue;
+      }
+    }
+    if (!add_index_entry(entry)) {
+      throw_unique_violation(*this, table, index, row.values, true);
+    }
+  }
+  return std::nullopt;
 }
 
 void Transaction::rewrite_table(const catalog::Table& old_table, const catalog::Table& new_table,

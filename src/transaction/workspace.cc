@@ -81,15 +81,17 @@ std::optional<Workspace::KeyLock> Workspace::lock_key(std::string_view key, bool
   return KeyLock{outcome == Outcome::kAlreadyHeld ? nullptr : key_locks_.back(), pending_version};
 }
 
-Outcome Workspace::lock_object(uint64_t object_id, LockMode mode, bool should_wait,
+Outcome Workspace::lock_object(uint64_t object_id, LockMode mode, WaitPolicy policy,
                                TimePoint deadline) {
   for (const ObjectLock& lock : object_locks_) {
     if (lock.object_id == object_id && lock.request->mode == mode) {
       return Outcome::kAlreadyHeld;
     }
   }
+  const bool is_intermittent = policy == WaitPolicy::kWaitIntermittently;
   return acquire_object_lock(make_system_key(SystemKey::kObjectLock, object_id), object_id, mode,
-                             {should_wait, deadline, nullptr, is_waiting_});
+                             {policy == WaitPolicy::kWait || is_intermittent, deadline, nullptr,
+                              is_waiting_, is_intermittent});
 }
 
 // It stays in memory, because a session's advisory lock does not look for conflicts in spills.

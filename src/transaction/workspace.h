@@ -34,7 +34,7 @@ class Workspace {
   // Returns nullopt if the lock is taken and `should_wait` is false.
   std::optional<KeyLock> lock_key(std::string_view key, bool should_wait, TimePoint deadline,
                                   RowLockMode mode);
-  LockTable::Outcome lock_object(uint64_t object_id, LockMode mode, bool should_wait,
+  LockTable::Outcome lock_object(uint64_t object_id, LockMode mode, WaitPolicy policy,
                                  TimePoint deadline);
   bool lock_advisory_key(std::string_view key, LockMode mode, bool should_wait, TimePoint deadline);
 

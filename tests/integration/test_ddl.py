@@ -60,7 +60,6 @@ def test_outcomes_equal_postgres(connection, postgres, name):
     "CREATE TABLE child (LIKE parent)",
     "CREATE TABLE child () INHERITS (parent)",
     "CREATE TABLE child (a int) PARTITION BY HASH (a)",
-    "CREATE INDEX CONCURRENTLY ON parent (a)",
     "CREATE INDEX ON parent USING gin (a)",
     "ALTER TABLE parent ADD CHECK (a > 0) NOT VALID",
     "ALTER TABLE parent ENABLE ROW LEVEL SECURITY",

@@ -1,5 +1,6 @@
 #include <absl/algorithm/container.h>
 
+#include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/statements.h"
@@ -130,13 +131,17 @@ void drop_owned_sequences(Oid table_oid, catalog::AttributeNumber column, bool i
 }
 
 std::string execute_drop(const Node& statement, Context& context) {
-  reject_fields(statement, {{"concurrent", "DROP INDEX CONCURRENTLY"}});
+  const bool is_concurrent = statement["concurrent"].get_boolean();
+  if (is_concurrent) {
+    check_outside_transaction_block("DROP INDEX CONCURRENTLY", context);
+  }
   const std::string kind = describe_enumerator(statement["removeType"].get_string());
   const bool is_missing_ok = statement["missing_ok"].get_boolean();
   const bool is_cascade = has_cascade(statement);
   const auto open_relation = [&](const Node& name, RelationKind relation_kind) {
     return context.open_relation(make_qualified_name(name.get_strings()), relation_kind,
-                                 LockMode::kAccessExclusive, is_missing_ok);
+                                 LockMode::kAccessExclusive, is_missing_ok, privilege::kOwnership,
+                                 choose_wait_policy(is_concurrent));
   };
   std::vector<Oid> table_oids;
   for (const Node& object : statement["objects"]) {

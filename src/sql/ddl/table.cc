@@ -1,6 +1,7 @@
 #include <absl/algorithm/container.h>
 
 #include "sql/ddl/access_statements.h"
+#include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/statements.h"
@@ -152,9 +153,14 @@ std::string execute_alter_table(const Node& statement, Context& context) {
   if (const std::string& type = statement["objtype"].get_string(); type != "OBJECT_TABLE") {
     throw_unsupported("this form of ALTER " + describe_enumerator(type));
   }
-  if (const catalog::Relation relation = context.open_relation(
-          read_range_variable(statement["relation"]), RelationKind::kTable,
-          LockMode::kAccessExclusive, statement["missing_ok"].get_boolean())) {
+  bool only_adds_columns = true;
+  for (const Node& command : statement["cmds"]) {
+    only_adds_columns &= command["subtype"].get_string() == "AT_AddColumn";
+  }
+  if (const catalog::Relation relation =
+          context.open_relation(read_range_variable(statement["relation"]), RelationKind::kTable,
+                                LockMode::kAccessExclusive, statement["missing_ok"].get_boolean(),
+                                privilege::kOwnership, choose_wait_policy(only_adds_columns))) {
     TableEditor editor(context, *relation.table);
     for (int pass = 0; pass < kPassCount; ++pass) {
       for (const Node& command : statement["cmds"]) {
@@ -169,20 +175,30 @@ std::string execute_alter_table(const Node& statement, Context& context) {
 }
 
 std::string execute_create_index(const Node& statement, Context& context) {
-  reject_fields(statement, {{"concurrent", "CREATE INDEX CONCURRENTLY"},
-
-                            {"tableSpace", "TABLESPACE"}});
+  reject_fields(statement, {{"tableSpace", "TABLESPACE"}});
+  const bool is_concurrent = statement["concurrent"].get_boolean();
+  if (is_concurrent) {
+    check_outside_transaction_block("CREATE INDEX CONCURRENTLY", context);
+  }
   if (const std::string& method = statement["accessMethod"].get_string(); method != "btree") {
     throw_unsupported(fmt::format("index access method \"{}\"", method));
   }
   check_storage_parameters(statement["options"]);
   const catalog::Table& table =
-      context.open_table(statement["relation"], LockMode::kShareRowExclusive);
+      *context
+           .open_relation(read_range_variable(statement["relation"]), RelationKind::kTable,
+                          LockMode::kShareRowExclusive, false, privilege::kOwnership,
+                          choose_wait_policy(is_concurrent))
+           .table;
   if (!statement["if_not_exists"] ||
       context.reserve_relation_name(table.schema_oid, statement["idxname"].get_string(), true)) {
     TableEditor editor(context, table);
     editor.add_index(statement);
     editor.apply_edits();
+    if (is_concurrent) {
+      build_index_concurrently(
+          table.oid, context.get_catalog().find_table(table.oid)->indexes.back().oid, context);
+    }
   }
   return "CREATE INDEX";
 }

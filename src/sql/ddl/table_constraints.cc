@@ -203,6 +203,10 @@ void TableEditor::set_replica_identity(const Node& definition) {
     throw Error(sql_state::kUndefinedObject, "index \"{}\" for table \"{}\" does not exist", name,
                 table_.name);
   }
+  if (!index->is_valid) {
+    throw Error(sql_state::kWrongObjectType, "cannot use invalid index \"{}\" as replica identity",
+                name);
+  }
   if (!index->is_unique) {
     throw Error(sql_state::kWrongObjectType,
                 "cannot use non-unique index \"{}\" as replica identity", name);

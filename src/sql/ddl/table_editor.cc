@@ -70,7 +70,7 @@ void TableEditor::store_table() {
     validate_rows();
   }
   for (const catalog::Index& index : table_.indexes) {
-    if (original_->find_index(index.oid) == nullptr) {
+    if (index.is_valid && original_->find_index(index.oid) == nullptr) {
       transaction.build_index(table_, index);
     }
   }

@@ -62,6 +62,7 @@ void TableEditor::add_index(const Node& statement) {
   catalog::Index index{.name = statement["idxname"].get_string(),
                        .is_unique = statement["unique"].get_boolean(),
                        .are_nulls_distinct = !statement["nulls_not_distinct"]};
+  index.is_valid = !statement["concurrent"].get_boolean();
   // Binds first, for the errors of the expression as it was written.
   const auto make_stored_text = [&](const Node& expression) {
     const BindEnvironment environment = context_.make_bind_environment();

@@ -109,6 +109,9 @@ transaction::ScanRange choose_scan_range(const Table& table, const Columns& colu
                                          const Row& row) {
   transaction::ScanRange best_range;
   for (const catalog::Index* index : table.list_indexes()) {
+    if (!index->is_valid || index->has_expressions()) {
+      continue;
+    }
     transaction::ScanRange range{index};
     for (const catalog::AttributeNumber number : index->columns) {
       if (std::ranges::find(columns, number) == columns.end()) {
@@ -175,24 +178,21 @@ class ActionWriter {
 
   Batch take_batch() { return {child_, writer_.take_key_changes()}; }
 
-  void write_rows(const std::vector<transaction::LockedRow>& rows, const ForeignKey& key,
-                  const Row& new_parent_row) {
+  void write_row(const transaction::LockedRow& row, const ForeignKey& key,
+                 const Row& new_parent_row) {
     const std::span<types::Value> parameters = execution_.get_parameters();
     for (size_t i = 0; i < parameters.size(); ++i) {
       parameters[i] = new_parent_row[key.parent_columns[i] - 1];
     }
     const bool is_repeatable_read = execution_.get_transaction().get_options().isolation_level ==
                                     transaction::IsolationLevel::kRepeatableRead;
-    for (const transaction::LockedRow& row : rows) {
-      runtime::yield_if_due();
-      if (is_repeatable_read && row.is_newer_than_snapshot) {
-        transaction::throw_concurrent_write("update");
-      }
-      if (update_ != nullptr) {
-        writer_.update_row(row, update_->assignments);
-      } else {
-        writer_.delete_row(row);
-      }
+    if (is_repeatable_read && row.is_newer_than_snapshot) {
+      transaction::throw_concurrent_write("update");
+    }
+    if (update_ != nullptr) {
+      writer_.update_row(row, update_->assignments);
+    } else {
+      writer_.delete_row(row);
     }
   }
 
@@ -282,10 +282,9 @@ class Enforcer {
     return references;
   }
 
-  // Locks the child rows whose foreign key is not distinct from that of `child_row`.
-  std::vector<transaction::LockedRow> lock_children(const Reference& reference,
-                                                    const Row& child_row, size_t max_row_count,
-                                                    RowLockMode mode) {
+  // Locks and visits the child rows whose foreign key is not distinct from that of `child_row`.
+  bool lock_children(const Reference& reference, const Row& child_row, RowLockMode mode,
+                     const transaction::Transaction::RowVisitor& visit) {
     const Table& child = *reference.child;
     const Columns& columns = reference.key->columns;
     const auto is_match = [&](const Row& row) {
@@ -298,11 +297,12 @@ class Enforcer {
       });
     };
     return transaction_.lock_referencing_rows(child, choose_scan_range(child, columns, child_row),
-                                              is_match, max_row_count, mode);
+                                              is_match, mode, visit);
   }
 
   bool has_child(const Reference& reference, const Row& child_row) {
-    return !lock_children(reference, child_row, 1, RowLockMode::kKeyShare).empty();
+    return !lock_children(reference, child_row, RowLockMode::kKeyShare,
+                          [](const auto&) { return false; });
   }
 
   void check_child(const Reference& reference, const Row& row) {
@@ -339,7 +339,10 @@ class Enforcer {
         queue_action_changes();
         last_writer_ = &writer;
       }
-      writer.write_rows(lock_children(reference, child_row, SIZE_MAX, mode), key, change.new_row);
+      lock_children(reference, child_row, mode, [&](const transaction::LockedRow& row) {
+        writer.write_row(row, key, change.new_row);
+        return true;
+      });
       // Only a default can equal the removed key.
       if (action != ReferentialAction::kSetDefault) {
         return;
