@@ -1,4 +1,4 @@
-// A server with Walshift's event loops and message framing, and nothing else: no authentication,
+// A server with Walshift's event loop and message framing, and nothing else: no authentication,
 // SQL, WAL or replication. Every statement returns one constant row, so pgbench's rate against it
 // bounds what Walshift can reach with the same clients on the same machine.
 
@@ -69,9 +69,8 @@ void serve_client(runtime::Socket socket) {
   }
 }
 
-// Prints the port, which the kernel selects.
-void accept_clients(runtime::EventLoop& loop) {
-  runtime::Listener listener(loop, {"127.0.0.1", 0});
+// Prints the port, which the kernel selects by default.
+void accept_clients(runtime::EventLoop& loop, runtime::Listener& listener) {
   fmt::print("{}\n", listener.get_port());
   std::fflush(stdout);
   while (true) {
@@ -88,7 +87,8 @@ void accept_clients(runtime::EventLoop& loop) {
 }  // namespace
 }  // namespace walshift
 
-int main() {
+// usage: ceiling_server [HOST:PORT]
+int main(int argument_count, char** arguments) try {
   sigset_t stop_signals;
   sigemptyset(&stop_signals);
   sigaddset(&stop_signals, SIGTERM);
@@ -96,7 +96,13 @@ int main() {
 
   walshift::runtime::EventLoop loop("session");
   loop.set_max_thread_count(std::max(1U, std::thread::hardware_concurrency()));
-  loop.spawn([&] { walshift::accept_clients(loop); });
+  walshift::runtime::Listener listener(
+      loop, walshift::runtime::parse_address(argument_count > 1 ? arguments[1] : "127.0.0.1:0"));
+  loop.spawn([&] { walshift::accept_clients(loop, listener); });
   int signal_number = 0;
-  return sigwait(&stop_signals, &signal_number);
+  sigwait(&stop_signals, &signal_number);
+  loop.stop();
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 1;
 }

@@ -100,9 +100,15 @@ def test_switches_under_full_load(cluster, primary, scope, tmp_path):
                 switch_count += 2
         assert (writers.returncode, connecting_writers.returncode) == (0, 0)
     if USE_FULL_COUNTS:
-        latencies_ms = [int(line.split()[2]) / 1000 for path in tmp_path.glob("log.*")
-                        for line in path.read_text().splitlines()]
-        rejection_count = get_rejection_count(primary)
+        entries = [line.split()[1:3] for path in tmp_path.glob("log.*")
+                   for line in path.read_text().splitlines()]
+        latencies_ms = [int(latency) / 1000 for _, latency in entries]
+        # pgbench prepares the statements of all sessions of a thread, one by one, before it reads
+        # the first result. The two maxima tell that delay from a stall in the server.
+        first_ms, later_ms = (
+            max(int(latency) for number, latency in entries if (number == "1") == is_first) / 1000
+            for is_first in (True, False))
         print(f"\n{scope} scope: {switch_count} switches, {len(latencies_ms)} commits, "
-              f"{rejection_count} barrier rejections, maximum latency {max(latencies_ms):.0f} ms")
+              f"{get_rejection_count(primary)} barrier rejections, maximum latency "
+              f"{first_ms:.0f} ms in a session's first transaction and {later_ms:.0f} ms later")
         assert max(latencies_ms) <= MAX_COMMIT_LATENCY_MS
