@@ -35,9 +35,10 @@ INSERT_PARCELS = """
     SELECT i, i % 400, md5('a' || i) || md5('b' || i) || md5('c' || i) || md5('d' || i)
         || md5('e' || i) || md5('f' || i)
     FROM generate_series({}, {}) AS i"""
+SUM_SCAN_COUNTS = "SELECT sum(scan_count) FROM parcels"
 # Each query's result grows by 1 with each commit of its scripts.
 TOTAL_QUERIES = {
-    "SELECT sum(scan_count) FROM parcels": {SCAN, UNIFORM_SCAN},
+    SUM_SCAN_COUNTS: {SCAN, UNIFORM_SCAN},
     "SELECT count(*) FROM orders": {ORDER},
     "SELECT count(*) FROM order_lines": {ORDER},
     "SELECT (SELECT sum(reserved) FROM inventory) - coalesce(sum(quantity), 0) FROM order_lines":
@@ -103,9 +104,7 @@ class ScaleExperiment(Experiment):
         """Returns the results of TOTAL_QUERIES. Raises Violation unless all nodes agree."""
         self.cluster.wait_for_replay(timeout=REPLAY_TIMEOUT)
         with ThreadPoolExecutor() as executor:
-            totals, *others = executor.map(
-                lambda node: [int(node.fetch_value(query)) for query in TOTAL_QUERIES],
-                self.cluster.nodes)
+            totals, *others = executor.map(self._fetch_node_totals, self.cluster.nodes)
         if any(other != totals for other in others):
             raise Violation(f"the primary's totals are {totals}, and the standbys' are {others}")
         return totals
@@ -120,6 +119,15 @@ class ScaleExperiment(Experiment):
             if not minimum <= final <= maximum:
                 raise Violation(f"{query} returned {final}, expected {minimum} to {maximum}")
         print_progress(f"checked the totals of {counts.total():,} commits on every node")
+
+    def _fetch_node_totals(self, node: Server) -> list[int]:
+        step = self.parcel_count // LOAD_SESSION_COUNT + 1
+        parts = [f"{SUM_SCAN_COUNTS} WHERE parcel_id >= {first} AND parcel_id < {first + step}"
+                 for first in range(1, self.parcel_count + 1, step)]
+        with ThreadPoolExecutor() as executor:
+            return [int(sum(executor.map(node.fetch_value,
+                                         parts if query == SUM_SCAN_COUNTS else [query])))
+                    for query in TOTAL_QUERIES]
 
 
 def measure_latency(weights: Mapping[str, int], experiment: Experiment,
