@@ -1,130 +1,163 @@
-"""Runs the order workload on Walshift and PostgreSQL in turn, checks it, and prints the ratios."""
+"""Runs the order workload on Walshift and PostgreSQL in turn, checks it, and judges each target.
+
+It starts the servers on this machine, or with --walshift-dsn uses running ones.
+"""
 
 import argparse
+import contextlib
 import os
-import statistics
 from collections import defaultdict
-from pathlib import Path
+from collections.abc import Iterator
+from dataclasses import replace
 
+from bench.ceiling import measure_ceiling, start_ceiling_server
 from bench.cluster import start_walshift
+from bench.comparison import SPARE_CONNECTION_COUNT, add_comparison_options, start_peer
+from bench.criteria import CEILING, POSTGRES, WALSHIFT, Results, evaluate_criteria
 from bench.experiment import Experiment
-from bench.postgres import DEBIAN_BINARY_DIRECTORY, start_postgres
+from bench.hardware import describe_machine
+from bench.load import Load, add_load_options, create_load
 from bench.program import add_count_option, create_parser, print_progress, run_program
+from bench.report import Figures, Samples, format_figures, print_summary
+from bench.server import AttachedCluster, BaseCluster, Server
 from bench.system import run_command
-from bench.targets import TARGETS, Figures, Load, Target
-
-# For standbys, base backups and the benchmark's own sessions.
-SPARE_CONNECTION_COUNT = 20
-
-# The value of each repetition, by row of the summary.
-Samples = dict[str, list[float]]
+from bench.targets import TARGETS, Sessions, Target
 
 
 def parse_options() -> argparse.Namespace:
     parser = create_parser("bench", __doc__, parcel_count=1_000_000)
-    parser.add_argument("--postgres-binary-directory", type=Path, default=DEBIAN_BINARY_DIRECTORY,
-                        metavar="DIRECTORY", help="the directory of postgres and initdb")
-    parser.add_argument("--no-postgres", action="store_true", help="measure only Walshift")
-    parser.add_argument("--targets", nargs="+", type=str.upper, default=["T1", "T2", "T3", "T7"],
-                        choices=sorted({target.name for target in TARGETS}), metavar="TARGET",
-                        help="T1 to T9; see docs/benchmarks.md")
-    add_count_option(parser, "--repeats", 1, "repetitions of each measurement")
-    add_count_option(parser, "--seconds", 60, "duration of each pgbench run")
-    add_count_option(parser, "--sessions", 800, "pgbench sessions")
+    add_comparison_options(parser)
+    parser.set_defaults(repeats=1)
+    parser.add_argument("--targets", nargs="+", type=str.upper, metavar="TARGET",
+                        choices=sorted({target.name for target in TARGETS}),
+                        help="T1 to T9 and COST (see docs/benchmarks.md), instead of all of them")
+    add_load_options(parser, seconds=15)
     add_count_option(parser, "--pooled-sessions", 64, "PostgreSQL's second session count")
-    add_count_option(parser, "--memory-mb", 512, "memory_budget and shared_buffers of each node")
-    add_count_option(parser, "--rate", 20_000, "transactions per second of T1")
-    add_count_option(parser, "--equal-rate", 2000, "transactions per second of T4, T6 and T7")
-    add_count_option(parser, "--consumers", 80, "consumers of T6")
-    add_count_option(parser, "--max-sessions", 5000, "sessions of T9")
-    return parser.parse_args()
+    add_count_option(parser, "--equal-rate", Load.equal_rate, "transactions/s of T6 and T7")
+    add_count_option(parser, "--consumers", Load.consumer_count, "consumers of T6")
+    add_count_option(parser, "--max-sessions", Load.max_session_count, "sessions of T9")
+    for name in WALSHIFT.lower(), "postgres":
+        parser.add_argument(f"--{name}-dsn", nargs="+", metavar="DSN", help="the connection string "
+                            "of each node of a running cluster, the primary's first")
+    parser.add_argument("--ceiling-dsn", metavar="DSN", help="that of a running ceiling_server")
+    options = parser.parse_args()
+    available = {target.name for target in TARGETS
+                 if not (options.walshift_dsn and target.needs_processes)}
+    options.targets = set(options.targets or available)
+    if unavailable := options.targets - available:
+        parser.error(f"{min(unavailable)} needs local servers, and excludes --walshift-dsn")
+    if options.walshift_dsn:
+        options.no_postgres |= not options.postgres_dsn
+    elif options.postgres_dsn or options.ceiling_dsn:
+        parser.error("--postgres-dsn and --ceiling-dsn need --walshift-dsn")
+    return options
 
 
-def format_number(value: float) -> str:
-    return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
+@contextlib.contextmanager
+def open_cluster(server_name: str, target: Target, load: Load,
+                 options: argparse.Namespace) -> Iterator[BaseCluster]:
+    if options.walshift_dsn:
+        yield AttachedCluster(options.walshift_dsn if server_name == WALSHIFT
+                              else options.postgres_dsn)
+    elif server_name == WALSHIFT:
+        with start_walshift(options.binary, {"memory_budget": f"{options.memory_mb}MB"}) as cluster:
+            yield cluster
+    else:
+        slot_count = load.consumer_count + SPARE_CONNECTION_COUNT
+        with start_peer(options, load.session_count, {
+                "wal_level": target.postgres_wal_level, "max_wal_senders": slot_count,
+                "max_replication_slots": slot_count}) as peer:
+            yield peer
 
 
-def run_measurement(server_name: str, target: Target, experiment: Experiment, session_count: int,
-                    options: argparse.Namespace) -> Figures:
-    # Writeback of the loaded data would otherwise delay the first WAL flushes.
-    os.sync()
-    figures = target.measure(experiment, Load(
-        session_count, options.seconds, options.rate, options.equal_rate, options.consumers,
-        options.max_sessions))
-    counts = experiment.check_results()
-    values = "; ".join(f"{label}: {format_number(value)}" for label, value in figures.items())
-    print_progress(f"{target.name} {target.title}, {server_name}, {session_count} sessions\n"
-                   f"    {values}\n    checked {counts}")
-    return figures
+class Benchmark:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.results: Results = {}
+        self.machine_description = ""
+        self._options = options
+
+    def measure_target(self, target: Target, repetition: int) -> None:
+        options = self._options
+        self._add_figures(WALSHIFT, target,
+                          self._measure_server(WALSHIFT, target, options.sessions, repetition))
+        if target.ceiling_weights and (options.ceiling_dsn or not options.walshift_dsn):
+            self._add_figures(CEILING, target, self._measure_ceiling(target))
+        if target.postgres_sessions and self._has_postgres(target.postgres_wal_level):
+            counts = {Sessions.POOLED: options.pooled_sessions, Sessions.ALL: options.sessions}
+            results = [self._measure_server(POSTGRES, target, count, repetition)
+                       for count in sorted({counts[each] for each in target.postgres_sessions})]
+            # The first figure decides which session count is the better.
+            results.sort(key=lambda figures: list(figures.values()))
+            self._add_figures(POSTGRES, target, results[-1 if target.is_higher_better else 0])
+
+    def _has_postgres(self, wal_level: str) -> bool:
+        options = self._options
+        return not options.no_postgres and (not options.postgres_dsn or wal_level == Server(
+            POSTGRES, options.postgres_dsn[0]).fetch_value("SHOW wal_level"))
+
+    def _measure_server(self, server_name: str, target: Target, session_count: int,
+                        repetition: int) -> Figures:
+        options = self._options
+        load = replace(
+            create_load(options, f"{target.name}-{server_name}-{session_count}-{repetition}"),
+            session_count=session_count, equal_rate=options.equal_rate,
+            consumer_count=options.consumers, max_session_count=options.max_sessions)
+        print_progress(f"{target.name} {target.title}, {server_name}, {session_count} sessions")
+        with (open_cluster(server_name, target, load, options) as cluster,
+              Experiment(cluster, load.parcel_count, load.clients) as experiment):
+            primary = cluster.get_primary()
+            if server_name == POSTGRES:
+                primary.execute("VACUUM ANALYZE inventory, parcels")
+            # Writeback of the loaded data would otherwise delay the first WAL flushes.
+            os.sync()
+            self.machine_description = self.machine_description or describe_machine(primary)
+            print_progress("  loaded")
+            figures = target.measure(experiment, load)
+            print_progress(f"  {format_figures(figures)}")
+            print_progress(f"  checked {experiment.check_results_in_bulk()}")
+            if options.walshift_dsn:
+                experiment.drop_schema()
+        return figures
+
+    def _measure_ceiling(self, target: Target) -> Figures:
+        options = self._options
+        load = create_load(options, CEILING)
+        with (contextlib.nullcontext(Server(CEILING, options.ceiling_dsn)) if options.ceiling_dsn
+              else start_ceiling_server(options.binary)) as server:
+            rate = None if target.is_higher_better else load.target_rate
+            figures = measure_ceiling(server, load, rate, target.ceiling_weights)
+        print_progress(f"{target.name} {target.title}, {CEILING}: {format_figures(figures)}")
+        return figures
+
+    def _add_figures(self, server_name: str, target: Target, figures: Figures) -> None:
+        for label, value in figures.items():
+            key = server_name, f"{target.name} {target.title}", label
+            self.results.setdefault(key, []).append(value)
 
 
-def measure_walshift(target: Target, options: argparse.Namespace) -> Figures:
-    with (start_walshift(options.binary, {"memory_budget": f"{options.memory_mb}MB"}) as cluster,
-          Experiment(cluster, options.parcels) as experiment):
-        return run_measurement("Walshift", target, experiment, options.sessions, options)
-
-
-def measure_postgres(target: Target, session_count: int, options: argparse.Namespace) -> Figures:
-    settings = {
-        "wal_level": target.postgres_wal_level,
-        "fsync": "on",
-        "shared_buffers": f"{options.memory_mb}MB",
-        "max_connections": session_count + SPARE_CONNECTION_COUNT,
-        "max_wal_senders": options.consumers + SPARE_CONNECTION_COUNT,
-        "max_replication_slots": options.consumers + SPARE_CONNECTION_COUNT,
-        # No checkpoint follows the load, so PostgreSQL writes no full-page images.
-        "max_wal_size": "64GB",
-        "checkpoint_timeout": "1d",
-    }
-    with (start_postgres(options.postgres_binary_directory, 4, settings) as cluster,
-          Experiment(cluster, options.parcels) as experiment):
-        cluster.get_primary().execute("VACUUM ANALYZE inventory, parcels")
-        return run_measurement("PostgreSQL", target, experiment, session_count, options)
-
-
-def add_samples(samples: Samples, target: Target, figures: Figures) -> None:
-    for label, value in figures.items():
-        samples[f"{target.name} {target.title}: {label}"].append(value)
-
-
-def format_samples(values: list[float]) -> str:
-    if not values:
-        return "-"
-    spread = f" ({format_number(min(values))}-{format_number(max(values))})" if values[1:] else ""
-    return format_number(statistics.median(values)) + spread
-
-
-def print_summary(walshift: Samples, postgres: Samples, postgres_name: str) -> None:
-    rows = [["", "Walshift", postgres_name, "ratio"]]
-    for label, values in walshift.items():
-        ratio = "-"
-        if postgres[label]:
-            ratio = f"{statistics.median(values) / statistics.median(postgres[label]):.3g}"
-        rows.append([label, format_samples(values), format_samples(postgres[label]), ratio])
-    label_width, *widths = (max(map(len, column)) for column in zip(*rows))
-    print()
-    for label, *cells in rows:
-        print(label.ljust(label_width), *map(str.rjust, cells, widths), sep="  ")
+def print_table(results: Results, postgres_name: str) -> None:
+    walshift: Samples = {}
+    postgres: Samples = defaultdict(list)
+    for (server_name, measurement, label), values in results.items():
+        prefix = f"{CEILING}'s " if server_name == CEILING else ""
+        column = postgres if server_name == POSTGRES else walshift
+        column[f"{measurement}: {prefix}{label}"] = values
+    print_summary(walshift, postgres, postgres_name)
 
 
 def main() -> None:
     options = parse_options()
-    postgres_name = "PostgreSQL"
-    if not options.no_postgres:
+    postgres_name = POSTGRES
+    if not options.no_postgres and not options.postgres_dsn:
         version = run_command(options.postgres_binary_directory / "postgres", "--version").stdout
         postgres_name += " " + version.split()[2]
-    print_progress(f"{len(os.sched_getaffinity(0))} cores, {options.parcels:,} parcels, "
-                   f"{options.seconds} s per run")
-    walshift: Samples = defaultdict(list)
-    postgres: Samples = defaultdict(list)
-    for target in [each for each in TARGETS if each.name in options.targets] * options.repeats:
-        add_samples(walshift, target, measure_walshift(target, options))
-        if target.postgres_wal_level and not options.no_postgres:
-            results = [measure_postgres(target, session_count, options)
-                       for session_count in sorted({options.pooled_sessions, options.sessions})]
-            results.sort(key=lambda figures: list(figures.values()))
-            add_samples(postgres, target, results[-1 if target.is_higher_better else 0])
-    print_summary(walshift, postgres, postgres_name)
+    benchmark = Benchmark(options)
+    for repetition in range(1, options.repeats + 1):
+        for target in TARGETS:
+            if target.name in options.targets:
+                benchmark.measure_target(target, repetition)
+    print_table(benchmark.results, postgres_name)
+    print("", benchmark.machine_description, *evaluate_criteria(benchmark.results), sep="\n")
 
 
 if __name__ == "__main__":

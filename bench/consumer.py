@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -36,28 +37,42 @@ class Stream:
     paths: list[Path] = field(default_factory=list)
 
 
-class Consumer:
-    """Creates its slot on construction."""
+def wait_for_release(server: Server, slot_name: str) -> None:
+    query = "SELECT NOT active FROM pg_replication_slots WHERE slot_name = %s"
+    wait_until(lambda: bool(server.fetch_value(query, [slot_name])),
+               f"the release of slot {slot_name}")
 
-    def __init__(self, server: Server, slot_name: str, plugin: str, output_directory: Path) -> None:
+
+def drop_slot(server: Server, slot_name: str) -> None:
+    wait_for_release(server, slot_name)
+    server.execute("SELECT pg_drop_replication_slot(%s)", [slot_name])
+
+
+class Consumer:
+    """Creates its slot on construction, and passes the name of its snapshot to `read_snapshot`."""
+
+    def __init__(self, server: Server, slot_name: str, plugin: str, output_directory: Path,
+                 read_snapshot: Callable[[str], None] | None = None) -> None:
         self.server = server
         self._output_directory = output_directory
         self._log_path = output_directory / f"{slot_name}.log"
         self._process: subprocess.Popen[bytes] | None = None
         with server.connect(replication="database") as connection:
             request_time = time.time()
-            cursor = connection.execute(
-                f"CREATE_REPLICATION_SLOT {slot_name} LOGICAL {plugin} (SNAPSHOT 'nothing')")
+            cursor = connection.execute(f"CREATE_REPLICATION_SLOT {slot_name} LOGICAL {plugin} "
+                                        f"(SNAPSHOT '{'export' if read_snapshot else 'nothing'}')")
             creation_interval = request_time, time.time()
-            start_lsn = parse_lsn(cursor.fetchall()[0][1])
-        self.stream = Stream(slot_name, plugin, start_lsn, creation_interval)
+            [(_, start_lsn, snapshot_name, _)] = cursor.fetchall()
+            if read_snapshot:
+                read_snapshot(snapshot_name)
+        self.stream = Stream(slot_name, plugin, parse_lsn(start_lsn), creation_interval)
 
     def start(self, server: Server | None = None) -> None:
         """Streams from the slot's confirmed position, on `server` or on the previous node."""
         self.server = server or self.server
         stream = self.stream
         if stream.paths:
-            self._wait_for_release()
+            wait_for_release(self.server, stream.slot_name)
         stream.paths.append(self._output_directory / f"{stream.slot_name}.{len(stream.paths)}")
         stream.paths[-1].touch()
         with self._log_path.open("w") as log:
@@ -73,10 +88,16 @@ class Consumer:
             self._process.wait(60)
             self._process = None
 
-    def stop_at_marker(self, marker: str, commit_interval: tuple[float, float]) -> None:
-        """Waits for the transaction that inserted `marker`, and ends the stream with it."""
+    def get_output_size(self) -> int:
+        return self.stream.paths[-1].stat().st_size
+
+    def stop_at_marker(self, marker: str, commit_interval: tuple[float, float],
+                       start_offset: int = 0) -> None:
+        """Waits for `marker` after `start_offset`, and ends the stream with its transaction."""
         pattern = re.compile(marker.encode() + COMMIT_PATTERNS[self.stream.plugin], re.DOTALL)
         with self.stream.paths[-1].open("rb") as output:
+            output.seek(start_offset)
+
             def find_end_offset() -> int | None:
                 if self._process is None or self._process.poll() is not None:
                     raise CommandError(f"pg_recvlogical for slot {self.stream.slot_name} on "
@@ -93,10 +114,4 @@ class Consumer:
         self.stream.end_interval = commit_interval
 
     def drop_slot(self) -> None:
-        self._wait_for_release()
-        self.server.execute("SELECT pg_drop_replication_slot(%s)", [self.stream.slot_name])
-
-    def _wait_for_release(self) -> None:
-        query = "SELECT NOT active FROM pg_replication_slots WHERE slot_name = %s"
-        wait_until(lambda: bool(self.server.fetch_value(query, [self.stream.slot_name])),
-                   f"the release of slot {self.stream.slot_name}")
+        drop_slot(self.server, self.stream.slot_name)

@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterator
 from contextlib import closing
 
-from bench.consumer import DRAIN_TIMEOUT
+from bench.consumer import DRAIN_TIMEOUT, drop_slot
 from bench.server import Server
 from bench.system import CommandError
 
@@ -25,6 +25,9 @@ class CountingConsumer:
         self._server = server
         self._slot_name = slot_name
         server.execute("SELECT pg_create_logical_replication_slot(%s, 'pgoutput')", [slot_name])
+
+    def drop_slot(self) -> None:
+        drop_slot(self._server, self._slot_name)
 
     def count_transactions(self) -> int:
         return sum(map(len, self._read_commit_times()))

@@ -3,21 +3,26 @@
 import contextlib
 import itertools
 import secrets
+import shutil
 import signal
 import time
 from collections.abc import Mapping, Sequence
+from functools import partial
 from typing import Any
 
 import psycopg
 
 from bench.checker import Violation
-from bench.checker.history import History, replay_run
+from bench.checker.bulk_streams import check_streams_in_bulk
+from bench.checker.bulk_tables import Dump, check_dump, check_replicas, dump_tables
+from bench.checker.history import History, Interval, convert_requests, replay_runs
 from bench.checker.streams import check_streams
-from bench.checker.tables import Tables, check_tables, fetch_tables
+from bench.checker.tables import (AFTER_ALL_REQUESTS, WRITTEN_ROWS, Tables, check_tables,
+                                  fetch_tables)
 from bench.consumer import Consumer
 from bench.server import BaseCluster, Connection, Server
 from bench.system import create_directory, wait_until
-from bench.workload import MIX_WEIGHTS, LogEntry, PgbenchRun, load_schema
+from bench.workload import MIX_WEIGHTS, ClientOptions, Entries, PgbenchRun, load_schema
 
 
 def insert_marker(connection: Connection) -> str:
@@ -46,18 +51,22 @@ class Experiment:
     several threads.
     """
 
-    def __init__(self, cluster: BaseCluster, parcel_count: int) -> None:
+    def __init__(self, cluster: BaseCluster, parcel_count: int,
+                 clients: ClientOptions = ClientOptions()) -> None:
         self.cluster = cluster
         self.parcel_count = parcel_count
         self.runs: list[PgbenchRun] = []
         self.consumers: list[Consumer] = []
+        self._snapshots: list[Dump] = []
+        self._clients = clients
         self._slot_numbers = itertools.count(1)
         self._stack = contextlib.ExitStack()
 
     def __enter__(self) -> "Experiment":
         self.load_tables()
         self.cluster.wait_for_replay(timeout=600)
-        self._output_directory = self._stack.enter_context(create_directory("walshift-clients-"))
+        self._output_directory = self._stack.enter_context(
+            create_directory("walshift-clients-", self._clients.directory))
         self._stack.callback(self._kill_clients)
         return self
 
@@ -69,16 +78,29 @@ class Experiment:
         load_schema(primary, self.parcel_count)
         primary.execute("CREATE TABLE stream_markers (marker text PRIMARY KEY)")
 
+    def drop_schema(self) -> None:
+        """Drops the tables and the consumers' slots, so that another experiment can follow."""
+        primary = self.cluster.get_primary()
+        slots = primary.execute("SELECT slot_name FROM pg_replication_slots")
+        for consumer in self.consumers:
+            if (consumer.stream.slot_name,) in slots:
+                consumer.drop_slot()
+        primary.execute("DROP PUBLICATION all_tables")
+        primary.execute(f"DROP TABLE {', '.join(WRITTEN_ROWS)}, stream_markers")
+        for node in self.cluster.nodes:
+            self.cluster.wait_for_replay(timeout=600)
+            node.execute("CHECKPOINT")
+
     def start_traffic(self, session_count: int, seconds: int, rate: int | None = None,
                       weights: Mapping[str, int] = MIX_WEIGHTS) -> PgbenchRun:
         self.runs.append(PgbenchRun(
             self.cluster.get_primary(), self._output_directory / f"pgbench{len(self.runs)}",
-            self.parcel_count, session_count, seconds, rate, weights))
+            self.parcel_count, session_count, seconds, rate, weights, self._clients.thread_count))
         self.runs[-1].wait_for_commits()
         return self.runs[-1]
 
     def measure_traffic(self, session_count: int, seconds: int,
-                        rate: int | None) -> tuple[list[LogEntry], float]:
+                        rate: int | None) -> tuple[Entries, float]:
         """Runs the mix, and returns its transactions and the WAL bytes per transaction."""
         start_lsn = self.cluster.get_wal_lsn()
         entries = self.start_traffic(session_count, seconds, rate).wait_for_exit()
@@ -91,19 +113,31 @@ class Experiment:
         self.consumers.append(consumer)
         return consumer
 
+    def take_snapshot(self, server: Server) -> None:
+        """Creates a slot, copies all tables as of its start, and drops it."""
+        name = f"snapshot{next(self._slot_numbers)}"
+        directory = self._output_directory / name
+        consumer = Consumer(server, name, "pgoutput", self._output_directory,
+                            partial(dump_tables, server, directory))
+        self._snapshots.append(Dump(directory, consumer.stream.creation_interval))
+        consumer.drop_slot()
+
     def attach_consumer(self, server: Server, plugin: str = "pgoutput") -> Consumer:
         consumer = self.create_consumer(server, plugin)
         consumer.start()
         return consumer
 
-    def drain_consumers(self, *consumers: Consumer) -> None:
-        """Stops `consumers` once they have received everything committed so far."""
+    def commit_marker(self) -> tuple[str, Interval]:
         with self.cluster.get_primary().connect() as connection:
             request_time = time.time()
-            marker = insert_marker(connection)
-            commit_interval = request_time, time.time()
-        for consumer in consumers:
-            consumer.stop_at_marker(marker, commit_interval)
+            return insert_marker(connection), (request_time, time.time())
+
+    def drain_consumers(self, *consumers: Consumer) -> None:
+        """Stops `consumers` once they have received everything committed so far."""
+        offsets = [consumer.get_output_size() for consumer in consumers]
+        marker, commit_interval = self.commit_marker()
+        for consumer, offset in zip(consumers, offsets):
+            consumer.stop_at_marker(marker, commit_interval, offset)
 
     def detach_consumers(self, *consumers: Consumer) -> None:
         self.drain_consumers(*consumers)
@@ -111,7 +145,7 @@ class Experiment:
             consumer.drop_slot()
 
     def build_history(self) -> History:
-        return History(itertools.chain.from_iterable(map(replay_run, self.runs)))
+        return History(convert_requests(replay_runs(self.runs)))
 
     def fetch_tables(self) -> Tables:
         """Returns the written rows. Raises Violation unless all nodes have the same."""
@@ -127,7 +161,30 @@ class Experiment:
         """Checks tables and streams once traffic has ended and all consumers are drained."""
         history, tables = self.build_history(), self.fetch_tables()
         check_tables(tables, history)
-        checked_count = check_streams([each.stream for each in self.consumers], history, tables)
+        return self._describe_check(
+            check_streams([each.stream for each in self.consumers], history, tables))
+
+    def check_results_in_bulk(self) -> str:
+        """Like `check_results`, for millions of transactions. Also checks the snapshots.
+
+        Each stream must be the pgoutput of a single connection.
+        """
+        self.cluster.wait_for_replay(timeout=600)
+        first_node, *other_nodes = self.cluster.nodes
+        requests = replay_runs(self.runs)
+        for snapshot in self._snapshots:
+            check_dump(snapshot, requests, self.parcel_count)
+            shutil.rmtree(snapshot.directory)
+        dump = Dump(self._output_directory / "tables", AFTER_ALL_REQUESTS)
+        dump_tables(first_node, dump.directory)
+        check_replicas(dump, other_nodes)
+        tables = check_dump(dump, requests, self.parcel_count)
+        relations = first_node.execute("SELECT oid, relname FROM pg_class WHERE relkind = 'r'")
+        return self._describe_check(check_streams_in_bulk(
+            [each.stream for each in self.consumers], requests, tables,
+            [(oid, name) for oid, name in relations]))
+
+    def _describe_check(self, checked_count: int) -> str:
         commit_count = sum(len(run.entries) for run in self.runs)
         return (f"acknowledged commits: {commit_count:,}; nodes: {len(self.cluster.nodes)}; "
                 f"streams: {len(self.consumers)}; streamed transactions: {checked_count:,}")

@@ -7,11 +7,11 @@ import subprocess
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
-from bench.__main__ import Samples, print_summary
 from bench.checker import Violation
 from bench.comparison import add_comparison_options, start_clusters
 from bench.interface_cases import GROUPS, POINT_READ, Result, Subject, run_pgbench
 from bench.program import add_count_option, create_parser, print_progress, run_program
+from bench.report import Samples, print_summary
 from bench.system import create_directory, read_process_fields
 from bench.workload import load_schema
 

@@ -105,7 +105,8 @@ def run_traffic(primary: Server, arguments: argparse.Namespace, output_directory
             orders.process.send_signal(signal.SIGALRM)  # Ends pgbench as its --time does.
     entries = exclude_warmup(orders.wait_for_exit(allow_disconnect=True, allow_errors=True))
     for description, start_time, end_time in [*phases, ("all", 0, time.time())]:
-        if selected := [entry for entry in entries if start_time <= entry.end_time <= end_time]:
+        selected = entries[(start_time <= entries["end_time"]) & (entries["end_time"] <= end_time)]
+        if selected.size:
             print_progress(f"{len(selected)} orders during {description}: " + ", ".join(
                 f"p{percent} {compute_latency_ms(selected, percent):.1f} ms"
                 for percent in (50, 99, 100)))

@@ -7,7 +7,6 @@ import argparse
 import signal
 import statistics
 import time
-from collections import Counter
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -19,13 +18,13 @@ from bench.checker import Violation
 from bench.checker.streams import read_transactions
 from bench.experiment import Experiment, wait_for_write
 from bench.program import add_count_option, print_progress, run_program
-from bench.server import BaseCluster, Server
+from bench.report import Figures
+from bench.server import AttachedCluster, Server
 from bench.system import is_process_running, run_command, send_signal, wait_until
-from bench.targets import (PEAK_CONSUMER_COUNT, Figures, compute_throughput, measure_catch_up,
-                           switch_modes)
-from bench.workload import MIX_WEIGHTS, ORDER, SCAN, UNLIMITED_SECONDS, compute_latency_ms
+from bench.targets import PEAK_CONSUMER_COUNT, measure_catch_up, switch_modes
+from bench.workload import (MIX_WEIGHTS, ORDER, SCAN, UNIFORM_SCAN, UNLIMITED_SECONDS,
+                            compute_latency_ms, compute_throughput, count_scripts)
 
-UNIFORM_SCAN = "scan_uniform_parcel"
 UNIFORM_WEIGHTS = {UNIFORM_SCAN if name == SCAN else name: weight
                    for name, weight in MIX_WEIGHTS.items()}
 LOAD_BATCH_ROW_COUNT = 2000
@@ -47,11 +46,11 @@ TOTAL_QUERIES = {
 REPLAY_TIMEOUT = 3600
 
 
-class ExternalCluster(BaseCluster):
+class ExternalCluster(AttachedCluster):
     """Nodes that the user has started. Only the first, local one is ever stopped or started."""
 
     def __init__(self, options: argparse.Namespace) -> None:
-        self.nodes = [Server(f"node{index + 1}", dsn) for index, dsn in enumerate(options.dsn)]
+        super().__init__(options.dsn)
         self._options = options
 
     def start(self) -> None:
@@ -68,9 +67,6 @@ class ExternalCluster(BaseCluster):
         [pid] = self.get_pids()
         send_signal(pid, signal.SIGKILL)
         wait_until(lambda: not is_process_running(pid), "the first node to exit")
-
-    def get_primary(self) -> Server:
-        return self.nodes[0]
 
     def get_pids(self) -> list[int]:
         return [int(self._options.pid_file.read_text().split()[0])]
@@ -110,15 +106,15 @@ class ScaleExperiment(Experiment):
         return totals
 
     def check_totals(self, initial_totals: list[int]) -> None:
-        counts = Counter(entry.script for run in self.runs for entry in run.entries)
         unknown_count = sum(run.session_count for run in self.runs if run.was_interrupted)
         for (query, scripts), initial, final in zip(TOTAL_QUERIES.items(), initial_totals,
                                                     self.fetch_totals()):
-            minimum = initial + sum(counts[script] for script in scripts)
+            minimum = initial + sum(count_scripts(run.entries, *scripts) for run in self.runs)
             maximum = minimum + (unknown_count if scripts else 0)
             if not minimum <= final <= maximum:
                 raise Violation(f"{query} returned {final}, expected {minimum} to {maximum}")
-        print_progress(f"checked the totals of {counts.total():,} commits on every node")
+        commit_count = sum(len(run.entries) for run in self.runs)
+        print_progress(f"checked the totals of {commit_count:,} commits on every node")
 
     def _fetch_node_totals(self, node: Server) -> list[int]:
         step = self.parcel_count // LOAD_SESSION_COUNT + 1
@@ -135,9 +131,9 @@ def measure_latency(weights: Mapping[str, int], experiment: Experiment,
     """T1. On Walshift, each slot's creation and drop switches the mode."""
     traffic = experiment.start_traffic(options.sessions, options.warmup + options.seconds,
                                        options.rate, weights)
-    creations = switch_modes(experiment.cluster, experiment, traffic)[::2]
-    entries = [entry for entry in traffic.wait_for_exit()
-               if entry.scheduled_time >= traffic.start_time + options.warmup]
+    creations = switch_modes(experiment, traffic)[::2]
+    entries = traffic.wait_for_exit()
+    entries = entries.compress(entries["scheduled_time"] >= traffic.start_time + options.warmup)
     creation_ms = [(end - start) * 1000 for start, end in creations]
     return {"commits/s": compute_throughput(entries),
             **{f"p{percent}, ms": compute_latency_ms(entries, percent)
@@ -157,14 +153,14 @@ def measure_peak(weights: Mapping[str, int], experiment: Experiment,
     for consumer in consumers:
         consumer.drop_slot()
     entries = traffic.wait_for_exit()
-    expected = sum(entry.script in (ORDER, SCAN, UNIFORM_SCAN) for entry in entries)
+    expected = count_scripts(entries, ORDER, SCAN, UNIFORM_SCAN)
     change_count = sum(change[0] in ("orders", "parcels")
-                       for each in read_transactions(consumers[0].stream) for change in each.changes)
+                       for each in read_transactions(consumers[0].stream)
+                       for change in each.changes)
     if change_count != expected:
         raise Violation(f"the stream has {change_count} orders and scans, expected {expected}")
-    return {"commits/s": compute_throughput([entry for entry in entries if entry.start_time
-                                             >= traffic.start_time + options.warmup]),
-            "catch-up time, s": catch_up_seconds}
+    entries = entries.compress(entries["start_time"] >= traffic.start_time + options.warmup)
+    return {"commits/s": compute_throughput(entries), "catch-up time, s": catch_up_seconds}
 
 
 def measure_duration_ms(action: Callable[[], object]) -> float:

@@ -103,3 +103,22 @@ class BaseCluster(abc.ABC):
                     return parse_lsn(text) >= lsn
 
                 wait_until(has_replayed, f"{node.name} to replay {format_lsn(lsn)}", timeout)
+
+
+class AttachedCluster(BaseCluster):
+    """Nodes that the user runs, on any machines. The first is the primary."""
+
+    def __init__(self, dsns: Sequence[str]) -> None:
+        self.nodes = [Server(f"node{index + 1}", dsn) for index, dsn in enumerate(dsns)]
+
+    def start(self) -> None:
+        """Does nothing."""
+
+    def stop(self) -> None:
+        """Does nothing."""
+
+    def get_primary(self) -> Server:
+        return self.nodes[0]
+
+    def get_pids(self) -> list[int]:
+        return []

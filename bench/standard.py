@@ -9,10 +9,10 @@ from collections import defaultdict
 
 from psycopg.conninfo import conninfo_to_dict
 
-from bench.__main__ import Samples, print_summary
 from bench.checker import Violation
 from bench.comparison import add_comparison_options, start_clusters
 from bench.program import add_count_option, create_parser, print_progress, run_program
+from bench.report import Samples, print_summary
 from bench.server import Server
 from bench.system import run_command
 from bench.workload import PGBENCH_THREAD_COUNT

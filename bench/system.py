@@ -99,9 +99,9 @@ def reserve_ports() -> Iterator[int]:
 
 
 @contextlib.contextmanager
-def create_directory(prefix: str) -> Iterator[Path]:
+def create_directory(prefix: str, parent_directory: Path | None = None) -> Iterator[Path]:
     """Yields a temporary directory that is kept for diagnosis if the block raises an error."""
-    directory = Path(tempfile.mkdtemp(prefix=prefix))
+    directory = Path(tempfile.mkdtemp(prefix=prefix, dir=parent_directory))
     with contextlib.ExitStack() as stack:
         stack.callback(shutil.rmtree, directory)
         try:

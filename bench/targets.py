@@ -1,53 +1,45 @@
 """The measurements. Each runs on a newly loaded cluster and leaves its consumers drained."""
 
+import enum
 import itertools
 import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, closing
-from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
 
 from bench.checker import Violation
+from bench.checker.history import Interval
 from bench.checker.streams import read_transactions
 from bench.cluster import Cluster
 from bench.consumer import Consumer
 from bench.counting_consumer import CountingConsumer
 from bench.experiment import Experiment, wait_for_write
+from bench.load import Load
+from bench.report import Figures
 from bench.server import BaseCluster
 from bench.system import wait_until
+from bench.timeline import find_scheduled_within, write_timeline
 from bench.workload import (MAX_WARMUP_SECONDS, MIX_WEIGHTS, SCAN_WEIGHTS, UNLIMITED_SECONDS,
-                            LogEntry, PgbenchRun, compute_latency_ms, compute_percentile,
+                            PgbenchRun, compute_latency_ms, compute_percentile, compute_throughput,
                             exclude_warmup)
 
 SWITCH_INTERVAL_SECONDS = 1
 SWITCH_WINDOW_EXTENSION_SECONDS = 0.1
 CREATION_INTERVAL_SECONDS = 0.05
 PEAK_CONSUMER_COUNT = 3
-
-# By label. The first one decides which of PostgreSQL's session counts is the better.
-Figures = dict[str, float]
+MAX_WAL_SIZE_SECONDS = 5
 
 
-@dataclass(frozen=True)
-class Load:
-    session_count: int
-    seconds: int
-    target_rate: int
-    equal_rate: int  # A rate that both servers sustain.
-    consumer_count: int
-    max_session_count: int
+def can_switch_modes(cluster: BaseCluster) -> bool:
+    return bool(cluster.get_primary().execute(
+        "SELECT 1 FROM pg_settings WHERE name = 'effective_wal_level'"))
 
 
-def compute_throughput(entries: list[LogEntry]) -> float:
-    return len(entries) / (max(entry.end_time for entry in entries)
-                           - min(entry.start_time for entry in entries))
-
-
-def switch_modes(cluster: BaseCluster, experiment: Experiment,
-                 traffic: PgbenchRun) -> list[tuple[float, float]]:
+def switch_modes(experiment: Experiment, traffic: PgbenchRun) -> list[Interval]:
     """Attaches and detaches a consumer on each node in turn. Returns each switch's interval."""
+    cluster = experiment.cluster
     intervals = []
     nodes = itertools.cycle(cluster.nodes)
     switch_times = itertools.count(time.time() + SWITCH_INTERVAL_SECONDS, SWITCH_INTERVAL_SECONDS)
@@ -66,22 +58,29 @@ def switch_modes(cluster: BaseCluster, experiment: Experiment,
     return intervals
 
 
-def measure_latency(experiment: Experiment, load: Load) -> Figures:
-    traffic = experiment.start_traffic(load.session_count, load.seconds, load.target_rate)
-    cluster = experiment.cluster
-    switches = switch_modes(cluster, experiment, traffic) if isinstance(cluster, Cluster) else []
+def summarize_latency(traffic: PgbenchRun, load: Load, windows: list[Interval],
+                      window_label: str) -> Figures:
+    """Also writes the timeline, with `windows` marked."""
     entries = exclude_warmup(traffic.wait_for_exit())
-    figures = {"commit p99.9, ms": compute_latency_ms(entries, 99.9),
-               "commit maximum, ms": compute_latency_ms(entries, 100),
+    is_in_window = find_scheduled_within(entries, windows)
+    write_timeline(load.timeline_path, entries, is_in_window, window_label)
+    figures = {"p99.9, ms": compute_latency_ms(entries, 99.9),
+               "maximum, ms": compute_latency_ms(entries, 100),
+               "p50, ms": compute_latency_ms(entries, 50),
                "commits/s": compute_throughput(entries)}
-    if switches:
-        window_ms = {instant for start, end in switches for instant in range(
-            int(start * 1000), int((end + SWITCH_WINDOW_EXTENSION_SECONDS) * 1000))}
-        for label, is_in_window in ("in", True), ("between", False):
-            figures[f"p99.9 {label} switches, ms"] = compute_latency_ms(
-                (entry for entry in entries
-                 if (int(entry.scheduled_time * 1000) in window_ms) == is_in_window), 99.9)
+    figures["share of rate"] = figures["commits/s"] / load.target_rate
+    if windows:
+        for label, mask in (window_label, is_in_window), ("otherwise", ~is_in_window):
+            figures[f"p99.9 {label}, ms"] = compute_latency_ms(entries.compress(mask), 99.9)
     return figures
+
+
+def measure_latency(experiment: Experiment, load: Load) -> Figures:
+    can_switch = can_switch_modes(experiment.cluster)
+    traffic = experiment.start_traffic(load.session_count, load.seconds, load.target_rate)
+    switches = switch_modes(experiment, traffic) if can_switch else []
+    windows = [(start, end + SWITCH_WINDOW_EXTENSION_SECONDS) for start, end in switches]
+    return summarize_latency(traffic, load, windows, "in switches")
 
 
 def measure_catch_up(experiment: Experiment, traffic: PgbenchRun,
@@ -100,7 +99,7 @@ def measure_peak(weights: Mapping[str, int], experiment: Experiment, load: Load)
     traffic = experiment.start_traffic(load.session_count, load.seconds, weights=weights)
     catch_up_seconds = measure_catch_up(experiment, traffic, consumers)
     return {"commits/s": compute_throughput(exclude_warmup(traffic.wait_for_exit())),
-            "catch-up time, s": catch_up_seconds}
+            "catch-up, s": catch_up_seconds}
 
 
 def measure_slot_creation(weights: Mapping[str, int], experiment: Experiment,
@@ -108,7 +107,7 @@ def measure_slot_creation(weights: Mapping[str, int], experiment: Experiment,
     """No other slot exists, so on Walshift each creation includes a mode switch."""
     cluster = experiment.cluster
     # On a standby, PostgreSQL waits for the primary's periodic record of running transactions.
-    nodes = itertools.cycle(cluster.nodes[:None if isinstance(cluster, Cluster) else 1])
+    nodes = itertools.cycle(cluster.nodes[:None if can_switch_modes(cluster) else 1])
     traffic = experiment.start_traffic(load.session_count, load.seconds, weights=weights)
     time.sleep(min(MAX_WARMUP_SECONDS, load.seconds / 4))
     durations_ms: list[float] = []
@@ -132,7 +131,9 @@ def measure_backlog_drain(experiment: Experiment, load: Load) -> Figures:
     consumer.start()
     experiment.drain_consumers(consumer)
     drain_rate = len(entries) / (time.monotonic() - start_time)
-    return {"transactions/s": drain_rate, "counted only, 1/s": counter.measure_drain_rate()}
+    figures = {"transactions/s": drain_rate, "counted only, 1/s": counter.measure_drain_rate()}
+    counter.drop_slot()
+    return figures
 
 
 def measure_fan_out(is_counting: bool, experiment: Experiment, load: Load) -> Figures:
@@ -147,8 +148,8 @@ def measure_fan_out(is_counting: bool, experiment: Experiment, load: Load) -> Fi
         delays_ms = executor.submit(counters[0].measure_delivery_ms)
         counts = [executor.submit(counter.count_transactions) for counter in counters[1:]]
         try:
-            wait_until(lambda: primary.fetch_value(
-                "SELECT bool_and(active) FROM pg_replication_slots"), "all streams to start")
+            wait_until(lambda: bool(primary.fetch_value(
+                "SELECT bool_and(active) FROM pg_replication_slots")), "all streams to start")
             initial_cpu_seconds = cluster.measure_cpu_seconds()
             traffic = experiment.start_traffic(
                 load.session_count, load.seconds,
@@ -170,9 +171,27 @@ def measure_fan_out(is_counting: bool, experiment: Experiment, load: Load) -> Fi
 
 def measure_wal_bytes(is_rich: bool, experiment: Experiment, load: Load) -> Figures:
     consumers = [experiment.attach_consumer(experiment.cluster.get_primary())] if is_rich else []
-    _, wal_bytes = experiment.measure_traffic(load.session_count, load.seconds, load.equal_rate)
+    _, wal_bytes = experiment.measure_traffic(
+        load.session_count, min(load.seconds, MAX_WAL_SIZE_SECONDS), load.equal_rate)
     experiment.drain_consumers(*consumers)
     return {"bytes/transaction": wal_bytes}
+
+
+def measure_mode_cost(is_rich: bool, experiment: Experiment, load: Load) -> Figures:
+    """Nothing reads the slot, so that the figures exclude decoding and delivery."""
+    cluster = experiment.cluster
+    if is_rich:
+        CountingConsumer(cluster.get_primary())
+    start_lsn = cluster.get_wal_lsn()
+    traffic = experiment.start_traffic(load.session_count, load.seconds)
+    start_time, initial_cpu_seconds = time.time(), cluster.measure_cpu_seconds()
+    traffic.wait_for_process()
+    cluster.wait_for_replay(timeout=600)
+    cpu_seconds = cluster.measure_cpu_seconds() - initial_cpu_seconds
+    entries = traffic.wait_for_exit()
+    return {"commits/s": compute_throughput(exclude_warmup(entries)),
+            "CPU/transaction, us": cpu_seconds * 1e6 / (entries["end_time"] > start_time).sum(),
+            "bytes/transaction": (cluster.get_wal_lsn() - start_lsn) / len(entries)}
 
 
 def measure_write_gaps(experiment: Experiment, load: Load) -> Figures:
@@ -210,32 +229,50 @@ def measure_many_sessions(experiment: Experiment, load: Load) -> Figures:
             # psycopg's execute() waits with select(), which fails above 1,024 descriptors.
             stack.enter_context(closing(primary.connect())).pgconn.exec_(b"SELECT 1")
         session_kib = (cluster.measure_memory_kib() - initial_kib) / load.max_session_count
-    figures = {"KiB/idle session": session_kib}
-    for session_count in load.session_count, load.max_session_count:
-        entries = experiment.start_traffic(session_count, load.seconds).wait_for_exit()
-        figures[f"commits/s at {session_count}"] = compute_throughput(exclude_warmup(entries))
-    return figures
+    base_rate, rate = (
+        compute_throughput(exclude_warmup(
+            experiment.start_traffic(session_count, load.seconds).wait_for_exit()))
+        for session_count in (load.session_count, load.max_session_count))
+    return {"KiB/idle session": session_kib, f"commits/s at {load.session_count}": base_rate,
+            f"commits/s at {load.max_session_count}": rate, "share of throughput": rate / base_rate}
+
+
+class Sessions(enum.Flag):
+    """The session counts with which PostgreSQL is measured."""
+
+    NONE = 0
+    POOLED = enum.auto()
+    ALL = enum.auto()
+    BOTH = POOLED | ALL
 
 
 class Target(NamedTuple):
     name: str
     title: str
     measure: Callable[[Experiment, Load], Figures]
+    postgres_sessions: Sessions = Sessions.NONE
+    postgres_wal_level: str = "logical"
     is_higher_better: bool = False
-    postgres_wal_level: str | None = "logical"  # None if PostgreSQL is not measured.
+    ceiling_weights: Mapping[str, int] = {}  # The scripts to run on the ceiling server too.
+    needs_processes: bool = False  # It signals the nodes or reads their resource usage.
 
 
 TARGETS = [
-    Target("T1", "fixed rate", measure_latency),
-    Target("T2", "peak mix", partial(measure_peak, MIX_WEIGHTS), is_higher_better=True),
-    Target("T3", "peak scan", partial(measure_peak, SCAN_WEIGHTS), is_higher_better=True),
-    Target("T4", "slot creation, mix", partial(measure_slot_creation, MIX_WEIGHTS)),
-    Target("T4", "slot creation, scan", partial(measure_slot_creation, SCAN_WEIGHTS)),
-    Target("T5", "backlog drain", measure_backlog_drain, is_higher_better=True),
-    Target("T6", "fan-out", partial(measure_fan_out, False)),
-    Target("T6", "fan-out, counting", partial(measure_fan_out, True)),
-    Target("T7", "lean WAL", partial(measure_wal_bytes, False), postgres_wal_level="replica"),
-    Target("T7", "rich WAL", partial(measure_wal_bytes, True)),
-    Target("T8", "write gap", measure_write_gaps, postgres_wal_level=None),
-    Target("T9", "sessions", measure_many_sessions, postgres_wal_level=None),
+    Target("T1", "fixed rate", measure_latency, Sessions.BOTH, ceiling_weights=MIX_WEIGHTS),
+    Target("T2", "peak mix", partial(measure_peak, MIX_WEIGHTS), Sessions.BOTH,
+           is_higher_better=True, ceiling_weights=MIX_WEIGHTS),
+    Target("T3", "peak scan", partial(measure_peak, SCAN_WEIGHTS), Sessions.BOTH,
+           is_higher_better=True, ceiling_weights=SCAN_WEIGHTS),
+    Target("T4", "slot creation, mix", partial(measure_slot_creation, MIX_WEIGHTS), Sessions.ALL),
+    Target("T4", "slot creation, scan", partial(measure_slot_creation, SCAN_WEIGHTS), Sessions.ALL),
+    Target("T5", "backlog drain", measure_backlog_drain, Sessions.POOLED),
+    Target("T6", "fan-out", partial(measure_fan_out, False), Sessions.POOLED, needs_processes=True),
+    Target("T6", "fan-out, counting", partial(measure_fan_out, True), Sessions.POOLED,
+           needs_processes=True),
+    Target("T7", "lean WAL", partial(measure_wal_bytes, False), Sessions.POOLED, "replica"),
+    Target("T7", "rich WAL", partial(measure_wal_bytes, True), Sessions.POOLED),
+    Target("T8", "write gap", measure_write_gaps, needs_processes=True),
+    Target("T9", "sessions", measure_many_sessions, needs_processes=True),
+    Target("COST", "lean", partial(measure_mode_cost, False), needs_processes=True),
+    Target("COST", "rich", partial(measure_mode_cost, True), needs_processes=True),
 ]

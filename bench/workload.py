@@ -4,15 +4,20 @@ import math
 import secrets
 import subprocess
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
 
 from bench.server import Server
 from bench.system import CommandError, run_command, wait_until
 
 SQL_DIRECTORY = Path(__file__).resolve().parent / "sql"
 ORDER, SCAN, HOLD, RELEASE = "place_order", "scan_parcel", "hold_parcel", "release_parcel"
+UNIFORM_SCAN = "scan_uniform_parcel"
+SCRIPTS = [ORDER, SCAN, HOLD, RELEASE, UNIFORM_SCAN]
 MIX_WEIGHTS = {ORDER: 30, SCAN: 60, HOLD: 5, RELEASE: 5}
 SCAN_WEIGHTS = {SCAN: 1}
 PGBENCH_THREAD_COUNT = 4
@@ -24,20 +29,24 @@ UNLIMITED_SECONDS = 3600
 CONNECTIONS_PER_SECOND = 250
 # pgbench prepares each session's statements synchronously during its first transactions.
 MAX_WARMUP_SECONDS = 2
+LOG_CHUNK_SIZE = 8 << 20
+
+# A finished transaction. Times are in seconds since the epoch.
+LOG_ENTRY = np.dtype([
+    ("client_index", "i4"),
+    ("script", "u1"),  # An index into SCRIPTS.
+    ("is_acknowledged", "?"),  # False after a serialization failure or deadlock.
+    ("scheduled_time", "f8"),
+    # A lower bound. pgbench reads the clock for the latency and again for the log line. If it is
+    # descheduled in between, it logs late times, by at most the time since its previous line.
+    ("start_time", "f8"),
+    ("end_time", "f8")])
+Entries = NDArray[np.void]
 
 
-class LogEntry(NamedTuple):
-    """A finished transaction. Times are in seconds since the epoch."""
-
-    client_index: int
-    script: str
-    scheduled_time: float
-    start_time: float
-    end_time: float
-    is_acknowledged: bool  # False after a serialization failure or deadlock.
-    # pgbench reads the clock for the latency and again for the log line. If it is descheduled in
-    # between, the times above are late, by at most the time since the thread's previous line.
-    max_clock_delay: float
+class ClientOptions(NamedTuple):
+    thread_count: int = PGBENCH_THREAD_COUNT
+    directory: Path | None = None  # For logs and streams. None selects $TMPDIR.
 
 
 def run_psql(server: Server, *arguments: object) -> str:
@@ -48,23 +57,29 @@ def load_schema(server: Server, parcel_count: int) -> None:
     run_psql(server, "-v", f"parcel_count={parcel_count}", "-f", SQL_DIRECTORY / "schema.sql")
 
 
-def exclude_warmup(entries: list[LogEntry]) -> list[LogEntry]:
-    start_times = [entry.start_time for entry in entries]
-    first, last = min(start_times), max(start_times)
-    warmup_end = first + min(MAX_WARMUP_SECONDS, (last - first) / 4)
-    return [entry for entry in entries if entry.start_time >= warmup_end]
+def exclude_warmup(entries: Entries) -> Entries:
+    first, last = entries["end_time"].min(), entries["start_time"].max()
+    warmup_end = min(last, first + min(MAX_WARMUP_SECONDS, (last - first) / 4))
+    return entries.compress(entries["start_time"] >= warmup_end)
 
 
-def compute_percentile(values: Iterable[float], percent: float) -> float:
+def count_scripts(entries: Entries, *scripts: str) -> int:
+    return int(np.isin(entries["script"], [SCRIPTS.index(name) for name in scripts]).sum())
+
+
+def compute_throughput(entries: Entries) -> float:
+    return float(len(entries) / (entries["end_time"].max() - entries["start_time"].min()))
+
+
+def compute_percentile(values: ArrayLike, percent: float) -> float:
     """Returns the nearest-rank percentile, or NaN if there are no values."""
-    ordered = sorted(values)
-    return ordered[math.ceil(len(ordered) * percent / 100) - 1] if ordered else math.nan
+    index = math.ceil(np.size(values) * percent / 100) - 1
+    return float(np.partition(values, index)[index]) if index >= 0 else math.nan
 
 
-def compute_latency_ms(entries: Iterable[LogEntry], percent: float) -> float:
+def compute_latency_ms(entries: Entries, percent: float) -> float:
     """Counts from the scheduled start, so that queueing in the client is included."""
-    return 1000 * compute_percentile((entry.end_time - entry.scheduled_time for entry in entries),
-                                     percent)
+    return 1000 * compute_percentile(entries["end_time"] - entries["scheduled_time"], percent)
 
 
 class PgbenchRun:
@@ -72,22 +87,22 @@ class PgbenchRun:
 
     def __init__(self, server: Server, output_directory: Path, parcel_count: int,
                  session_count: int, seconds: int, rate: int | None,
-                 weights: Mapping[str, int]) -> None:
+                 weights: Mapping[str, int], thread_count: int = PGBENCH_THREAD_COUNT) -> None:
         self.parcel_count = parcel_count
         self.session_count = session_count
         self.scripts = list(weights)
         self.seed = secrets.randbits(63)
         self.start_time = time.time()
         self.was_interrupted = False
-        self.attempts: list[LogEntry] = []
-        self.entries: list[LogEntry] = []  # The acknowledged attempts.
+        self.attempts: Entries = np.empty(0, LOG_ENTRY)
+        self.entries = self.attempts  # The acknowledged attempts.
         self._seconds = seconds + session_count // CONNECTIONS_PER_SECOND
         self._output_directory = output_directory
         output_directory.mkdir()
         with (output_directory / "output").open("w") as output:
             self.process = subprocess.Popen(
                 ["pgbench", server.dsn, "--no-vacuum", "--protocol=prepared",
-                 f"--client={session_count}", f"--jobs={PGBENCH_THREAD_COUNT}",
+                 f"--client={session_count}", f"--jobs={thread_count}",
                  f"--define=parcel_count={parcel_count}", f"--random-seed={self.seed}",
                  f"--time={self._seconds}", "--log", f"--log-prefix={output_directory}/log",
                  *([f"--rate={rate}"] if rate else []),
@@ -105,28 +120,32 @@ class PgbenchRun:
         return self.process.wait(self._seconds + PGBENCH_EXIT_TIMEOUT)
 
     def wait_for_exit(self, allow_disconnect: bool = False,
-                      allow_errors: bool = False) -> list[LogEntry]:
+                      allow_errors: bool = False) -> Entries:
         """Returns the acknowledged transactions. Raises CommandError if a session failed."""
         status = self.wait_for_process()
         output = (self._output_directory / "output").read_text()
         self.was_interrupted = status != 0
-        for path in self._output_directory.glob("log.*"):
-            with path.open() as log:
-                self.attempts.extend(self._parse_log(log))
-        self.entries = [entry for entry in self.attempts if entry.is_acknowledged]
+        self.attempts = self.entries = np.concatenate([np.empty(0, LOG_ENTRY)] + [
+            chunk for path in self._output_directory.glob("log.*")
+            for chunk in self._read_log(path)])
+        if not (is_acknowledged := self.attempts["is_acknowledged"]).all():
+            self.entries = self.attempts.compress(is_acknowledged)
         has_errors = "ERROR:" in output or len(self.entries) < len(self.attempts)
-        if (not self.entries or (self.was_interrupted and not allow_disconnect)
+        if (not self.entries.size or (self.was_interrupted and not allow_disconnect)
                 or (has_errors and not allow_errors)):
             raise CommandError(f"pgbench failed with status {status}:\n{output[:2000]}")
         return self.entries
 
-    def _parse_log(self, lines: Iterable[str]) -> Iterable[LogEntry]:
+    def _read_log(self, path: Path) -> Iterator[Entries]:
+        script_indexes = np.array([SCRIPTS.index(name) for name in self.scripts])
         previous_end = self.start_time * 1e6
-        for line in lines:
-            client_index, _, latency, script_index, seconds, microseconds, *lag = map(
-                int, line.replace("failed", "0").split())
-            end = seconds * 1_000_000 + microseconds
-            yield LogEntry(client_index, self.scripts[script_index], (end - latency) / 1e6,
-                           (end - latency + sum(lag)) / 1e6, end / 1e6, "failed" not in line,
-                           (end - previous_end) / 1e6)
-            previous_end = end
+        with path.open() as log:
+            while text := log.read(LOG_CHUNK_SIZE) + log.readline():
+                client_index, _, latency, script, seconds, microseconds, *lag = np.loadtxt(
+                    text.replace("failed", "-1").splitlines(), np.int64, ndmin=2, unpack=True)
+                end = seconds * 1_000_000 + microseconds
+                start = np.append(previous_end, end[:-1]) - latency + sum(lag)
+                previous_end = end[-1]
+                yield np.asarray(np.rec.fromarrays(
+                    [client_index, script_indexes[script], latency >= 0, (end - latency) / 1e6,
+                     start / 1e6, end / 1e6], dtype=LOG_ENTRY)).view(LOG_ENTRY)

@@ -11,8 +11,11 @@ from collections.abc import Iterable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
+import numpy as np
+from numpy.typing import NDArray
+
 from bench.checker.pgbench_random import Generator, permute_value
-from bench.workload import HOLD, ORDER, RELEASE, SCAN, LogEntry, PgbenchRun
+from bench.workload import HOLD, ORDER, RELEASE, SCAN, SCRIPTS, Entries, PgbenchRun
 
 SKU_COUNT = 100_000
 HELD_PARCEL_COUNT = 50_000
@@ -26,6 +29,11 @@ UNACKNOWLEDGED = math.inf
 # parcel_id, 1, 0): the script, the key of the row it updates, its increment and its other value.
 Signature = tuple[str, int, int, int]
 Request = tuple[Signature, Interval]
+
+# The same as array elements, with an index into SCRIPTS.
+SIGNATURE_FIELDS = [("script", "u1"), ("key", "i4"), ("increment", "u1"), ("value", "i4")]
+REQUEST = np.dtype([*SIGNATURE_FIELDS, ("start", "f8"), ("end", "f8")])
+Records = NDArray[np.void]
 
 
 def draw_signature(generator: Generator, script: str, parcel_count: int) -> Signature:
@@ -41,30 +49,42 @@ def draw_signature(generator: Generator, script: str, parcel_count: int) -> Sign
 
 
 def replay_client(parcel_count: int, interrupted_scripts: Sequence[str], start_time: float,
-                  seed: int, entries: list[LogEntry]) -> list[Request]:
+                  seed: int, entries: Entries) -> Records:
     generator = Generator(seed)
-    signatures = [draw_signature(generator, entry.script, parcel_count) for entry in entries]
-    idle_times = [start_time] + [entry.end_time for entry in entries]
-    requests = [
-        (signature, (max(idle_time, entry.start_time - entry.max_clock_delay), entry.end_time))
-        for signature, entry, idle_time in zip(signatures, entries, idle_times)
-        if entry.is_acknowledged]
+    idle_times = np.append(start_time, entries["end_time"])
+    start_times = np.maximum(idle_times[:-1], entries["start_time"])
+    requests = np.array([
+        (script, *draw_signature(generator, SCRIPTS[script], parcel_count)[1:], start, end)
+        for script, start, end in zip(entries["script"].tolist(), start_times.tolist(),
+                                      entries["end_time"].tolist())], REQUEST)
     # The log does not say which script was running when the connection was lost.
-    interval = idle_times[-1], UNACKNOWLEDGED
-    return requests + [(draw_signature(copy.copy(generator), script, parcel_count), interval)
-                       for script in interrupted_scripts]
+    return np.append(requests.compress(entries["is_acknowledged"]), np.array([
+        (SCRIPTS.index(script), *draw_signature(copy.copy(generator), script, parcel_count)[1:],
+         idle_times[-1], UNACKNOWLEDGED) for script in interrupted_scripts], REQUEST))
 
 
-def replay_run(run: PgbenchRun) -> Iterable[Request]:
-    clients: list[list[LogEntry]] = [[] for _ in range(run.session_count)]
-    for entry in run.attempts:
-        clients[entry.client_index].append(entry)
+def replay_run(run: PgbenchRun) -> Iterable[Records]:
+    client_indexes = run.attempts["client_index"]
+    counts = np.bincount(client_indexes, minlength=run.session_count)
+    clients = np.split(run.attempts.take(client_indexes.argsort(kind="stable")),
+                       counts.cumsum()[:-1])
     generator = Generator(run.seed)
     replay = partial(replay_client, run.parcel_count, run.scripts if run.was_interrupted else [],
                      run.start_time)
     with ProcessPoolExecutor() as pool:
-        for requests in pool.map(replay, [generator.draw_bits() for _ in clients], clients):
-            yield from requests
+        yield from pool.map(replay, [generator.draw_bits() for _ in clients], clients)
+
+
+def replay_runs(runs: Iterable[PgbenchRun]) -> Records:
+    """Returns the requests in the order of their start times."""
+    requests: Records = np.concatenate(
+        [np.empty(0, REQUEST), *(client for run in runs for client in replay_run(run))])
+    return requests.take(requests["start"].argsort())
+
+
+def convert_requests(requests: Records) -> list[Request]:
+    return [((SCRIPTS[script], key, increment, value), (start, end))
+            for script, key, increment, value, start, end in requests.tolist()]
 
 
 class History:

@@ -2,7 +2,7 @@
 
 import re
 import struct
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from io import BytesIO
 from typing import NamedTuple
 
@@ -74,8 +74,10 @@ def parse_change(data: bytes, offset: int, tables: dict[int, str]) -> tuple[Chan
     return (tables[oid], operation, tuple(values)), offset
 
 
-def parse_pgoutput(data: bytes) -> Iterator[Transaction]:
-    tables: dict[int, str] = {}
+def parse_pgoutput(data: bytes,
+                   known_tables: Iterable[tuple[int, str]] = ()) -> Iterator[Transaction]:
+    """`known_tables` has the OIDs and names of the Relation messages that precede `data`."""
+    tables = dict(known_tables)
     begin = None
     changes: list[Change] = []
     offset = 0

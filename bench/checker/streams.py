@@ -6,6 +6,7 @@ import hashlib
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import datetime
+from pathlib import Path
 
 from bench.checker import Violation
 from bench.checker.history import History, Request, Signature, get_start_time
@@ -13,7 +14,7 @@ from bench.checker.parsers import PARSERS, Change, TextRow, Transaction
 from bench.checker.tables import COUNTERS, Tables, check_constant_columns, get_order_signature
 from bench.consumer import Stream
 from bench.server import format_lsn
-from bench.workload import HOLD, RELEASE, SCAN
+from bench.workload import HOLD, ORDER, RELEASE, SCAN
 
 # pgbench derives wall-clock times from the monotonic clock, and the server's now() does not.
 CLOCK_TOLERANCE_SECONDS = 0.1
@@ -38,6 +39,35 @@ def read_transactions(stream: Stream) -> Iterator[Transaction]:
             index += 1
 
 
+def get_marker(changes: Sequence[Change]) -> str | None:
+    match changes:
+        case [("stream_markers", "I", (marker,))]:
+            return marker
+    return None
+
+
+def interpret_changes(changes: Sequence[Change]) -> tuple[Signature, int, float | None]:
+    """Returns a transaction's signature, the new value of its counter and its now(), if any."""
+    timestamp = ""
+    match changes:
+        case [("parcels", "U", (key, depot_id, counter, _, timestamp))]:
+            signature = SCAN, int(key), 1, int(depot_id)
+        case [("orders", "I", (order_id, _, _, _, timestamp) as order), ("order_lines", "I", line),
+              ("inventory", "U", (sku, _, _, counter))] if order_id == line[0] and line[2] == sku:
+            signature = get_order_signature(order, line)
+        case [("delivery_holds", operation, (key, _, counter))] if (
+                operation == ("I" if counter == "1" else "U")):
+            signature = HOLD, int(key), 1, 0
+        case [("delivery_holds", "D", (key,))]:
+            return (RELEASE, int(key), 1, 0), 0, None
+        case _:
+            raise Violation("the changes are not one whole transaction of the workload")
+    table, _, row = changes[-1]
+    check_constant_columns(table, row)
+    seconds = datetime.fromisoformat(timestamp).timestamp() if timestamp else None
+    return signature, int(counter), seconds
+
+
 class StreamChecker:
     """Checks the transactions of one stream, in order."""
 
@@ -59,35 +89,25 @@ class StreamChecker:
         self._markers: set[str] = set()
 
     def check_changes(self, changes: Sequence[Change]) -> None:
-        match changes:
-            case [("parcels", "U", (key, depot_id, scan_count, _, updated_at) as row)]:
-                signature = SCAN, int(key), 1, int(depot_id)
-                self._match_request(signature, updated_at)
-                self._check_increment(signature, row)
-                stored = self._tables["parcels"].get(int(key))
-                if not stored or int(stored[2]) <= int(scan_count):
-                    self._check_stored_row("parcels", row)
-            case [("orders", "I", order), ("order_lines", "I", line), ("inventory", "U", row)] if (
-                    order[0] == line[0] and line[2] == row[0]):
-                self._check_stored_row("orders", order)
-                self._check_stored_row("order_lines", line)
-                signature = get_order_signature(order, line)
-                self._match_request(signature, order[4])
-                self._check_increment(signature, row)
-            case [("delivery_holds", operation, (key, _, hold_count) as row)] if (
-                    operation == ("I" if hold_count == "1" else "U")):
-                signature = HOLD, int(key), 1, 0
-                self._match_request(signature)
-                self._check_increment(signature, row)
-            case [("delivery_holds", "D", (key,))]:
-                self._match_request((RELEASE, int(key), 1, 0))
-                if self._get_counter_bounds(HOLD, int(key))[1] == 0:
-                    raise Violation("the deleted row does not exist")
-                self._counters[HOLD, int(key)] = 0
-            case [("stream_markers", "I", (marker,))] if marker not in self._markers:
-                self._markers.add(marker)
-            case _:
-                raise Violation("the changes are not one whole transaction of the workload")
+        if (marker := get_marker(changes)) and marker not in self._markers:
+            self._markers.add(marker)
+            return
+        signature, counter, timestamp = interpret_changes(changes)
+        self._match_request(signature, timestamp)
+        script, key, _, _ = signature
+        if script == RELEASE:
+            if self._get_counter_bounds(HOLD, key)[1] == 0:
+                raise Violation("the deleted row does not exist")
+            self._counters[HOLD, key] = 0
+            return
+        self._check_increment(signature, counter)
+        if script == ORDER:
+            for table, _, row in changes[:2]:
+                self._check_stored_row(table, row)
+        elif script == SCAN:
+            stored = self._tables["parcels"].get(key)
+            if not stored or int(stored[2]) <= counter:
+                self._check_stored_row("parcels", changes[0][2])
 
     def check_completeness(self) -> None:
         if missing_markers := set(self._stream.markers) - self._markers:
@@ -100,7 +120,7 @@ class StreamChecker:
                     and self._history.has_certain_effect(request) for request in requests):
                 raise Violation(f"an acknowledged transaction is missing: one of {requests}")
 
-    def _match_request(self, signature: Signature, timestamp: str | None = None) -> None:
+    def _match_request(self, signature: Signature, timestamp: float | None) -> None:
         """Assigns the transaction to the first request that real-time order allows."""
         intervals = [interval for _, interval in self._candidates.get(signature, ())]
         if not intervals:
@@ -113,23 +133,21 @@ class StreamChecker:
         self._commit_time = max(self._commit_time, intervals[rank][0])
         self._next_ranks[signature] = rank + 1
         self._delivery_counts[signature] += 1
-        if timestamp is not None:
-            seconds = datetime.fromisoformat(timestamp).timestamp()
-            if not any(start - CLOCK_TOLERANCE_SECONDS <= seconds <= end + CLOCK_TOLERANCE_SECONDS
-                       for start, end in intervals):
-                raise Violation(f"now() = {timestamp} is outside the transaction's duration")
+        if timestamp is not None and not any(
+                start - CLOCK_TOLERANCE_SECONDS <= timestamp <= end + CLOCK_TOLERANCE_SECONDS
+                for start, end in intervals):
+            raise Violation(f"now() = {timestamp} is outside the transaction's duration")
 
     def _get_counter_bounds(self, script: str, key: int) -> tuple[int, int]:
         if (value := self._counters.get((script, key))) is not None:
             return value, value
         return self._history.get_counter_bounds(script, key, self._stream.creation_interval)
 
-    def _check_increment(self, signature: Signature, row: TextRow) -> None:
+    def _check_increment(self, signature: Signature, value: int) -> None:
         script, key, increment, _ = signature
-        table, column_index = COUNTERS[script]
-        check_constant_columns(table, row)
+        table, _ = COUNTERS[script]
         minimum, maximum = self._get_counter_bounds(script, key)
-        value = self._counters[script, key] = int(row[column_index])
+        self._counters[script, key] = value
         if not minimum <= value - increment <= maximum:
             raise Violation(f"the counter of {table} row {key} is {value}, "
                             f"expected {minimum + increment} to {maximum + increment}")
@@ -194,11 +212,16 @@ def check_transactions(streams: Iterable[tuple[Stream, Iterable[Transaction]]], 
     return transaction_count
 
 
+def compute_file_digest(path: Path) -> bytes:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").digest()
+
+
 def merge_identical_streams(streams: Iterable[Stream]) -> Iterable[Stream]:
     """Replaces streams with equal bytes by one that has the strictest of their bounds."""
     merged: dict[tuple[bytes, ...], Stream] = {}
     for stream in streams:
-        key = tuple(hashlib.sha256(path.read_bytes()).digest() for path in stream.paths)
+        key = tuple(map(compute_file_digest, stream.paths))
         other = merged.get(key, stream)
         merged[key] = dataclasses.replace(
             other, markers=other.markers + stream.markers,

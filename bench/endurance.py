@@ -1,0 +1,94 @@
+"""Runs T1's traffic on a local Walshift cluster for a long time, and samples the nodes' resources.
+
+switches: a consumer attaches or detaches every second.
+rich: a slot always exists. In each cycle, one consumer drains the backlog of the previous cycle
+while another copies all tables from its slot's snapshot.
+"""
+
+import argparse
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+
+from bench.ceiling import measure_ceiling, start_ceiling_server
+from bench.checker.history import Interval
+from bench.cluster import start_walshift
+from bench.consumer import Consumer
+from bench.criteria import CEILING, WALSHIFT, evaluate_criteria
+from bench.experiment import Experiment
+from bench.hardware import describe_machine
+from bench.load import Load, add_load_options, create_load
+from bench.program import add_count_option, create_parser, print_progress, run_program
+from bench.report import Figures, format_figures
+from bench.resources import record_resources, summarize_resources
+from bench.targets import measure_latency, summarize_latency
+from bench.workload import MIX_WEIGHTS
+
+MAX_CEILING_SECONDS = 30
+
+
+def drain_backlog(consumer: Consumer, marker: str, commit_interval: Interval) -> Interval:
+    consumer.start()
+    consumer.stop_at_marker(marker, commit_interval)
+    consumer.drop_slot()
+    return commit_interval[1], time.time()
+
+
+def measure_rich_latency(experiment: Experiment, load: Load, cycle_count: int) -> Figures:
+    primary = experiment.cluster.get_primary()
+    consumer = experiment.create_consumer(primary)
+    traffic = experiment.start_traffic(load.session_count, load.seconds, load.target_rate)
+    drains, snapshots = [], []
+    with ThreadPoolExecutor(1) as executor:
+        for cycle_index in range(cycle_count):
+            cycle_time = traffic.start_time + (cycle_index + 0.5) * load.seconds / cycle_count
+            time.sleep(max(0, cycle_time - time.time()))
+            previous_consumer, consumer = consumer, experiment.create_consumer(primary)
+            drain = executor.submit(drain_backlog, previous_consumer, *experiment.commit_marker())
+            start_time = time.time()
+            experiment.take_snapshot(primary)
+            snapshots.append((start_time, time.time()))
+            drains.append(drain.result())
+    traffic.wait_for_process()
+    drain_backlog(consumer, *experiment.commit_marker())
+    return {**summarize_latency(traffic, load, drains + snapshots, "in snapshots and drains"),
+            "longest snapshot, s": max(end - start for start, end in snapshots),
+            "longest drain, s": max(end - start for start, end in drains)}
+
+
+def parse_options() -> argparse.Namespace:
+    parser = create_parser("bench.endurance", __doc__, parcel_count=1_000_000)
+    parser.add_argument("scenario", choices=["switches", "rich"])
+    add_load_options(parser, seconds=1800)
+    add_count_option(parser, "--cycles", 6, "snapshots and backlog drains of the rich scenario")
+    add_count_option(parser, "--memory-mb", 512, "memory_budget of each node")
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
+    name = f"endurance-{options.scenario}"
+    load = create_load(options, name)
+    resource_path = options.output_directory / f"{name}-resources.csv"
+    with start_ceiling_server(options.binary) as server:
+        ceiling_load = replace(load, seconds=min(load.seconds, MAX_CEILING_SECONDS))
+        figures = {CEILING: measure_ceiling(server, ceiling_load, load.target_rate, MIX_WEIGHTS)}
+    print_progress(f"{CEILING}: {format_figures(figures[CEILING])}")
+    with (start_walshift(options.binary, {"memory_budget": f"{options.memory_mb}MB"}) as cluster,
+          Experiment(cluster, load.parcel_count, load.clients) as experiment):
+        print_progress(describe_machine(cluster.get_primary()))
+        os.sync()
+        with record_resources(cluster.nodes, resource_path):
+            figures[WALSHIFT] = (measure_latency(experiment, load) if options.scenario == "switches"
+                                 else measure_rich_latency(experiment, load, options.cycles))
+        print_progress(f"{WALSHIFT}: {format_figures(figures[WALSHIFT])}")
+        for node_name, resources in summarize_resources(resource_path).items():
+            print_progress(f"{node_name}: {format_figures(resources)}")
+        print_progress(f"checked {experiment.check_results_in_bulk()}")
+    print(*evaluate_criteria({(server_name, f"T1 {name}", label): [value] for server_name in figures
+                              for label, value in figures[server_name].items()}), sep="\n")
+
+
+if __name__ == "__main__":
+    run_program(main)

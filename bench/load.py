@@ -1,0 +1,46 @@
+"""The size of a measurement, and the options that set it."""
+
+import argparse
+import os
+from dataclasses import dataclass
+from pathlib import Path
+
+from bench.cluster import REPOSITORY
+from bench.program import add_count_option
+from bench.workload import PGBENCH_THREAD_COUNT, ClientOptions
+
+CORES_PER_CLIENT_THREAD = 4
+
+
+@dataclass(frozen=True)
+class Load:
+    parcel_count: int
+    session_count: int
+    seconds: int
+    target_rate: int
+    clients: ClientOptions
+    timeline_path: Path
+    equal_rate: int = 2000  # A rate that both servers sustain.
+    consumer_count: int = 80
+    max_session_count: int = 5000
+
+
+def add_load_options(parser: argparse.ArgumentParser, seconds: int) -> None:
+    add_count_option(parser, "--seconds", seconds, "duration of each pgbench run")
+    add_count_option(parser, "--sessions", 800, "pgbench sessions")
+    add_count_option(parser, "--rate", 20_000, "transactions per second of T1")
+    add_count_option(
+        parser, "--client-threads",
+        max(PGBENCH_THREAD_COUNT, len(os.sched_getaffinity(0)) // CORES_PER_CLIENT_THREAD),
+        "pgbench threads")
+    parser.add_argument("--client-directory", type=Path, metavar="DIRECTORY",
+                        help="where the clients write logs and streams, instead of $TMPDIR")
+    parser.add_argument("--output-directory", type=Path, default=REPOSITORY / "build/bench",
+                        metavar="DIRECTORY", help="where the CSV files and plots are written")
+
+
+def create_load(options: argparse.Namespace, timeline_name: str) -> Load:
+    options.output_directory.mkdir(parents=True, exist_ok=True)
+    return Load(options.parcels, options.sessions, options.seconds, options.rate,
+                ClientOptions(options.client_threads, options.client_directory),
+                options.output_directory / f"{timeline_name}.csv")

@@ -1,0 +1,56 @@
+"""Every measurement runs, passes its checks and is reported, at a size too small to be timed."""
+
+import re
+import sys
+
+import pytest
+
+from bench.cluster import REPOSITORY, start_walshift
+from bench.criteria import CRITERIA, POSTGRES, WALSHIFT, evaluate_criteria
+from bench.system import run_command
+
+
+@pytest.fixture
+def run_benchmark(walshift_binary, tmp_path):
+    return lambda module, *arguments: run_command(
+        sys.executable, "-m", module, "--binary", walshift_binary, "--output-directory", tmp_path,
+        "--parcels=2000", "--sessions=4", "--seconds=1", "--rate=500", *arguments,
+        cwd=REPOSITORY).stdout
+
+
+@pytest.mark.parametrize("target", [f"T{number}" for number in range(1, 10)])
+def test_judges_each_criterion(run_benchmark, target):
+    verdicts = run_benchmark("bench", "--no-postgres", "--targets", target, "--equal-rate=500",
+                             "--consumers=2", "--max-sessions=20").partition("This machine")[2]
+    for criterion in CRITERIA:
+        if criterion.measurement.startswith(target):
+            assert re.search(f"\n {re.escape(criterion.label)} .*(met|MISSED|not measured)\n",
+                             verdicts)
+
+
+def test_compares_rich_with_lean_mode(run_benchmark):
+    output = run_benchmark("bench", "--targets=COST", "--no-postgres")
+    assert float(re.search("Rich over lean: .*bytes/transaction: (.*)", output)[1]) > 1
+
+
+def test_leaves_running_cluster_without_tables_or_slots(run_benchmark, walshift_binary):
+    with start_walshift(walshift_binary) as cluster:
+        run_benchmark("bench", "--targets=T5", "--repeats=2", "--walshift-dsn",
+                      *(node.dsn for node in cluster.nodes))
+        assert not cluster.get_primary().execute("SELECT 1 FROM pg_replication_slots")
+        assert not cluster.get_primary().execute("SELECT 1 FROM pg_class WHERE relname = 'orders'")
+
+
+@pytest.mark.parametrize("scenario", ["switches", "rich"])
+def test_endurance_run_records_latency_and_resources(run_benchmark, tmp_path, scenario):
+    output = run_benchmark("bench.endurance", scenario, "--seconds=4", "--cycles=2")
+    assert "node4: memory" in output and "checked acknowledged commits" in output
+    assert "p99.9" in (tmp_path / f"endurance-{scenario}.svg").read_text()
+
+
+@pytest.mark.parametrize("rates, verdict", [
+    ([400, 500], "met"), ([399, 900], "MISSED in 1"), ([100, 200], "MISSED")])
+def test_target_is_met_only_if_every_repetition_meets_it(rates, verdict):
+    _, line = evaluate_criteria({(WALSHIFT, "T2 peak mix", "commits/s"): rates,
+                                 (POSTGRES, "T2 peak mix", "commits/s"): [100, 100]})
+    assert line.endswith(f"(>=4) {verdict}")
