@@ -15,6 +15,8 @@ constexpr std::string_view kLocalSlotsFileName = "local_slots";
 constexpr uint32_t kLocalSlotsFormatVersion = 1;
 
 constexpr Duration kMaintenanceInterval = 100ms;
+// In lean mode no slot retains WAL, and fewer wakeups keep an idle node cheap.
+constexpr Duration kLeanMaintenanceInterval = 500ms;
 constexpr Duration kCheckpointWaitTimeout = 5s;
 
 // How long a peer may be unreachable before its sessions lose their slots.
@@ -76,7 +78,7 @@ void SlotService::start() {
       } catch (const std::exception& error) {
         log_warning("slot maintenance failed: {}", error.what());
       }
-      task->park(make_deadline(kMaintenanceInterval));
+      task->park(make_deadline(is_rich_ ? kMaintenanceInterval : kLeanMaintenanceInterval));
     }
   });
 }

@@ -14,6 +14,7 @@ struct PeerNetwork::Connection {
   std::string queued_frames;
   std::weak_ptr<runtime::Task> writer;
   bool is_closed = false;
+  bool is_idle = true;  // No frame was queued since the last round of keepalives.
 
   void wake_writer() const {
     if (const auto task = writer.lock()) {
@@ -25,6 +26,10 @@ struct PeerNetwork::Connection {
 PeerNetwork::PeerNetwork(runtime::EventLoop& loop, const Options& options, Incarnation incarnation,
                          Callbacks callbacks)
     : loop_(loop), options_(options), incarnation_(incarnation), callbacks_(std::move(callbacks)) {}
+
+void PeerNetwork::start() {
+  loop_.spawn([this] { send_keepalives(); });
+}
 
 void PeerNetwork::update_connectors() {
   for (const Member& member : options_.members) {
@@ -79,17 +84,27 @@ void PeerNetwork::run_writer(Connection& connection) const {
   std::string frames;
   try {
     while (!connection.is_closed) {
-      if (!runtime::Task::get_current().wait_until(
-              [&] { return connection.is_closed || !connection.queued_frames.empty(); },
-              make_deadline(options_.election_timeout / 4))) {
-        append_frame(connection.queued_frames, {});  // A keepalive.
-      }
+      runtime::Task::get_current().wait_until(
+          [&] { return connection.is_closed || !connection.queued_frames.empty(); });
       frames.clear();
       frames.swap(connection.queued_frames);
       connection.channel.write_bytes(frames, options_.election_timeout);
     }
   } catch (const Error&) {
     connection.channel.shut_down();  // The reader reports the failure.
+  }
+}
+
+// One timer for all connections, because each wakeup is a large part of an idle node's CPU time.
+void PeerNetwork::send_keepalives() {
+  while (true) {
+    runtime::sleep_for(options_.election_timeout / 4);
+    for (const auto& [peer_id, connection] : connections_) {
+      if (std::exchange(connection->is_idle, true)) {
+        append_frame(connection->queued_frames, {});
+        connection->wake_writer();
+      }
+    }
   }
 }
 
@@ -108,6 +123,7 @@ void PeerNetwork::send_frame(NodeId peer_id, std::string_view payload) {
   const auto entry = connections_.find(peer_id);
   if (entry != connections_.end() && entry->second->queued_frames.size() < kMaxQueuedSize) {
     append_frame(entry->second->queued_frames, payload);
+    entry->second->is_idle = false;
     entry->second->wake_writer();
   }
 }

@@ -24,6 +24,9 @@ class PeerNetwork {
   PeerNetwork(runtime::EventLoop& loop, const Options& options, Incarnation incarnation,
               Callbacks callbacks);
 
+  // Any thread may call it.
+  void start();
+
   // Starts connecting to peers. Call it again when the members of `options` have changed.
   void update_connectors();
 
@@ -38,6 +41,7 @@ class PeerNetwork {
 
   void run_connector(const Member& peer);
   void run_writer(Connection& connection) const;
+  void send_keepalives();
   void close_connection(Connection& connection);
 
   runtime::EventLoop& loop_;

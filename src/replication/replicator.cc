@@ -89,6 +89,7 @@ class Replicator::Implementation final : private consensus::Environment {
   void start() {
     loop_.spawn([this] { run_timer(); });
     loop_.spawn([this] { run_acceptor(); });
+    network_.start();
     loop_.post([this] { update_contacts(); });
   }
 

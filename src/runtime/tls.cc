@@ -59,8 +59,6 @@ TlsSession::TlsSession(SSL_CTX& context, TlsRole role) : ssl_(SSL_new(&context),
     SSL_set_min_proto_version(ssl_.get(), TLS1_3_VERSION);
   }
   if (role == TlsRole::kClient) {
-    // A system may prefer P-384, whose cost limits how many nodes a status request can reach.
-    WALSHIFT_CHECK(SSL_set1_groups_list(ssl_.get(), "X25519:P-256:P-384") == 1);
     SSL_set_connect_state(ssl_.get());
   } else {
     SSL_set_accept_state(ssl_.get());
@@ -127,6 +125,8 @@ TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   SSL_CTX* context = context_.get();
   WALSHIFT_CHECK(context != nullptr);
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  // PostgreSQL's default ssl_groups. A handshake with P-384 costs several times as much.
+  WALSHIFT_CHECK(SSL_CTX_set1_groups_list(context, "X25519:prime256v1") == 1);
   // As in PostgreSQL, a session is neither resumed nor renegotiated.
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);

@@ -9,6 +9,7 @@ import time
 
 from psycopg2.extensions import make_dsn, parse_dsn
 
+from bench.system import wait_until
 from bench.workload import MIX_WEIGHTS, SQL_DIRECTORY
 
 PARCEL_COUNT = 50_000
@@ -54,6 +55,11 @@ class OrderLoad:
             for process in list(self._processes.values()):
                 process.send_signal(signal.SIGKILL if exception_type else signal.SIGALRM)
             threads[0].join(1)
+
+    def wait_for_commits(self):
+        """Waits until each process has connected its sessions and filled its log buffer once."""
+        wait_until(lambda: sum(path.stat().st_size > 0 for path in self._directory.glob("log.*"))
+                   >= len(self._threads), "pgbench's first commits", 180)
 
     def read_commits(self):
         """Returns the (end time, scheduled time) of each acknowledged transaction, in order."""

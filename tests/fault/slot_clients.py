@@ -19,6 +19,7 @@ from tests.fault.table_clients import get_transfer_time, list_slots
 SLOT_PREFIX = "history_"
 MAX_CONSUMER_COUNT = 24
 LEAN_MODE_TIMEOUT = 30
+MAX_LEAN_SECONDS = 10
 
 slot_names = map(str, itertools.count())
 
@@ -218,4 +219,4 @@ def switch_modes(workload, end_time=math.inf):
                 with ignore_database_errors(), Session(workload, node) as session:
                     if session.is_on_primary():
                         check_level(session)
-            time.sleep(random.uniform(0, 0.5))
+            time.sleep(random.uniform(0, min(0.5 * workload.slowdown, MAX_LEAN_SECONDS)))

@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import json
+import math
 import multiprocessing
 import os
 import random
@@ -45,8 +46,8 @@ def parse_options():
     for command in idle, peak, drill:
         add_count_option(command, "--seconds", 30, "the duration of a measurement")
     for command in peak, drill:
-        add_count_option(command, "--warmup", 15, "seconds of load before it", 0)
-        add_count_option(command, "--sessions", 64, "sessions of the order mix per cluster")
+        add_count_option(command, "--warmup", 10, "seconds of load before it", 0)
+        add_count_option(command, "--sessions", 32, "sessions of the order mix per cluster")
     add_count_option(drill, "--rate", 500, "their transactions/s")
     add_count_option(drill, "--slowdown", 20, "multiplies the pauses of the recording clients")
     add_count_option(drill, "--fault-seconds", 0, "time for the operator to fail machines", 0)
@@ -55,10 +56,10 @@ def parse_options():
     return parser.parse_args()
 
 
-def run_cluster(cluster, directory, options, finished_flags, index):
+def run_cluster(cluster, directory, options, stages, index):
     def wait_for_other_clusters():
-        finished_flags[index] = True
-        wait_until(lambda: all(finished_flags), "the other clusters of this shard", 3600)
+        stages[index] += 1
+        wait_until(lambda: min(stages) >= stages[index], "the other clusters of this shard", 3600)
 
     options.wait_for_other_clusters = wait_for_other_clusters
     random.seed(options.seed + cluster.number)
@@ -67,21 +68,23 @@ def run_cluster(cluster, directory, options, finished_flags, index):
             figures = options.function(cluster, directory, options)
     except Exception:
         figures = {"failure": traceback.format_exc()}
-    finished_flags[index] = True
+    stages[index] = math.inf
     (directory / RESULT_FILE_NAME).write_text(json.dumps(figures))
 
 
 def run_shard(options):
     clusters = [cluster for cluster in list_clusters(options.binary, options.data_directory)
                 if cluster.number % options.shard_count == options.shard_index]
-    finished_flags = multiprocessing.RawArray("b", len(clusters))
+    stages = multiprocessing.RawArray("d", len(clusters))
+    # The logins of one cluster's races occupy a core.
+    options.race_semaphore = multiprocessing.Semaphore(max(2, os.cpu_count() // 2))
     with contextlib.ExitStack() as stack:
         for index, cluster in enumerate(clusters):
             directory = options.output_directory / cluster.name
             directory.mkdir(parents=True)
             (directory / RESULT_FILE_NAME).write_text('{"failure": "the test did not finish"}')
             process = multiprocessing.get_context("fork").Process(
-                target=run_cluster, args=(cluster, directory, options, finished_flags, index))
+                target=run_cluster, args=(cluster, directory, options, stages, index))
             process.start()
             stack.callback(process.terminate)
         for process in multiprocessing.active_children():

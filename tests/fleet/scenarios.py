@@ -1,11 +1,13 @@
 """What a command does with one cluster. Each function returns figures by name for report.py."""
 
 import contextlib
+import math
 import random
 import time
 from concurrent import futures
 
 from bench.checker import Violation
+from bench.program import print_progress
 from bench.server import Server
 from bench.system import wait_until
 from bench.workload import compute_percentile, load_schema
@@ -36,14 +38,19 @@ def measure_idle_nodes(cluster, directory, options):
                                       for node in cluster.nodes]}
 
 
+@contextlib.contextmanager
 def start_order_load(cluster, directory, options, rate):
-    return OrderLoad(cluster.dsns, directory, options.sessions, rate, options.sessions)
+    sessions_per_process = math.gcd(options.sessions, 32)
+    with OrderLoad(cluster.dsns, directory, options.sessions, rate, sessions_per_process) as load:
+        load.wait_for_commits()
+        options.wait_for_other_clusters()
+        time.sleep(options.warmup)
+        yield load
 
 
 def measure_peak(cluster, directory, options):
     """Runs the order mix without a rate limit."""
     with start_order_load(cluster, directory, options, rate=0) as order_load:
-        time.sleep(options.warmup)
         start_cpu_seconds, start_time = sum(cluster.fetch_cpu_seconds()), time.monotonic()
         time.sleep(options.seconds)
         cpu_seconds = sum(cluster.fetch_cpu_seconds()) - start_cpu_seconds
@@ -67,6 +74,7 @@ class Drill:
         """Yields the phase. If its primary is among the failed `nodes`, elections are expected."""
         with self._workload.connect_to_primary() as primary:
             term = self._cluster.get_term()
+        print_progress(f"Phase: {name}")
         phase = Fault(name=name, nodes=[], start_time=time.monotonic())
         yield phase
         phase.end_time = time.monotonic()
@@ -82,7 +90,9 @@ class Drill:
         with self.record_phase("no switches"):
             time.sleep(options.seconds)
         with self.record_phase("switches"):
-            switch_modes(self._workload, time.monotonic() + options.seconds)
+            end_time = time.monotonic() + options.seconds
+            time.sleep(random.uniform(0, options.seconds / 5))  # Keeps the clusters out of phase.
+            switch_modes(self._workload, end_time)
         with (Session(self._workload, races.choose_standby(self._workload)) as standby,
               self.record_phase("switchover", promotion_count=1)):
             races.promote_node(standby)
@@ -90,9 +100,9 @@ class Drill:
         if options.fault_seconds:
             with self.record_phase("0 down") as phase:
                 phase.nodes = self._observe_faults(options.fault_seconds)
-        time.sleep(random.uniform(0, options.seconds))  # Spreads the logins of all clusters.
+        options.wait_for_other_clusters()
         for index in range(options.rounds):
-            with self.record_phase(f"races {index + 1}", promotion_count=1):
+            with options.race_semaphore, self.record_phase(f"races {index + 1}", promotion_count=1):
                 races.race_cancellations(self._workload, options.creations)
                 races.race_off_record(self._workload, options.creations // 4)
                 races.race_promotion(self._workload, options.creations // 4)
@@ -129,7 +139,6 @@ def run_drill(cluster, directory, options):
     with Workload(cluster.dsns, directory, None, options.slowdown) as workload:
         drill = Drill(cluster, workload)
         with start_order_load(cluster, directory, options, options.rate) as order_load:
-            time.sleep(options.warmup)
             drill.run_phases(options)
         # The checks would take processor time from the clients of the slower clusters.
         options.wait_for_other_clusters()
