@@ -31,6 +31,16 @@ def start_peer(options: argparse.Namespace, session_count: int,
         "max_wal_size": "64GB", "checkpoint_timeout": "1d", **settings})
 
 
+def read_cpu_ticks() -> list[int]:
+    """Returns the machine's time in each state. The last is what its hypervisor has withheld."""
+    return list(map(int, Path("/proc/stat").read_text().split()[1:9]))
+
+
+def print_stolen_time(start_ticks: list[int]) -> None:
+    ticks = [end - start for start, end in zip(start_ticks, read_cpu_ticks())]
+    print_progress(f"CPU steal: {ticks[-1] / sum(ticks):.1%}")
+
+
 def start_clusters(stack: ExitStack, options: argparse.Namespace, session_count: int,
                    postgres_settings: Mapping[str, object]) -> list[BaseCluster]:
     """Returns Walshift's four nodes and then, unless --no-postgres is set, PostgreSQL's."""
@@ -39,4 +49,5 @@ def start_clusters(stack: ExitStack, options: argparse.Namespace, session_count:
         stack.enter_context(start_walshift(options.binary, {"memory_budget": memory_size}))]
     if not options.no_postgres:
         clusters.append(stack.enter_context(start_peer(options, session_count, postgres_settings)))
+    stack.callback(print_stolen_time, read_cpu_ticks())
     return clusters

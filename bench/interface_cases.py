@@ -38,11 +38,13 @@ QUERIES = {
     "filter and group": """SELECT depot_id, count(*) FROM parcels WHERE label < 'c'
         GROUP BY 1 ORDER BY 1""",
     "numeric arithmetic": """SELECT sum(unit_price * (sku % 7)), avg(round(unit_price * 1.19, 2))
-        FROM inventory WHERE unit_price > 5.25""",
+        FROM inventory WHERE unit_price <> 5.25""",
     "sort with LIMIT": "SELECT parcel_id FROM parcels ORDER BY label LIMIT 10",
     "sort": "SELECT sku, unit_price FROM inventory ORDER BY description",
     "hash join": """SELECT count(*), sum(b.sku) FROM inventory AS a
         JOIN inventory AS b USING (description)""",
+    "secondary index range": """SELECT count(*), max(description) FROM inventory
+        WHERE unit_price BETWEEN 40 AND 42""",
     "index join": """SELECT count(*), max(description) FROM parcels JOIN inventory
         ON sku = parcel_id * 37 WHERE parcel_id <= 1000""",
     "join on a key": """SELECT count(*), sum(unit_price) FROM parcels JOIN inventory

@@ -113,6 +113,7 @@ def main() -> None:
                 measure_sessions(subject, samples)
         for subject in subjects:
             load_schema(subject.cluster.get_primary(), options.parcels)
+            subject.connection.execute("CREATE INDEX ON inventory (unit_price)")
             subject.connection.execute("VACUUM ANALYZE parcels, inventory")
             subject.cluster.wait_for_replay()
         for name in [name for name in options.groups if name != "sessions"] * options.repeats:

@@ -38,8 +38,13 @@ def parse_options() -> argparse.Namespace:
     add_count_option(parser, "--scale", 10, "pgbench's scale factor; 100,000 rows each")
     add_count_option(parser, "--table-size", 100_000,
                      f"rows in each of sysbench's {SYSBENCH_TABLE_COUNT} tables")
+    add_count_option(parser, "--client-cores", 0, "cores that only the client uses; with 0, it "
+                     "shares all cores with the servers", minimum=0)
     add_count_option(parser, "--seconds", 20, "duration of each run")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.client_cores >= len(os.sched_getaffinity(0)):
+        parser.error("--client-cores leaves no core for the servers")
+    return options
 
 
 def run_sysbench(server: Server, options: argparse.Namespace, *arguments: str) -> str:
@@ -96,7 +101,11 @@ def main() -> None:
     options = parse_options()
     samples: tuple[Samples, Samples] = defaultdict(list), defaultdict(list)
     with contextlib.ExitStack() as stack:
+        # Processes inherit the affinity.
+        cores = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, cores[options.client_cores:])
         clusters = start_clusters(stack, options, max(options.sessions), {"wal_level": "replica"})
+        os.sched_setaffinity(0, cores[:options.client_cores] or cores)
         for cluster in clusters:
             load_tables(cluster.get_primary(), options)
             cluster.wait_for_replay()

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "types/column_mask.h"
 #include "types/row_codec.h"
 
 namespace walshift::catalog {
@@ -26,15 +27,20 @@ bool Index::has_expressions() const {
 
 void Table::decode_row(std::string_view encoded_row, types::Row& values,
                        types::ColumnMask skipped_columns) const {
-  values.clear();
   values.resize(columns.size());
+  bool reads_dropped_column = false;
+  const auto clear_value = [&](size_t index) {
+    values[index] = {};
+    reads_dropped_column |= columns[index].is_dropped;
+  };
+  types::visit_unskipped_columns(values.size(), skipped_columns, clear_value);
   if (!missing_values.empty()) {
-    types::decode_row(missing_values, values);
+    types::decode_row(missing_values, values, skipped_columns);
   }
   types::decode_row(encoded_row, values, skipped_columns);
-  for (const Column& column : columns) {
-    if (column.is_dropped) {
-      values[column.number - 1] = {};
+  for (size_t index = 0; reads_dropped_column && index < values.size(); ++index) {
+    if (columns[index].is_dropped) {
+      values[index] = {};
     }
   }
 }

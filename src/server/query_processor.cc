@@ -155,14 +155,6 @@ class QueryProcessor {
     }
   }
 
-  std::vector<sql::Statement> parse_statements(std::string_view text) const {
-    const std::string_view cache_key = text.substr(0, text.size() - (text.ends_with(';') ? 1 : 0));
-    if (const auto statement = session_.get_engine().find_cached_statement(cache_key)) {
-      return std::vector(1, *statement);
-    }
-    return sql::parse_sql(text);
-  }
-
   void handle_query(MessageReader& reader) {
     const std::string_view text = reader.read_c_string();
     reader.expect_end();
@@ -180,7 +172,7 @@ class QueryProcessor {
       return;
     }
 
-    std::vector<sql::Statement> statements = parse_statements(text);
+    std::vector<sql::Statement> statements = session_.get_engine().parse_statements(text);
     if (statements.empty()) {
       commit_implicit_transaction();
       write_empty_message(connection_.get_output(), BackendType::kEmptyQueryResponse);
@@ -237,7 +229,7 @@ class QueryProcessor {
     if (name.empty()) {
       statements_.remove_statement(name);
     }
-    std::vector<sql::Statement> statements = parse_statements(text);
+    std::vector<sql::Statement> statements = session_.get_engine().parse_statements(text);
     if (statements.size() > 1) {
       throw Error(sql_state::kSyntaxError,
                   "cannot insert multiple commands into a prepared statement");

@@ -59,6 +59,26 @@ bool is_statement_error(const Error& error) {
          error_class == "54";
 }
 
+// BEGIN and COMMIT have no plan to cache. Each thread has its own trees, so that their reference
+// counts are rarely shared. The functions are not inlined, because a coroutine can change threads.
+thread_local std::map<std::string, Statement, std::less<>> transaction_commands;
+
+[[gnu::noinline]] std::vector<Statement> find_transaction_command(std::string_view text) {
+  const auto entry = transaction_commands.find(text);
+  return entry == transaction_commands.end() ? std::vector<Statement>()
+                                             : std::vector(1, entry->second);
+}
+
+[[gnu::noinline]] void add_transaction_command(std::string_view text, const Statement& statement) {
+  constexpr size_t kMaxCommandCount = 16;
+  if (transaction_commands.size() == kMaxCommandCount) {
+    transaction_commands.clear();
+  }
+  if (text.size() <= PlanCache::kMaxTextSize) {
+    transaction_commands.emplace(text, statement);
+  }
+}
+
 }  // namespace
 
 Engine::Engine()
@@ -94,6 +114,21 @@ PlanPtr Engine::acquire_plan(const Statement& statement, std::span<const Oid> pa
 std::shared_ptr<const Statement> Engine::find_cached_statement(std::string_view text) const {
   const PlanCache::Entry plan = plan_cache_->find_any_plan(text);
   return plan ? std::shared_ptr<const Statement>(plan, &plan->get_statement()) : nullptr;
+}
+
+std::vector<Statement> Engine::parse_statements(std::string_view text) const {
+  if (std::vector<Statement> statements = find_transaction_command(text); !statements.empty()) {
+    return statements;
+  }
+  const std::string_view cache_key = text.substr(0, text.size() - (text.ends_with(';') ? 1 : 0));
+  if (const auto statement = find_cached_statement(cache_key)) {
+    return std::vector(1, *statement);
+  }
+  std::vector<Statement> statements = parse_sql(text);
+  if (statements.size() == 1 && statements[0].root->has_type("TransactionStmt")) {
+    add_transaction_command(text, statements[0]);
+  }
+  return statements;
 }
 
 std::optional<ParameterizedPlan> Engine::prepare_template(std::string_view text,

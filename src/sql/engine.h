@@ -55,9 +55,12 @@ class Engine {
   PlanPtr prepare(const Statement& statement, std::span<const Oid> parameter_oids,
                   SessionContext& session);
 
-  // Returns a statement that was prepared earlier from exactly `text`, or nullptr. It saves the
-  // caller parse_sql, and needs no transaction.
+  // Returns a statement that was prepared earlier from exactly `text`, or nullptr.
   std::shared_ptr<const Statement> find_cached_statement(std::string_view text) const;
+
+  // Like parse_sql, but reuses the parse tree of a statement that was prepared earlier, or of a
+  // transaction command. Needs no transaction.
+  std::vector<Statement> parse_statements(std::string_view text) const;
 
   // Prepares the simple query `text` with its literals as parameters, so that statements that
   // differ only in literals are parsed and planned once. On nullopt, the caller parses `text`

@@ -1,7 +1,5 @@
-#include "common/bytes.h"
 #include "runtime/task.h"
 #include "storage/range_cache.h"
-#include "storage/rocksdb_adapter.h"
 
 namespace walshift::storage {
 namespace {
@@ -18,22 +16,25 @@ class CachingIterator final : public Iterator {
   }
 
   bool is_valid() const override { return is_valid_; }
-  std::string_view get_key() const override { return key_; }
-  VersionedValue get_value() const override { return decode_versioned_value(value_); }
+  std::string_view get_key() const override { return entry_.key; }
+  VersionedValue get_value() const override { return entry_.value; }
 
   void advance() override {
     is_valid_ = !entries_.empty() || load_entries();
     if (is_valid_) {
-      ByteReader reader(entries_);
-      key_ = reader.read_string();
-      value_ = reader.read_string();
-      entries_ = reader.get_remaining();
+      entry_ = PageEntry::decode(entries_);
+      entries_.remove_prefix(entry_.get_size());
+      const std::string_view bytes = unfetched_bytes_.substr(0, entry_.get_size());
+      prefetch_bytes(bytes);
+      unfetched_bytes_.remove_prefix(bytes.size());
     }
   }
 
  private:
   // A scan below a LIMIT should not pay for a whole page.
   static constexpr size_t kFirstPageEntryCount = 16;
+  static constexpr size_t kFirstLookupPageCount = 4;
+  static constexpr size_t kLookupPageCount = 16;
 
   // Returns false at the end of the range.
   [[gnu::noinline]] bool load_entries() {
@@ -53,14 +54,20 @@ class CachingIterator final : public Iterator {
   }
 
   PagePtr find_or_read_page() {
-    if (source_ == nullptr) {
-      RangeCache::Lookup lookup =
-          cache_.find_page(unread_range_.begin, unread_range_.end, sequence_);
-      if (lookup.page) {
-        return std::move(lookup.page);
+    if (source_ == nullptr && page_index_ == lookup_.pages.size()) {
+      lookup_ = cache_.find_pages(unread_range_.begin, unread_range_.end, sequence_,
+                                  page_ ? kLookupPageCount : kFirstLookupPageCount);
+      page_index_ = 0;
+      if (lookup_.pages.empty()) {
+        source_ = read_range_({unread_range_.begin, lookup_.next_key});
+      } else {
+        prefetch_bytes(lookup_.pages[0]->entries);
       }
-      source_end_ = std::move(lookup.next_key);
-      source_ = read_range_({unread_range_.begin, source_end_});
+    }
+    if (source_ == nullptr) {
+      const bool is_last = ++page_index_ == lookup_.pages.size();
+      unfetched_bytes_ = is_last ? std::string_view() : lookup_.pages[page_index_]->entries;
+      return std::move(lookup_.pages[page_index_ - 1]);
     }
     PagePtr page = std::make_shared<const Page>(read_page());
     // One long scan may fill free space, but it displaces only a part of the cache.
@@ -70,19 +77,17 @@ class CachingIterator final : public Iterator {
   }
 
   Page read_page() {
-    Page page{{unread_range_.begin, source_end_}, sequence_};
+    Page page{{unread_range_.begin, lookup_.next_key}, sequence_};
     const size_t max_entry_count = page_ ? SIZE_MAX : kFirstPageEntryCount;
     page.entries.reserve(RangeCache::kPageSize - 1);
     for (size_t count = 0; source_->is_valid(); ++count, source_->advance()) {
-      const std::string_view key = source_->get_key();
-      const VersionedValue value = source_->get_value();
-      const size_t size = Page::kMaxEntryHeaderSize + key.size() + value.bytes.size();
+      const PageEntry entry{source_->get_key(), source_->get_value()};
       if (count == max_entry_count ||
-          (count > 0 && page.entries.size() + size >= RangeCache::kPageSize)) {
-        page.range.end = key;
+          (count > 0 && page.entries.size() + entry.get_size() >= RangeCache::kPageSize)) {
+        page.range.end = entry.key;
         break;
       }
-      page.add_entry(key, value);
+      entry.append_to(page.entries);
     }
     if (!source_->is_valid()) {
       source_.reset();
@@ -98,15 +103,16 @@ class CachingIterator final : public Iterator {
   const std::function<std::unique_ptr<Iterator>(KeyRange)> read_range_;
   KeyRange unread_range_;  // What follows page_.
 
-  std::unique_ptr<Iterator> source_;  // Reads up to source_end_; null between misses.
-  std::string source_end_;
+  RangeCache::Lookup lookup_;
+  size_t page_index_ = 0;             // Of the next page of lookup_.
+  std::string_view unfetched_bytes_;  // Of that page, which is prefetched while page_ is read.
+  std::unique_ptr<Iterator> source_;  // Reads up to lookup_.next_key; null between misses.
   size_t read_size_ = 0;
 
   PagePtr page_;
   std::string_view entries_;  // Those of page_ that follow the current one.
   bool is_valid_ = false;
-  std::string_view key_;
-  std::string_view value_;
+  PageEntry entry_;
 };
 
 }  // namespace

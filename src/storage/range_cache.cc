@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/bytes.h"
 #include "storage/rocksdb_adapter.h"
 
 namespace walshift::storage {
@@ -27,11 +26,12 @@ PagePtr rewrite_page(const Page& old_page, std::span<const Mutation> mutations, 
                      ValuePatcher& patcher) {
   size_t size = old_page.entries.size();
   for (const Mutation& mutation : mutations) {
-    size += Page::kMaxEntryHeaderSize + mutation.key.size() + mutation.value.size();
+    size += sizeof(PageEntry::Header) + mutation.key.size() + mutation.value.size();
   }
   if (size > kMaxPageSize) {
     return nullptr;
   }
+  prefetch_bytes(old_page.entries);
   Page page{old_page.range, sequence};
   page.entries.reserve(size);
   std::string_view remaining = old_page.entries;
@@ -42,15 +42,16 @@ PagePtr rewrite_page(const Page& old_page, std::span<const Mutation> mutations, 
     page.entries += remaining.substr(0, offset);
     remaining.remove_prefix(offset);
     value.clear();
-    if (ByteReader reader(remaining); !reader.is_at_end() && reader.read_string() == key) {
-      value = reader.read_string();
-      remaining = reader.get_remaining();
+    if (!remaining.empty() && PageEntry::decode(remaining).key == key) {
+      const PageEntry entry = PageEntry::decode(remaining);
+      encode_versioned_value(entry.value, value);
+      remaining.remove_prefix(entry.get_size());
     }
     for (; mutation != mutations.end() && mutation->key == key; ++mutation) {
       patcher.apply_mutation(value, *mutation);
     }
     if (!value.empty()) {
-      page.add_entry(key, decode_versioned_value(value));
+      PageEntry{key, decode_versioned_value(value)}.append_to(page.entries);
     }
   }
   page.entries += remaining;
@@ -59,32 +60,36 @@ PagePtr rewrite_page(const Page& old_page, std::span<const Mutation> mutations, 
 
 }  // namespace
 
-void Page::add_entry(std::string_view key, VersionedValue value) {
-  std::string header;
-  encode_versioned_value({value.lsn, {}}, header);
-  ByteWriter writer(entries);
-  writer.write_string(key);
-  writer.write_varint(header.size() + value.bytes.size());
-  writer.write_bytes(header);
-  writer.write_bytes(value.bytes);
+void PageEntry::append_to(std::string& entries) const {
+  const Header header{static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.bytes.size()),
+                      value.lsn};
+  entries.append(reinterpret_cast<const char*>(&header), sizeof(header));
+  entries.append(key).append(value.bytes);
 }
 
 size_t find_entry_offset(std::string_view entries, std::string_view key) {
   size_t offset = 0;
-  for (ByteReader reader(entries); !reader.is_at_end() && reader.read_string() < key;) {
-    reader.read_string();
-    offset = entries.size() - reader.get_remaining().size();
+  while (offset < entries.size()) {
+    const PageEntry entry = PageEntry::decode(entries.substr(offset));
+    if (entry.key >= key) {
+      break;
+    }
+    offset += entry.get_size();
   }
   return offset;
 }
 
-RangeCache::Lookup RangeCache::find_page(std::string_view key, std::string_view end_key,
-                                         Sequence sequence) {
+RangeCache::Lookup RangeCache::find_pages(std::string_view key, std::string_view end_key,
+                                          Sequence sequence, size_t max_page_count) {
+  Lookup lookup;
   const std::lock_guard guard(mutex_);
   size_t skipped_count = 0;
   for (auto slot = sequence <= sequence_ ? slots_.upper_bound(key) : slots_.end();
        slot != slots_.end() && slot->second.page->range.begin < end_key; ++slot) {
     const PagePtr& page = slot->second.page;
+    if (page->sequence > sequence && !lookup.pages.empty()) {
+      break;
+    }
     if (page->sequence > sequence && ++skipped_count < kMaxSkippedPageCount) {
       continue;
     }
@@ -94,10 +99,17 @@ RangeCache::Lookup RangeCache::find_page(std::string_view key, std::string_view 
     }
     slot->second.is_referenced = true;
     slot->second.unread_write_count = 0;
-    return {page};
+    lookup.pages.push_back(page);
+    key = page->range.end;
+    if (lookup.pages.size() == max_page_count) {
+      break;
+    }
   }
-  keys_since_miss_ = 0;
-  return {nullptr, std::string(end_key)};
+  if (lookup.pages.empty()) {
+    keys_since_miss_ = 0;
+    lookup.next_key = end_key;
+  }
+  return lookup;
 }
 
 void RangeCache::insert_page(PagePtr page, bool may_evict) {

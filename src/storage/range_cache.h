@@ -1,7 +1,9 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
+#include <cstring>
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -14,18 +16,43 @@ namespace walshift::storage {
 
 class ValuePatcher;
 
+// An entry of a page: a Header, the key and the value.
+struct PageEntry {
+  struct Header {
+    uint32_t key_size;
+    uint32_t value_size;
+    Lsn lsn;
+  };
+
+  // Returns the first of `entries`.
+  static PageEntry decode(std::string_view entries) {
+    Header header;
+    std::memcpy(&header, entries.data(), sizeof(header));
+    const char* key = entries.data() + sizeof(header);
+    return {{key, header.key_size}, {header.lsn, {key + header.key_size, header.value_size}}};
+  }
+  void append_to(std::string& entries) const;
+  size_t get_size() const { return sizeof(Header) + key.size() + value.bytes.size(); }
+
+  std::string_view key;
+  VersionedValue value;
+};
+
 // All entries of a key range. Immutable once it is shared.
 struct Page {
-  // Bounds what an entry of a cached page has besides the bytes of its key and value.
-  static constexpr size_t kMaxEntryHeaderSize = 16;
-
-  void add_entry(std::string_view key, VersionedValue value);
-
   KeyRange range;
   Sequence sequence = 0;  // The oldest state that is known to have exactly these entries.
-  std::string entries;    // Ascending; each is the key and the encoded VersionedValue, as strings.
+  std::string entries;    // In key order.
 };
 using PagePtr = std::shared_ptr<const Page>;
+
+// Each entry's address depends on the entry before it, so the processor does not load them ahead.
+inline void prefetch_bytes(std::string_view bytes) {
+  constexpr size_t kCacheLineSize = 64;
+  for (size_t offset = 0; offset < bytes.size(); offset += kCacheLineSize) {
+    __builtin_prefetch(bytes.data() + offset);
+  }
+}
 
 // Returns the offset of the first of `entries` whose key is not below `key`, or their size.
 size_t find_entry_offset(std::string_view entries, std::string_view key);
@@ -39,7 +66,7 @@ class RangeCache {
   static constexpr size_t kPageSize = size_t{8} << 10;
 
   struct Lookup {
-    PagePtr page;  // Null on a miss.
+    absl::InlinedVector<PagePtr, 4> pages;  // Adjacent, in key order. Empty on a miss.
     // On a miss: where to look up next. The cache has nothing for the scan before that key.
     std::string next_key;
   };
@@ -49,9 +76,10 @@ class RangeCache {
 
   size_t get_capacity() const { return capacity_bytes_; }
 
-  // Finds the page that has the entries from `key` on in the state `sequence`, for a scan that ends
+  // Finds pages that have the entries from `key` on in the state `sequence`, for a scan that ends
   // at `end_key`.
-  Lookup find_page(std::string_view key, std::string_view end_key, Sequence sequence);
+  Lookup find_pages(std::string_view key, std::string_view end_key, Sequence sequence,
+                    size_t max_page_count);
 
   // Has no effect if `page` overlaps another or may have been written since its sequence, or if the
   // cache is full and `may_evict` is false.

@@ -71,14 +71,14 @@ class Database {
   // Throws 42704 if no snapshot is exported as `name`.
   SnapshotPtr find_exported_snapshot(const std::string& name) const;
 
+  // Like Store::read_value without a snapshot, but includes the overlays.
+  std::optional<Lsn> read_newest_value(std::string_view key, std::string& value) const;
+
  private:
   friend class Transaction;
 
   // Returns null unless `term` is that of the last published record.
   std::shared_ptr<PrimaryState> find_primary_state(Term term) const;
-
-  // Like Store::read_value without a snapshot, but includes the overlays.
-  std::optional<Lsn> read_newest_value(std::string_view key, std::string& value) const;
 
   // Returns the LSN of the oldest snapshot in use.
   Lsn replace_snapshot(Lsn lsn);

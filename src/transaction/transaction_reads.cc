@@ -8,20 +8,28 @@ namespace {
 
 // A snapshot of the store, overlaid with a transaction's writes.
 struct ReadSource {
+  const Database& database;
   const storage::Store& store;
   const StatementView& view;
   Workspace* workspace;  // Null only if view.write_count is 0.
 
-  bool read_row(const catalog::Table& table, std::string_view key, RowValues& values) const {
+  bool read_row(const catalog::Table& table, std::string_view key, RowValues& values,
+                types::ColumnMask unused_columns = 0) const {
     const Write* write = view.write_count == 0
                              ? nullptr
                              : workspace->get_write_set().find_write(key, view.write_count);
     std::string buffer;
-    if (write != nullptr ? !write->value : !read_value(store, *view.snapshot, key, buffer)) {
+    if (write != nullptr ? !write->value : !read_stored_row(key, buffer)) {
       return false;
     }
-    table.decode_row(write != nullptr ? *write->value : buffer, values);
+    table.decode_row(write != nullptr ? *write->value : buffer, values, unused_columns);
     return true;
+  }
+
+  bool read_stored_row(std::string_view key, std::string& row) const {
+    // The store caches the newest version, which is usually the snapshot's.
+    const std::optional<Lsn> lsn = database.read_newest_value(key, row);
+    return (lsn && *lsn <= view.snapshot->lsn) || read_value(store, *view.snapshot, key, row);
   }
 };
 
@@ -29,7 +37,7 @@ class MergingScan final : public Scan {
  public:
   MergingScan(const ReadSource& source, const catalog::Table& table, const ScanRange& range)
       : view_(source.view),
-        source_{source.store, view_, source.workspace},
+        source_{source.database, source.store, view_, source.workspace},
         table_(table),
         secondary_index_(range.index != nullptr && !is_primary_key(*range.index) ? range.index
                                                                                  : nullptr),
@@ -85,7 +93,7 @@ class MergingScan final : public Scan {
       return;
     }
     row.key = get_indexed_row_key(table_, *secondary_index_, key, value);
-    if (!source_.read_row(table_, row.key, row.values)) {
+    if (!source_.read_row(table_, row.key, row.values, unused_columns_)) {
       throw Error(sql_state::kDataCorrupted,
                   "index \"{}\" references a row that table \"{}\" does not have",
                   secondary_index_->name, table_.name);
@@ -106,29 +114,21 @@ class MergingScan final : public Scan {
 
 bool Transaction::read_row(const catalog::Table& table, std::string_view key, RowValues& values) {
   const StatementView& view = prepare_read();
-  if (view.write_count == 0 || workspace_->get_write_set().find_write(key) == nullptr) {
-    // The store caches the newest version, which is usually the snapshot's.
-    std::string row;
-    const std::optional<Lsn> lsn = database_.read_newest_value(key, row);
-    if (lsn && *lsn <= view.snapshot->lsn) {
-      table.decode_row(row, values);
-      return true;
-    }
-  }
-  return ReadSource{database_.store_, view, workspace_.get()}.read_row(table, key, values);
+  return ReadSource{database_, database_.store_, view, workspace_.get()}.read_row(table, key,
+                                                                                  values);
 }
 
 std::unique_ptr<Scan> Transaction::open_scan(const catalog::Table& table, const ScanRange& range) {
   return std::make_unique<MergingScan>(
-      ReadSource{database_.store_, prepare_read(), workspace_.get()}, table, range);
+      ReadSource{database_, database_.store_, prepare_read(), workspace_.get()}, table, range);
 }
 
 std::unique_ptr<Scan> Transaction::open_latest_scan(const catalog::Table& table,
                                                     const ScanRange& range) {
   const StatementView view{database_.get_snapshot(),
                            get_workspace().get_write_set().get_write_count()};
-  return std::make_unique<MergingScan>(ReadSource{database_.store_, view, workspace_.get()}, table,
-                                       range);
+  return std::make_unique<MergingScan>(
+      ReadSource{database_, database_.store_, view, workspace_.get()}, table, range);
 }
 
 }  // namespace walshift::transaction

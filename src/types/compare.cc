@@ -42,6 +42,9 @@ int compare_values(const Value& left, const Value& right, Oid type) {
   if (left.is_null() || right.is_null()) {
     return left.is_null() - right.is_null();
   }
+  if (type == kText) {
+    return left.get_text().compare(right.get_text());
+  }
   if (has_sort_integer(left, type)) {
     return compare_integers(get_sort_integer(left, type), get_sort_integer(right, type));
   }

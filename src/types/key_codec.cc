@@ -19,10 +19,7 @@ constexpr uint8_t kCompositeEndTag = 0x02;
 constexpr uint8_t kZeroTag = 0x80;
 
 void append_integer(std::string& output, __int128 integer) {
-  int size = 0;
-  for (__int128 magnitude = integer < 0 ? ~integer : integer; magnitude != 0; magnitude >>= 8) {
-    ++size;
-  }
+  int size = (std::bit_width(static_cast<__uint128_t>(integer < 0 ? ~integer : integer)) + 7) / 8;
   output += static_cast<char>(integer < 0 ? ~(kZeroTag + size) : kZeroTag + size);
   while (size-- > 0) {
     output += static_cast<char>(integer >> (8 * size));

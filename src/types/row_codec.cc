@@ -23,7 +23,9 @@ constexpr int kEncodingBits = 3;
 // Iterates over the fields of a row without materializing their values.
 class FieldCursor {
  public:
-  explicit FieldCursor(std::string_view row) : reader_(row) { advance_field(); }
+  [[gnu::always_inline]] explicit FieldCursor(std::string_view row) : reader_(row) {
+    advance_field();
+  }
 
   bool is_at_end() const { return attribute_number_ == kEnd; }
   // At the end, the result exceeds every attribute number.
@@ -36,17 +38,17 @@ class FieldCursor {
       attribute_number_ = kEnd;
       return;
     }
-    const uint64_t header = reader_.read_varint();
+    const uint64_t header = read_varint();
     attribute_number_ = header >> kEncodingBits;
     encoding_ = static_cast<Encoding>(header & ((1 << kEncodingBits) - 1));
     switch (encoding_) {
       case Encoding::kNull:
         break;
       case Encoding::kVarint:
-        number_ = reader_.read_varint();
+        number_ = read_varint();
         break;
       case Encoding::kNegativeVarint:
-        number_ = ~reader_.read_varint();
+        number_ = ~read_varint();
         break;
       case Encoding::kFloat:
         number_ = reader_.read_fixed<uint64_t>();
@@ -54,7 +56,7 @@ class FieldCursor {
       case Encoding::kBytes:
       case Encoding::kArray:
       case Encoding::kRecord:
-        bytes_ = reader_.read_string();
+        bytes_ = reader_.read_bytes(read_varint());
         break;
       default:
         throw_invalid_header(header);
@@ -91,6 +93,11 @@ class FieldCursor {
 
  private:
   static constexpr uint64_t kEnd = UINT64_MAX;
+
+  // Inlining keeps the cursor in registers.
+  [[gnu::always_inline]] uint64_t read_varint() {
+    [[clang::always_inline]] return reader_.read_varint();
+  }
 
   static Value decode_record(std::string_view payload) {
     FieldCursor cursor(payload);
@@ -206,6 +213,9 @@ void decode_row(std::string_view row, std::span<Value> values, ColumnMask skippe
     const size_t index = cursor.get_attribute_number() - 1;
     if (index >= kColumnMaskSize || (skipped_columns >> index & 1) == 0) {
       values[index] = cursor.get_value();
+    }
+    if (index + 1 == values.size()) {
+      return;
     }
   }
 }

@@ -14,6 +14,12 @@ bool is_leading_byte(char byte) { return (byte & 0xC0) != 0x80; }
 }  // namespace
 
 void check_utf8(std::string_view text) {
+  // Most values are short and ASCII, where the setup of the library's check would dominate.
+  constexpr size_t kMaxShortSize = 32;
+  if (text.size() <= kMaxShortSize &&
+      std::ranges::all_of(text, [](char byte) { return static_cast<int8_t>(byte) > 0; })) {
+    return;
+  }
   if (text.find('\0') != std::string_view::npos) {
     throw Error(sql_state::kCharacterNotInRepertoire,
                 "invalid byte sequence for encoding \"UTF8\": 0x00");

@@ -18,18 +18,20 @@ constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::string_view kControlCharacters = "\b\f\n\r\t\v";
 constexpr std::string_view kControlEscapes = "bfnrtv";
 
-// Returns the size of the longest prefix of `text` that has none of `characters` and no byte up to
-// '\r'. Callers process such a prefix at once, and only the rest byte by byte.
+// Returns the size of the longest prefix of `text` that has none of `characters` and no byte from
+// kFirstControl to '\r'. Callers process such a prefix at once, and only the rest byte by byte.
+template <uint8_t kFirstControl = '\n'>
 size_t get_plain_prefix_size(std::string_view text, std::same_as<char> auto... characters) {
   const auto is_special = [&](auto bytes) {
-    return (bytes <= uint8_t{'\r'}) | ((bytes == static_cast<uint8_t>(characters)) | ...);
+    return ((bytes >= kFirstControl) & (bytes <= uint8_t{'\r'})) |
+           ((bytes == static_cast<uint8_t>(characters)) | ...);
   };
   using Block [[gnu::vector_size(16)]] = uint8_t;
   size_t size = 0;
   for (Block block; size + sizeof(block) <= text.size(); size += sizeof(block)) {
     std::memcpy(&block, text.data() + size, sizeof(block));
-    if (std::bit_cast<__int128>(is_special(block)) != 0) {
-      break;
+    if (const auto mask = std::bit_cast<__uint128_t>(is_special(block)); mask != 0) {
+      return size + std::countr_zero(mask) / 8;
     }
   }
   while (size < text.size() && !is_special(static_cast<uint8_t>(text[size]))) {
@@ -43,7 +45,7 @@ void append_text_field(std::string& output, std::string_view text, char delimite
     output += "\\357";  // Its first byte, so that CopyReader keeps the character.
     text.remove_prefix(1);
   }
-  const size_t plain_size = get_plain_prefix_size(text, '\\', delimiter);
+  const size_t plain_size = get_plain_prefix_size<'\b'>(text, '\\', delimiter);
   output += text.substr(0, plain_size);
   for (const char character : text.substr(plain_size)) {
     if (character >= '\b' && character <= '\r') {

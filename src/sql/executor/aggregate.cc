@@ -32,11 +32,24 @@ class AggregateState {
     if (!evaluate_condition(aggregate_.filter, execution)) {
       return;
     }
-    const CallArguments arguments(aggregate_.call, execution);
+    // Most aggregates have at most one argument, which then needs no CallArguments.
+    const Expression& call = aggregate_.call;
+    if (sorter_ || retains_rows_ || call.arguments.size() > 1) {
+      add_arguments(CallArguments(call, execution), execution, memory);
+    } else if (call.arguments.empty()) {
+      accumulator_->add_row({execution.get_session(), {}, {}, call.type});
+    } else if (const types::Value value = evaluate_expression(call.arguments[0], execution);
+               !value.is_null() || !call.function->is_strict) {
+      accumulator_->add_row(
+          {execution.get_session(), {&value, 1}, {&call.arguments[0].type, 1}, call.type});
+    }
+  }
+
+  void add_arguments(const CallArguments& arguments, Execution& execution, OperatorMemory& memory) {
     if (arguments.skips_call()) {
       return;
     }
-    if (accumulator_->retains_rows()) {
+    if (retains_rows_) {
       memory.add_row(arguments.get_values());
     }
     if (sorter_) {
@@ -78,6 +91,7 @@ class AggregateState {
 
   const AggregateCall& aggregate_;
   std::unique_ptr<Accumulator> accumulator_;
+  bool retains_rows_ = accumulator_->retains_rows();
   std::unique_ptr<KeySet> seen_arguments_;
   std::unique_ptr<Sorter> sorter_;
 };

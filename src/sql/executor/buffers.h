@@ -88,32 +88,47 @@ class KeyMap {
 
   // Returns the entry for `key`, valid until the next insertion, and whether it is new.
   std::pair<T&, bool> insert_key(std::string_view key) {
-    const HashedKey hashed_key{compute_checksum(key), key};
+    HashedKey hashed_key = hash_key(key);
     if (const auto entry = entries_.find(hashed_key); entry != entries_.end()) {
       return {entry->second, false};
     }
     // A growing table has its old and its new slots at once.
-    memory_.add_bytes(3 * sizeof(std::pair<HashedKey, T>) + key.size());
-    return {entries_[{hashed_key.hash, keys_.copy_bytes(key)}], true};
+    memory_.add_bytes(3 * sizeof(std::pair<HashedKey, T>) + hashed_key.bytes.size());
+    if (!hashed_key.bytes.empty()) {
+      hashed_key.bytes = keys_.copy_bytes(key);
+    }
+    return {entries_[hashed_key], true};
   }
   T* find_key(std::string_view key) {
-    const auto entry = entries_.find({compute_checksum(key), key});
+    const auto entry = entries_.find(hash_key(key));
     return entry == entries_.end() ? nullptr : &entry->second;
   }
   bool empty() const { return entries_.empty(); }
   size_t get_memory_size() const { return memory_.get_size(); }
 
  private:
-  // With the hash in the slot, growing the table does not read the keys.
+  // A short key, such as most integers, is entirely in `code`, which saves a cache miss per lookup.
+  // For a longer one, `code` is the hash of `bytes`.
   struct HashedKey {
-    uint64_t hash;
+    uint64_t code;
     std::string_view bytes;
 
     bool operator==(const HashedKey&) const = default;
   };
   struct KeyHash {
-    size_t operator()(const HashedKey& key) const { return key.hash; }
+    size_t operator()(const HashedKey& key) const { return absl::Hash<uint64_t>()(key.code); }
   };
+
+  static HashedKey hash_key(std::string_view key) {
+    if (key.size() >= sizeof(uint64_t)) {
+      return {compute_checksum(key), key};
+    }
+    uint64_t code = 1;
+    for (const char byte : key) {
+      code = code << 8 | static_cast<uint8_t>(byte);
+    }
+    return {code};
+  }
 
   OperatorMemory memory_;
   ByteArena keys_;

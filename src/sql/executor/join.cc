@@ -9,6 +9,12 @@ namespace {
 
 constexpr size_t kNoRow = SIZE_MAX;
 
+// The rows with one key.
+struct Chain {
+  size_t first_index = kNoRow;
+  size_t last_index = kNoRow;
+};
+
 // The rows of each key are linked in input order.
 class JoinTable {
  public:
@@ -40,11 +46,17 @@ class JoinTable {
     rows_.add_row(execution_.save_variables(variables_, values_));
   }
 
-  size_t find_first_row(const Expressions& probes) {
+  Chain find_rows(const Expressions& probes) {
     const Chain* chain = evaluate_key(probes, execution_, key_) ? chains_.find_key(key_) : nullptr;
-    return chain != nullptr ? chain->first_index : kNoRow;
+    return chain != nullptr ? *chain : Chain();
   }
-  size_t get_next_row(size_t index) const { return next_indexes_[index]; }
+
+  // Removes the first row from `chain`, and returns its index.
+  size_t pop_row(Chain& chain) const {
+    const size_t index = chain.first_index;
+    chain.first_index = index == chain.last_index ? kNoRow : next_indexes_[index];
+    return index;
+  }
 
   void restore_row(size_t index) const {
     runtime::yield_if_due();
@@ -52,11 +64,6 @@ class JoinTable {
   }
 
  private:
-  struct Chain {
-    size_t first_index;
-    size_t last_index;
-  };
-
   const Expressions& keys_;
   const Variables& variables_;
   Execution& execution_;
@@ -88,9 +95,8 @@ struct LookupState {
 };
 
 RowStream open_lookup_stream(const CachedLookup& lookup, JoinTable& table) {
-  for (size_t index = table.find_first_row(lookup.probes); index != kNoRow;
-       index = table.get_next_row(index)) {
-    table.restore_row(index);
+  for (Chain chain = table.find_rows(lookup.probes); chain.first_index != kNoRow;) {
+    table.restore_row(table.pop_row(chain));
     co_yield RowReady{};
   }
 }
@@ -126,8 +132,8 @@ RowStream HashJoin::open_stream(Execution& execution) const {
   std::vector<bool> is_matched(table.get_row_count());
   for (; has_left_row; has_left_row = left_rows.advance()) {
     bool has_match = false;
-    for (size_t index = table.find_first_row(left_keys); index != kNoRow;
-         index = table.get_next_row(index)) {
+    for (Chain chain = table.find_rows(left_keys); chain.first_index != kNoRow;) {
+      const size_t index = table.pop_row(chain);
       table.restore_row(index);
       if (evaluate_conditions(conditions, execution)) {
         has_match = true;

@@ -181,6 +181,11 @@ std::optional<PackedRow> Sorter::read_row() {
   if (merger_) {
     return merger_->read_row();
   }
+  if (constexpr size_t kPrefetchDistance = 8; read_count_ + kPrefetchDistance < entries_.size()) {
+    const std::string_view bytes = entries_[read_count_ + kPrefetchDistance].row.get_bytes();
+    __builtin_prefetch(bytes.data());
+    __builtin_prefetch(&bytes.back());
+  }
   return read_count_ < entries_.size() ? std::optional(entries_[read_count_++].row) : std::nullopt;
 }
 

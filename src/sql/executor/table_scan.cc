@@ -6,6 +6,7 @@
 #include "sql/executor/evaluator.h"
 #include "sql/executor/sorter.h"
 #include "sql/executor/subquery.h"
+#include "types/column_mask.h"
 #include "types/key_codec.h"
 
 namespace walshift::sql {
@@ -74,12 +75,8 @@ RowStream open_key_stream(const KeyEquality& equality, bool is_backward, types::
 
 void store_row(const TableScan& scan, transaction::TableRow& row, Execution& execution) {
   const std::span<types::Value> variables = execution.get_variables(scan.item->variables);
-  types::ColumnMask unused_columns = scan.unused_columns;
-  for (size_t i = 0; i < variables.size(); ++i, unused_columns >>= 1) {
-    if ((unused_columns & 1) == 0) {
-      variables[i] = std::move(row.values[i]);
-    }
-  }
+  const auto move_value = [&](size_t index) { variables[index] = std::move(row.values[index]); };
+  types::visit_unskipped_columns(variables.size(), scan.unused_columns, move_value);
   if (scan.row_key_variable) {
     execution.get_variable(*scan.row_key_variable) = types::Value::from_bytes(row.key);
   }

@@ -202,7 +202,7 @@ Operator Planner::plan_index_join(const FromItem& item, const Conjuncts& conjunc
   AccessChoice choice = choose_access_path(item, list_expressions(conjuncts));
   const AccessPath& path = choice.path;
   if (path.equalities.empty() || path.lower_bound || path.upper_bound ||
-      !path.index->elements.empty() || !path.index->predicate.empty() ||
+      path.index->has_expressions() ||
       !std::ranges::all_of(path.equalities, &KeyEquality::has_single_value)) {
     return plan_item(item, conjuncts);
   }
@@ -330,6 +330,13 @@ Operator Planner::add_join(Operator left, const VariableSet& left_variables, con
       (prefers_lookup || have_common_variable(right.read_variables, left_variables))) {
     return NestedLoopJoin{std::move(left), plan_index_join(*right.item, conjuncts),
                           kind == JoinKind::kLeft, std::move(join.right_variables)};
+  }
+  // The table need not store a column that only its key reads, unless a row lock rechecks the join.
+  for (const Expression* key : join.right_keys) {
+    if (key->kind == ExpressionKind::kVariable && row_key_variables_.empty() &&
+        !usage_.repeatedly_read_variables.contains(key->index)) {
+      std::erase(join.right_variables, key->index);
+    }
   }
   join.left = std::move(left);
   join.right = plan_item(*right.item, std::move(right_conjuncts));

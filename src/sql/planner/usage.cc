@@ -40,7 +40,9 @@ void Usage::add_part(VariableRange defined_variables) {
 void Usage::add_part(const Expression& expression) {
   switch (expression.kind) {
     case ExpressionKind::kVariable:
-      read_variables.insert(expression.index);
+      if (!read_variables.insert(expression.index).second) {
+        repeatedly_read_variables.insert(expression.index);
+      }
       break;
     case ExpressionKind::kCall:
       is_volatile |= expression.function != nullptr &&

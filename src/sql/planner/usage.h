@@ -30,6 +30,7 @@ class Usage {
   bool is_correlated(const VariableSet& local_variables = {}) const;
 
   VariableSet read_variables;
+  VariableSet repeatedly_read_variables;         // Those that several expressions read.
   absl::flat_hash_set<const Query*> subqueries;  // Those in expressions.
   absl::flat_hash_set<const Expression*> any_tests;
   absl::flat_hash_set<const CommonTable*> common_tables;
