@@ -18,7 +18,7 @@ from bench.experiment import Experiment
 from bench.hardware import describe_machine
 from bench.load import Load, add_load_options, create_load
 from bench.program import add_count_option, create_parser, print_progress, run_program
-from bench.report import Figures, Samples, format_figures, print_summary
+from bench.report import Figures, Samples, format_figures, format_samples, print_summary
 from bench.server import AttachedCluster, BaseCluster, Server
 from bench.system import run_command
 from bench.targets import TARGETS, Sessions, Target
@@ -31,7 +31,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--targets", nargs="+", type=str.upper, metavar="TARGET",
                         choices=sorted({target.name for target in TARGETS}),
                         help="T1 to T9 and COST (see docs/benchmarks.md), instead of all of them")
-    add_load_options(parser, seconds=15)
+    add_load_options(parser, seconds=15, warmup_seconds=4)
     add_count_option(parser, "--pooled-sessions", 64, "PostgreSQL's second session count")
     add_count_option(parser, "--equal-rate", Load.equal_rate, "transactions/s of T6 and T7")
     add_count_option(parser, "--consumers", Load.consumer_count, "consumers of T6")
@@ -74,6 +74,7 @@ class Benchmark:
     def __init__(self, options: argparse.Namespace) -> None:
         self.results: Results = {}
         self.machine_description = ""
+        self.steal_percents: list[float] = []
         self._options = options
 
     def measure_target(self, target: Target, repetition: int) -> None:
@@ -113,7 +114,9 @@ class Benchmark:
             self.machine_description = self.machine_description or describe_machine(primary)
             print_progress("  loaded")
             figures = target.measure(experiment, load)
-            print_progress(f"  {format_figures(figures)}")
+            cpu_usage = experiment.runs[-1].cpu_usage
+            self.steal_percents.append(cpu_usage["CPU steal, %"])
+            print_progress(f"  {format_figures(figures | cpu_usage)}")
             print_progress(f"  checked {experiment.check_results_in_bulk()}")
             if options.walshift_dsn:
                 experiment.drop_schema()
@@ -157,7 +160,8 @@ def main() -> None:
             if target.name in options.targets:
                 benchmark.measure_target(target, repetition)
     print_table(benchmark.results, postgres_name)
-    print("", benchmark.machine_description, *evaluate_criteria(benchmark.results), sep="\n")
+    print(f"\n{benchmark.machine_description}, steal {format_samples(benchmark.steal_percents)}%")
+    print(*evaluate_criteria(benchmark.results), sep="\n")
 
 
 if __name__ == "__main__":

@@ -39,4 +39,4 @@ def measure_ceiling(server: Server, load: Load, rate: int | None,
     latencies = {"p99.9, ms": compute_latency_ms(entries, 99.9),
                  "maximum, ms": compute_latency_ms(entries, 100),
                  "p50, ms": compute_latency_ms(entries, 50)} if rate else {}
-    return {**latencies, "commits/s": compute_throughput(entries)}
+    return {**latencies, "commits/s": compute_throughput(entries), **traffic.cpu_usage}

@@ -60,7 +60,7 @@ def measure_rich_latency(experiment: Experiment, load: Load, cycle_count: int) -
 def parse_options() -> argparse.Namespace:
     parser = create_parser("bench.endurance", __doc__, parcel_count=1_000_000)
     parser.add_argument("scenario", choices=["switches", "rich"])
-    add_load_options(parser, seconds=1800)
+    add_load_options(parser, seconds=1800, warmup_seconds=15)
     add_count_option(parser, "--cycles", 6, "snapshots and backlog drains of the rich scenario")
     add_count_option(parser, "--memory-mb", 512, "memory_budget of each node")
     return parser.parse_args()
@@ -82,6 +82,7 @@ def main() -> None:
         with record_resources(cluster.nodes, resource_path):
             figures[WALSHIFT] = (measure_latency(experiment, load) if options.scenario == "switches"
                                  else measure_rich_latency(experiment, load, options.cycles))
+        figures[WALSHIFT] |= experiment.runs[-1].cpu_usage
         print_progress(f"{WALSHIFT}: {format_figures(figures[WALSHIFT])}")
         for node_name, resources in summarize_resources(resource_path).items():
             print_progress(f"{node_name}: {format_figures(resources)}")

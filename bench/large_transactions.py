@@ -223,7 +223,7 @@ def reset_database(primary: Server, case: str, arguments: argparse.Namespace) ->
     wait_until(lambda: not primary.execute("SELECT 1 FROM pg_replication_slots WHERE active"))
     primary.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
                     " WHERE slot_name = %s", [SLOT_NAME])
-    wait_until(lambda: primary.fetch_value("SHOW effective_wal_level") == "replica", "lean mode")
+    wait_until(lambda: primary.execute("SHOW effective_wal_level") == [("replica",)], "lean mode")
     if primary.fetch_value("SELECT to_regclass('parcels')") is None:
         load_schema(primary, arguments.parcels)
     with primary.connect(autocommit=False) as connection:

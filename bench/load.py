@@ -17,6 +17,7 @@ class Load:
     parcel_count: int
     session_count: int
     seconds: int
+    warmup_seconds: int
     target_rate: int
     clients: ClientOptions
     timeline_path: Path
@@ -25,8 +26,9 @@ class Load:
     max_session_count: int = 5000
 
 
-def add_load_options(parser: argparse.ArgumentParser, seconds: int) -> None:
+def add_load_options(parser: argparse.ArgumentParser, seconds: int, warmup_seconds: int) -> None:
     add_count_option(parser, "--seconds", seconds, "duration of each pgbench run")
+    add_count_option(parser, "--warmup", warmup_seconds, "initial seconds that T1 excludes", 0)
     add_count_option(parser, "--sessions", 800, "pgbench sessions")
     add_count_option(parser, "--rate", 20_000, "transactions per second of T1")
     add_count_option(
@@ -41,6 +43,6 @@ def add_load_options(parser: argparse.ArgumentParser, seconds: int) -> None:
 
 def create_load(options: argparse.Namespace, timeline_name: str) -> Load:
     options.output_directory.mkdir(parents=True, exist_ok=True)
-    return Load(options.parcels, options.sessions, options.seconds, options.rate,
+    return Load(options.parcels, options.sessions, options.seconds, options.warmup, options.rate,
                 ClientOptions(options.client_threads, options.client_directory),
                 options.output_directory / f"{timeline_name}.csv")

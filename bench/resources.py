@@ -16,6 +16,7 @@ import numpy as np
 from bench.checker.arrays import Array
 from bench.cluster import Node
 from bench.report import Figures
+from bench.system import read_cpu_ticks
 
 SAMPLE_INTERVAL_SECONDS = 1
 MEBIBYTE = 1 << 20
@@ -46,6 +47,7 @@ class NodeSampler:
         lag_size = (max(0, primary_flush_lsn - metrics["walshift_wal_flush_lsn_bytes"])
                     + metrics["walshift_replay_lag_bytes"])
         return {"epoch_seconds": round(time.time(), 3), "node": self._node.name,
+                "machine_steal_ticks": read_cpu_ticks()["steal"],
                 "cpu_seconds": metrics["process_cpu_seconds_total"],
                 "memory_bytes": metrics["process_resident_memory_bytes"],
                 "descriptors": len(os.listdir(f"/proc/{self._node.pid}/fd")),

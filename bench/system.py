@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar
@@ -72,6 +73,12 @@ def list_process_trees(pids: list[int]) -> list[int]:
 def read_anonymous_memory_kib(pid: int) -> int:
     """Returns the process's proportional share of resident anonymous memory."""
     return int(Path(f"/proc/{pid}/smaps_rollup").read_text().split("Pss_Anon:")[1].split()[0])
+
+
+def read_cpu_ticks() -> Counter[str]:
+    """Returns the time that the machine's cores have spent in each state."""
+    states = "user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"
+    return Counter(dict(zip(states, map(int, Path("/proc/stat").read_text().split()[1:]))))
 
 
 def send_signal(pid: int, signal_number: int) -> None:

@@ -61,7 +61,7 @@ def switch_modes(experiment: Experiment, traffic: PgbenchRun) -> list[Interval]:
 def summarize_latency(traffic: PgbenchRun, load: Load, windows: list[Interval],
                       window_label: str) -> Figures:
     """Also writes the timeline, with `windows` marked."""
-    entries = exclude_warmup(traffic.wait_for_exit())
+    entries = exclude_warmup(traffic.wait_for_exit(), load.warmup_seconds)
     is_in_window = find_scheduled_within(entries, windows)
     write_timeline(load.timeline_path, entries, is_in_window, window_label)
     figures = {"p99.9, ms": compute_latency_ms(entries, 99.9),

@@ -11,8 +11,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from bench.report import Figures
 from bench.server import Server
-from bench.system import CommandError, run_command, wait_until
+from bench.system import CommandError, read_cpu_ticks, run_command, wait_until
 
 SQL_DIRECTORY = Path(__file__).resolve().parent / "sql"
 ORDER, SCAN, HOLD, RELEASE = "place_order", "scan_parcel", "hold_parcel", "release_parcel"
@@ -57,9 +58,10 @@ def load_schema(server: Server, parcel_count: int) -> None:
     run_psql(server, "-v", f"parcel_count={parcel_count}", "-f", SQL_DIRECTORY / "schema.sql")
 
 
-def exclude_warmup(entries: Entries) -> Entries:
+def exclude_warmup(entries: Entries, seconds: float = MAX_WARMUP_SECONDS) -> Entries:
+    """Excludes the first `seconds`, or the first quarter if that is shorter."""
     first, last = entries["end_time"].min(), entries["start_time"].max()
-    warmup_end = min(last, first + min(MAX_WARMUP_SECONDS, (last - first) / 4))
+    warmup_end = min(last, first + min(seconds, (last - first) / 4))
     return entries.compress(entries["start_time"] >= warmup_end)
 
 
@@ -94,8 +96,11 @@ class PgbenchRun:
         self.seed = secrets.randbits(63)
         self.start_time = time.time()
         self.was_interrupted = False
+        # Of the whole machine. Steal is time for which a hypervisor ran something else.
+        self.cpu_usage: Figures = {}
         self.attempts: Entries = np.empty(0, LOG_ENTRY)
         self.entries = self.attempts  # The acknowledged attempts.
+        self._initial_ticks = read_cpu_ticks()
         self._seconds = seconds + session_count // CONNECTIONS_PER_SECOND
         self._output_directory = output_directory
         output_directory.mkdir()
@@ -114,10 +119,16 @@ class PgbenchRun:
         wait_until(lambda: self.process.poll() is not None or any(
             path.stat().st_size for path in self._output_directory.glob("log.*")),
             "pgbench's first commits")
+        self._initial_ticks = read_cpu_ticks()
 
     def wait_for_process(self) -> int:
         """Returns pgbench's exit status, without reading its log."""
-        return self.process.wait(self._seconds + PGBENCH_EXIT_TIMEOUT)
+        status = self.process.wait(self._seconds + PGBENCH_EXIT_TIMEOUT)
+        if not self.cpu_usage:
+            ticks = read_cpu_ticks() - self._initial_ticks
+            self.cpu_usage = {f"CPU {state}, %": 100 * ticks[state] / max(1, ticks.total())
+                              for state in ("idle", "steal")}
+        return status
 
     def wait_for_exit(self, allow_disconnect: bool = False,
                       allow_errors: bool = False) -> Entries:
