@@ -7,7 +7,7 @@ from pathlib import Path
 
 from bench.cluster import start_walshift
 from bench.postgres import DEBIAN_BINARY_DIRECTORY, PostgresCluster, start_postgres
-from bench.program import add_count_option
+from bench.program import add_count_option, print_progress
 from bench.server import BaseCluster
 
 # For standbys, base backups and the benchmark's own sessions.

@@ -27,7 +27,7 @@ def print_summary(walshift: Samples, postgres: Samples, postgres_name: str) -> N
     rows = [["", "Walshift", postgres_name, "ratio"]]
     for label, values in walshift.items():
         ratio = "-"
-        if postgres[label]:
+        if postgres[label] and statistics.median(postgres[label]) != 0:
             ratio = f"{statistics.median(values) / statistics.median(postgres[label]):.3g}"
         rows.append([label, format_samples(values), format_samples(postgres[label]), ratio])
     label_width, *widths = (max(map(len, column)) for column in zip(*rows))

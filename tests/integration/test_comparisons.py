@@ -1,0 +1,22 @@
+"""The two programs that compare Walshift's answers and speed with PostgreSQL's, at small sizes."""
+
+import re
+import sys
+
+import pytest
+
+from bench.cluster import REPOSITORY
+from bench.system import run_command
+
+
+@pytest.mark.parametrize("arguments, labels", [
+    ("bench.standard --scale=1 --table-size=2000 --sessions=2 --seconds=1 "
+     "--workloads tpcb-like oltp_read_write", ["tpcb-like", "oltp_read_write"]),
+    ("bench.interfaces --parcels=30000 --statements=100 --rows=100 --groups queries copy",
+     ["join on a key", "COPY in 100 rows, binary"])])
+def test_program_reports_ratios(walshift_binary, postgres_binary_directory, arguments, labels):
+    output = run_command(sys.executable, "-m", *arguments.split(), "--repeats=1", "--binary",
+                         walshift_binary, "--postgres-binary-directory", postgres_binary_directory,
+                         cwd=REPOSITORY).stdout
+    for label in labels:
+        assert re.search(rf"^{label},.*( +[\d.,]+){{3}}$", output, re.MULTILINE)
