@@ -44,7 +44,7 @@ def switch_modes(experiment: Experiment, traffic: PgbenchRun) -> list[Interval]:
     nodes = itertools.cycle(cluster.nodes)
     switch_times = itertools.count(time.time() + SWITCH_INTERVAL_SECONDS, SWITCH_INTERVAL_SECONDS)
     with cluster.get_primary().connect() as connection:
-        while traffic.process.poll() is None:
+        while not intervals or traffic.process.poll() is None:
             time.sleep(max(0, next(switch_times) - time.time()))
             consumer = experiment.attach_consumer(next(nodes))
             time.sleep(max(0, next(switch_times) - time.time()))
