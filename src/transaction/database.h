@@ -75,6 +75,7 @@ class Database {
   std::optional<Lsn> read_newest_value(std::string_view key, std::string& value) const;
 
  private:
+  friend class KeyGap;
   friend class Transaction;
 
   // Returns null unless `term` is that of the last published record.

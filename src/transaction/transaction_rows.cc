@@ -132,7 +132,8 @@ std::optional<Transaction::LockedKey> Transaction::try_lock_key(std::string_view
   }
   if (version.lsn != kInvalidLsn) {
     dependency_lsn_ = std::max(dependency_lsn_, version.lsn);
-  } else if (const auto lsn = database_.read_newest_value(key, workspace.get_value_buffer())) {
+  } else if (const auto lsn = workspace.get_key_gap().read_newest_value(
+                 database_, key, workspace.get_value_buffer())) {
     version = {*lsn, workspace.get_value_buffer()};
   }
   if (version.value) {

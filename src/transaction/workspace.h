@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/memory_budget.h"
+#include "transaction/key_gap.h"
 #include "transaction/spilled_locks.h"
 #include "transaction/transaction.h"
 #include "transaction/write_set.h"
@@ -30,6 +31,7 @@ class Workspace {
   const std::shared_ptr<WriteSet>& share_write_set() { return write_set_; }
   std::string_view copy_bytes(std::string_view bytes) { return write_set_->copy_bytes(bytes); }
   std::string& get_value_buffer() { return value_buffer_; }
+  KeyGap& get_key_gap() { return key_gap_; }
 
   // Returns nullopt if the lock is taken and `should_wait` is false.
   std::optional<KeyLock> lock_key(std::string_view key, bool should_wait, TimePoint deadline,
@@ -98,6 +100,7 @@ class Workspace {
   LockRequest* unused_request_ = nullptr;
   std::shared_ptr<WriteSet> write_set_ = std::make_shared<WriteSet>();
   std::string value_buffer_;
+  KeyGap key_gap_;
 
   MemoryReservation object_lock_reservation_;
   MemoryReservation reservation_;  // For what a spill frees.

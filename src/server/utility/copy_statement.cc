@@ -35,7 +35,8 @@ PreparedStatementPtr prepare_source_query(Session& session, const NodePtr& state
   const std::string columns = join_identifiers((*statement)["attlist"].get_strings(), ", ");
   const std::string text = fmt::format("SELECT {} FROM {}", columns.empty() ? "*" : columns,
                                        format_table_name(*statement));
-  return std::make_shared<PreparedStatement>(session, sql::parse_sql(text).front());
+  return std::make_shared<PreparedStatement>(session,
+                                             session.get_engine().parse_statements(text).front());
 }
 
 std::vector<std::string> get_column_names(const ResultColumns& columns) {
@@ -85,7 +86,8 @@ sql::PlanPtr prepare_insert(Session& session, const std::string& table_name,
   const std::string text =
       fmt::format("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE VALUES ({})", table_name,
                   join_identifiers(get_column_names(columns), ", "), fmt::join(parameters, ", "));
-  return session.get_engine().prepare(sql::parse_sql(text).front(), parameter_oids, session);
+  return session.get_engine().prepare(session.get_engine().parse_statements(text).front(),
+                                      parameter_oids, session);
 }
 
 // A file can come from a locale that writes the day first, which DateStyle MDY would misread.

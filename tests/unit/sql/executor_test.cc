@@ -90,6 +90,18 @@ TEST_F(ExecutorTest, ChecksConstraints) {
   EXPECT_EQ(execute_sql("INSERT INTO t VALUES (4) RETURNING *"), "4,NULL,x");
 }
 
+TEST_F(ExecutorTest, LoadInKeyOrderFindsEarlierAndConcurrentRows) {
+  execute_sql("INSERT INTO t VALUES (300)");
+  session.begin_transaction();
+  EXPECT_EQ(execute_sql("INSERT INTO t SELECT generate_series(101, 500) ON CONFLICT DO NOTHING"),
+            "INSERT 0 399");
+  other_session.execute_sql("INSERT INTO t VALUES (505), (800)");
+  EXPECT_EQ(execute_sql("INSERT INTO t SELECT generate_series(501, 900) ON CONFLICT DO NOTHING"),
+            "INSERT 0 398");
+  other_session.execute_sql("INSERT INTO t VALUES (901)");
+  EXPECT_EQ(session.capture_state("INSERT INTO t VALUES (901)"), sql_state::kUniqueViolation);
+}
+
 TEST_F(ExecutorTest, ResolvesConflicts) {
   const std::string action = " ON CONFLICT (id) DO UPDATE SET amount = t.amount + excluded.amount";
   EXPECT_EQ(execute_sql("INSERT INTO t VALUES (1), (4), (4) ON CONFLICT DO NOTHING"), "INSERT 0 1");
