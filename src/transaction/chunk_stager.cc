@@ -11,6 +11,9 @@ namespace {
 using catalog::StorageId;
 using storage::MutationType;
 
+constexpr size_t kMaxSliceKeyCount = 320;
+constexpr size_t kMaxSliceSize = size_t{256} << 10;
+
 void write_storage_ids(ByteWriter& writer, const std::vector<StorageId>& storage_ids) {
   writer.write_varint(storage_ids.size());
   for (const StorageId storage_id : storage_ids) {
@@ -173,7 +176,7 @@ void ChunkStager::drain_slice(const catalog::Catalog& catalog) {
         nullptr, {prefix + std::max(range.begin, overlay.drain_key), prefix + range.end});
     for (size_t count = 0, size = 0; staged->is_valid(); staged->advance(), ++count) {
       const std::string_view key = staged->get_key().substr(prefix.size());
-      if (count == kMaxChunkEntryCount || size >= kMaxChunkSize) {
+      if (count == kMaxSliceKeyCount || size >= kMaxSliceSize) {
         overlay.drain_key = key;
         save_overlay(overlay);
         return;

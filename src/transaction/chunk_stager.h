@@ -33,7 +33,7 @@ class ChunkStager {
     }
   }
 
-  // Drains as much of the oldest overlay as a chunk has. The batch must be empty.
+  // Drains the next few hundred keys of the oldest overlay. The batch must be empty.
   void drain_slice(const catalog::Catalog& catalog);
 
   void on_batch_written() { drained_keys_.clear(); }

@@ -8,7 +8,7 @@ namespace {
 // Another commit waits for the apply of at most this many chunks of each large transaction.
 constexpr size_t kMaxUnappliedChunkCount = 4;
 // While nobody else commits, a larger window keeps replication and apply busy.
-constexpr size_t kMaxExclusiveChunkCount = 16;
+constexpr size_t kMaxExclusiveChunkCount = 32;
 constexpr uint64_t kDiskCheckIntervalSize = uint64_t{4} << 20;
 
 class ChunkWriter {
@@ -81,6 +81,8 @@ class ChunkWriter {
 
 Lsn append_chunked_transaction(PrimaryState& state, const Spill& spill,
                                const std::function<Xid()>& get_xid) {
+  // As in PostgreSQL, statement_timeout does not apply to a commit.
+  runtime::Task::get_current().set_statement_deadline(kNoDeadline);
   wal::Wal& wal = state.get_wal();
   std::optional<Lsn> end_lsn;
   if (!wal.get_log_logical_info()) {

@@ -40,8 +40,8 @@ enum class EntryType : uint8_t {
 std::optional<storage::MutationType> get_mutation_type(EntryType type);
 
 // A chunk of a large transaction ends at either limit, so that its apply takes about a millisecond.
-inline constexpr size_t kMaxChunkEntryCount = 1024;
-inline constexpr size_t kMaxChunkSize = size_t{256} << 10;
+inline constexpr size_t kMaxChunkEntryCount = 512;
+inline constexpr size_t kMaxChunkSize = size_t{64} << 10;
 
 struct Entry {
   EntryType type = EntryType::kPut;

@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include "tests/unit/transaction/database_fixture.h"
 #include "transaction/chunk_reader.h"
 
@@ -128,6 +130,48 @@ TEST_F(LargeTransactionTest, EveryDrainStepKeepsSnapshotsAndSurvivesRestart) {
     }
     EXPECT_EQ(scan_committed_items(), items);
   }
+}
+
+TEST_F(LargeTransactionTest, ConcurrentWritersOfAllSizesLoseNoUpdate) {
+  std::vector<std::atomic<int64_t>> amounts(kRowCount);
+  std::atomic<int> large_writer_count = 2;
+  const auto commit_range = [&](int64_t first_id, int64_t row_count) {
+    auto transaction = begin_transaction();
+    for (int64_t id = first_id; id < first_id + row_count; ++id) {
+      const int64_t amount = id % 2 == 0 ? 1 : -1;
+      add_amount(*transaction, id, amount);
+      amounts[id] += amount;
+    }
+    transaction->commit();
+  };
+  std::vector<std::future<SqlState>> writers;
+  for (const int64_t stride : {37, 91}) {
+    writers.push_back(start_task([&, stride] {
+      const absl::Cleanup finish = [&] { --large_writer_count; };
+      for (int64_t round = 0; round < 15; ++round) {
+        commit_range(round * stride % 600, 400);
+      }
+    }));
+    writers.push_back(start_task([&, stride] {
+      for (int64_t round = 0; large_writer_count > 0; ++round) {
+        commit_range(round * stride % 1000, 2);
+      }
+    }));
+  }
+  for (size_t round = 0; large_writer_count > 0; ++round) {
+    int64_t total_amount = 0;
+    for (const Item& item : scan_items(*begin_transaction(), {table.list_indexes()[round % 3]})) {
+      total_amount += item[2];
+    }
+    EXPECT_EQ(total_amount, 0);
+  }
+  for (auto& writer : writers) {
+    EXPECT_EQ(writer.get(), "00000");
+  }
+  for (Item& item : items) {
+    item[2] = amounts[item[0]];
+  }
+  EXPECT_EQ(scan_committed_items(), items);
 }
 
 TEST_F(LargeTransactionTest, ChunkReaderReturnsStatementOrder) {
