@@ -35,7 +35,7 @@ struct Options {
   Duration heartbeat_interval = 100ms;
   Duration election_timeout = 1200ms;
   uint64_t max_peer_wal_keep_size = uint64_t{4} << 30;  // Retained for members that lag.
-  uint64_t max_seed_rate = uint64_t{256} << 20;  // Bytes per second to a member that reseeds.
+  uint64_t max_seed_rate = uint64_t{1} << 30;  // Bytes per second to a member that reseeds.
 
   // Called when the node learns that it is no longer a member. Must not block.
   std::function<void()> on_removed = [] {};

@@ -7,6 +7,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <future>
 
 #include "common/check.h"
 #include "common/checksum.h"
@@ -98,11 +99,14 @@ class SeedSender {
   }
 
   void send_wal(wal::RetentionHold& hold, const runtime::Watermark& commit_watermark) {
-    const Lsn end_lsn = commit_watermark.get_lsn();
-    while (hold.get_lsn() < end_lsn) {
-      const wal::Batch batch = wal_.read_batch(hold.get_lsn(), end_lsn, kChunkSize);
-      send_throttled(batch.bytes);
-      hold.advance_to(batch.get_end_lsn());
+    // The second pass sends what was written during the first, which peers might not retain.
+    for (int pass = 0; pass < 2; ++pass) {
+      const Lsn end_lsn = commit_watermark.get_lsn();
+      while (hold.get_lsn() < end_lsn) {
+        const wal::Batch batch = wal_.read_batch(hold.get_lsn(), end_lsn, kChunkSize);
+        send_throttled(batch.bytes);
+        hold.advance_to(batch.get_end_lsn());
+      }
     }
     send_throttled({});
   }
@@ -150,7 +154,10 @@ uint64_t receive_file(const SeedTransport& transport, const Path& path, uint64_t
   for (uint64_t offset = 0; offset < size; offset += kChunkSize) {
     runtime::check_interrupts();
     const std::string_view chunk = transport.read_frame();
-    run_blocking([&] { file->write_at(offset, chunk); });
+    run_blocking([&] {
+      file->write_at(offset, chunk);
+      file->start_writeback(offset, kChunkSize);
+    });
     received_size += chunk.size();
   }
   run_blocking([&] {
@@ -239,10 +246,21 @@ void send_seed(const SeedTransport& transport, NodeId recipient_id, const Option
   manifest.wal_size = commit_watermark.get_lsn() - manifest.start_lsn;
   transport.write_frame(encode_manifest(manifest));
   SeedSender sender(transport, options, wal);
-  for (const auto& [relative_path, size] : manifest.file_sizes) {
-    const Path path = output_directory / relative_path;
-    run_blocking([&] { listener.verify_seed_file(path); });
-    sender.send_file(path, size);
+  // The next file is verified, and so read into the page cache, while the current one is sent.
+  const auto start_verification = [&](auto file) {
+    return std::async(std::launch::async, [&, file] {
+      if (file != manifest.file_sizes.end()) {
+        listener.verify_seed_file(output_directory / file->first);
+      }
+    });
+  };
+  std::future<void> verification = start_verification(manifest.file_sizes.begin());
+  const absl::Cleanup verification_joiner = [&] { run_blocking([&] { verification = {}; }); };
+  for (auto file = manifest.file_sizes.begin(); file != manifest.file_sizes.end(); ++file) {
+    const Path path = output_directory / file->first;
+    run_blocking([&] { verification.get(); });
+    verification = start_verification(std::next(file));
+    sender.send_file(path, file->second);
     run_file_operation([&] {
       fs::remove(path);
       sender.check_disk_space();
