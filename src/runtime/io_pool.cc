@@ -1,7 +1,8 @@
-#include <condition_variable>
 #include <deque>
 #include <thread>
+#include <vector>
 
+#include "common/adaptive_mutex.h"
 #include "runtime/task.h"
 
 namespace walshift::runtime {
@@ -12,13 +13,19 @@ namespace {
 class IoPool {
  public:
   void submit(std::function<void()> job) {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     jobs_.push_back(std::move(job));
-    if (jobs_.size() > idle_thread_count_ && thread_count_ < kMaxThreadCount) {
+    if (!idle_tasks_.empty()) {
+      // The thread that ran last has warm caches, and the others can time out.
+      const std::shared_ptr<Task> task = std::move(idle_tasks_.back());
+      idle_tasks_.pop_back();
+      lock.unlock();
+      task->unpark();
+    } else if (thread_count_ < kMaxThreadCount) {
       ++thread_count_;
+      lock.unlock();
       std::thread([this] { run_jobs(); }).detach();
     }
-    job_submitted_.notify_one();
   }
 
  private:
@@ -27,28 +34,37 @@ class IoPool {
 
   void run_jobs() {
     set_thread_name("io");
-    std::unique_lock lock(mutex_);
-    while (true) {
-      ++idle_thread_count_;
-      job_submitted_.wait_for(lock, kIdleTimeout, [&] { return !jobs_.empty(); });
-      --idle_thread_count_;
-      if (jobs_.empty()) {
-        --thread_count_;
-        return;
-      }
-      const std::function<void()> job = std::move(jobs_.front());
-      jobs_.pop_front();
-      lock.unlock();
+    const std::shared_ptr<Task> task = Task::get_current().shared_from_this();
+    while (const std::function<void()> job = wait_for_job(task)) {
       job();
-      lock.lock();
     }
   }
 
-  std::mutex mutex_;
-  std::condition_variable job_submitted_;
+  // Returns null if the thread must exit.
+  std::function<void()> wait_for_job(const std::shared_ptr<Task>& task) {
+    const TimePoint deadline = make_deadline(kIdleTimeout);
+    std::unique_lock lock(mutex_);
+    while (jobs_.empty()) {
+      if (get_monotonic_time() >= deadline) {
+        --thread_count_;
+        return nullptr;
+      }
+      idle_tasks_.push_back(task);
+      lock.unlock();
+      task->park(deadline);
+      lock.lock();
+      std::erase(idle_tasks_, task);
+    }
+    std::function<void()> job = std::move(jobs_.front());
+    jobs_.pop_front();
+    return job;
+  }
+
+  // No system call runs under it: one wakeup at a time would limit the rate of disk reads.
+  AdaptiveMutex mutex_;
   std::deque<std::function<void()>> jobs_;
+  std::vector<std::shared_ptr<Task>> idle_tasks_;
   size_t thread_count_ = 0;
-  size_t idle_thread_count_ = 0;
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/merge_operator.h>
+#include <rocksdb/sst_file_manager.h>
 #include <rocksdb/table.h>
 
 #include <algorithm>
@@ -15,12 +16,13 @@
 #include "common/memory_budget.h"
 #include "storage/memtable.h"
 #include "storage/nonblocking_read.h"
+#include "storage/write_pacer.h"
 
 namespace walshift::storage {
 namespace {
 
-// An open table file pins about 10 KiB of the block cache: the top level of its index and filter.
-constexpr size_t kCacheSizePerOpenFile = size_t{64} << 10;
+// An open table file pins about 4 KiB of the block cache: the top level of its index and filter.
+constexpr size_t kCacheSizePerOpenFile = size_t{16} << 10;
 
 class PatchMergeOperator final : public rocksdb::MergeOperator {
  public:
@@ -92,7 +94,7 @@ rocksdb::Options make_common_options(size_t cache_bytes, size_t memtable_bytes) 
   options.max_file_opening_threads = 2;
   // With a limit, files are opened at their first read, so startup does not depend on their number.
   options.max_open_files =
-      static_cast<int>(std::clamp<size_t>(cache_bytes / kCacheSizePerOpenFile, 256, 65536));
+      static_cast<int>(std::clamp<size_t>(cache_bytes / kCacheSizePerOpenFile, 512, 65536));
   // Each flush or compaction queues at most this much for the disk, ahead of the WAL's syncs.
   options.bytes_per_sync = size_t{1} << 20;
   options.strict_bytes_per_sync = true;
@@ -112,6 +114,16 @@ rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
   const size_t budget_bytes = get_store_memory_limit();
   rocksdb::Options options =
       make_common_options(budget_bytes / 4, std::min(budget_bytes / 16, size_t{64} << 20));
+  // Each compaction of level 0 rewrites the whole next level, so the two have the same size.
+  options.max_bytes_for_level_base =
+      options.write_buffer_size * options.level0_file_num_compaction_trigger;
+  options.target_file_size_base = std::max(options.write_buffer_size, size_t{32} << 20);
+  options.rate_limiter = WritePacer::make_rate_limiter();
+  // The WAL's syncs wait while the file system discards a file's blocks, so files shrink in steps.
+  options.sst_file_manager.reset(rocksdb::NewSstFileManager(
+      options.env, options.info_log, /*trash_dir=*/"", /*rate_bytes_per_sec=*/int64_t{1} << 30,
+      /*delete_existing_trash=*/true, /*status=*/nullptr, /*max_trash_db_ratio=*/1,
+      /*bytes_max_delete_chunk=*/uint64_t{4} << 20));
   options.merge_operator = std::make_shared<PatchMergeOperator>(store_options.apply_patch);
   return options;
 }

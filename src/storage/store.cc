@@ -16,9 +16,12 @@
 #include "storage/rocksdb_adapter.h"
 #include "storage/value_cache.h"
 #include "storage/waiting_file.h"
+#include "storage/write_pacer.h"
 
 namespace walshift::storage {
 namespace {
+
+constexpr Duration kFastDiskLatency = 100us;
 
 // The empty key sorts before every range of the store's users.
 constexpr std::string_view kAppliedLsnKey = "";
@@ -30,13 +33,19 @@ bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
   rocksdb::ReadOptions options;
   options.snapshot = snapshot;
   rocksdb::Status status;
-  bool needs_disk_read = false;
-  {
+  const auto try_read = [&] {
     const NonblockingReadScope scope;
     status = database.Get(options, key, &value);
-    needs_disk_read = scope.has_failed_read();
-  }
-  if (needs_disk_read) {
+    return !scope.has_failed_read();
+  };
+  // A failed attempt has started the disk read. On a busy node that completes while the other ready
+  // tasks run, which saves two handoffs between threads.
+  const auto try_read_after_yield = [&] {
+    const TimePoint completion_time = make_deadline(kFastDiskLatency);
+    runtime::Task::get_current().yield();
+    return get_monotonic_time() >= completion_time && try_read();
+  };
+  if (!runtime::Task::get_current().is_coroutine() || !(try_read() || try_read_after_yield())) {
     runtime::run_blocking([&] { status = database.Get(options, key, &value); });
   }
   if (!status.IsNotFound()) {
@@ -90,6 +99,7 @@ class Store::Writer {
     }
     check_status(status, "write");
     WALSHIFT_CHECK(database_.GetLatestSequenceNumber() == sequence);
+    pacer_.record_write(output.GetDataSize());
     cache_.finish_write(batch, sequence, patcher_);
     range_cache_.apply_writes(batch.get_mutations(), batch.get_erased_ranges(), sequence, patcher_);
     for (const KeyRange& range : batch.get_erased_ranges()) {
@@ -150,6 +160,7 @@ class Store::Writer {
   RangeCache& range_cache_;
   ValueCache cache_;
   ValuePatcher patcher_;
+  WritePacer pacer_{database_};
   RangeReclaimer reclaimer_{database_};
   std::string value_;
   std::array<OperandCounter, size_t{1} << 15> operand_counters_;
@@ -184,15 +195,10 @@ void Store::write_batch(Batch& batch, Lsn applied_lsn) {
 }
 
 bool Store::is_backlogged() const {
-  using Properties = rocksdb::DB::Properties;
-  const auto get_number = [this](const std::string& property) {
-    std::string text;
-    return database_->GetProperty(property, &text) ? std::stoull(text) : 0;
-  };
+  const Backlog backlog = get_backlog(*database_);
   // RocksDB delays all writes from 3 immutable memtables, 20 files in level 0 or 64 GB pending.
-  return get_number(Properties::kNumImmutableMemTable) >= 2 ||
-         get_number(Properties::kNumFilesAtLevelPrefix + "0") >= 14 ||
-         get_number(Properties::kEstimatePendingCompactionBytes) >= uint64_t{32} << 30;
+  return backlog.immutable_memtable_count >= 2 || backlog.level_0_file_count >= 14 ||
+         backlog.compaction_size >= uint64_t{32} << 30;
 }
 
 Lsn Store::get_applied_lsn() const {
