@@ -25,3 +25,4 @@ if(simulation_sources)
 endif()
 
 add_subdirectory(fault)
+add_subdirectory(fuzz)

@@ -1,5 +1,6 @@
 #include "sql/literal_extraction.h"
 
+#include <algorithm>
 #include <charconv>
 #include <utility>
 
@@ -33,6 +34,17 @@ std::optional<Oid> find_integer_type(std::string_view digits) {
     return std::nullopt;
   }
   return value <= INT32_MAX ? types::kInt4 : types::kInt8;
+}
+
+// libpg_query reads `name $1` as a cast, which is right only for a string.
+bool can_end_type_name(const Token& token) {
+  constexpr std::string_view kKeywordsBeforeNumber[] = {
+      "limit", "between", "and", "select", "offset", "then",     "else",
+      "when",  "where",   "or",  "from",   "for",    "returning"};
+  return token.kind == TokenKind::kQuotedIdentifier || token.text == ")" ||
+         (token.kind == TokenKind::kWord &&
+          std::ranges::none_of(kKeywordsBeforeNumber,
+                               [&](auto keyword) { return token.is_keyword(keyword); }));
 }
 
 class LiteralExtractor {
@@ -96,6 +108,9 @@ class LiteralExtractor {
   }
 
   bool extract_number() {
+    if (can_end_type_name(previous_)) {
+      return false;
+    }
     const auto begin = token_.text.begin();
     std::optional<Oid> type = find_integer_type(token_.text);
     advance();

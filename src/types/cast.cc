@@ -119,6 +119,9 @@ Value convert_scalar(const Value& value, Oid source, Oid target, const FormatOpt
     return parse_text(value.get_text(), target, options);
   }
   if (source == kJsonb) {
+    if (get_json_kind(value.get_text()) == JsonKind::kNull) {
+      return {};
+    }
     if (get_json_kind(value.get_text()) !=
         (target == kBool ? JsonKind::kBoolean : JsonKind::kNumber)) {
       throw Error(sql_state::kInvalidParameterValue, "cannot cast jsonb value {} to type {}",
@@ -246,6 +249,9 @@ Value cast_value(const Value& value, Oid source, Type target, CastContext contex
                  const FormatOptions& options) {
   if (value.is_null() || is_identity_cast(source, target)) {
     return value;
+  }
+  if (source == kUnknown && target.oid == kInterval) {
+    return parse_text(value.get_text(), target);  // The typmod can supply the unit.
   }
   if (value.get_kind() != Value::Kind::kArray || !is_array_type(target.oid)) {
     return apply_typmod(convert_scalar(value, source, target.oid, options), target, context);

@@ -166,6 +166,10 @@ class DatetimeParser {
   }
 
   absl::CivilDay resolve_day() const {
+    // PostgreSQL validates a lone month before it reports the missing fields.
+    if (named_month_ == 0 && date_fields_.size() == 1 && date_fields_[0].size() <= 2) {
+      check_range(parse_digits(date_fields_[0]) >= 1 && parse_digits(date_fields_[0]) <= 12);
+    }
     check_syntax(has_complete_date());
     const bool is_year_first = date_fields_.front().size() > 2;
     const std::string_view year_digits = is_year_first ? date_fields_.front() : date_fields_.back();

@@ -58,10 +58,16 @@ Interval make_quantity(int64_t count, double fraction, TimeUnit unit) {
 // Throws 22008 if a field overflows.
 class IntervalParser {
  public:
-  explicit IntervalParser(std::string_view text)
-      : text_(text), lower_text_(convert_to_lower(trim_spaces(text))), scanner_(lower_text_) {}
+  IntervalParser(std::string_view text, TimeUnit default_unit)
+      : text_(text),
+        default_unit_(default_unit),
+        lower_text_(convert_to_lower(trim_spaces(text))),
+        scanner_(lower_text_) {}
 
   Interval parse_value() {
+    if (lower_text_ == "infinity" || lower_text_ == "+infinity" || lower_text_ == "-infinity") {
+      throw_unsupported("an infinite interval");
+    }
     is_iso_date_part_ = scanner_.consume('p');
     Interval total;
     while (!scanner_.is_at_end()) {
@@ -130,7 +136,7 @@ class IntervalParser {
     }
     scanner_.skip_spaces();
     if (scanner_.is_at_end()) {
-      return TimeUnit::kSecond;
+      return default_unit_;
     }
     // A number before a clock time counts days.
     Scanner lookahead = scanner_;
@@ -141,6 +147,7 @@ class IntervalParser {
   }
 
   std::string_view text_;
+  TimeUnit default_unit_;
   std::string lower_text_;
   Scanner scanner_;
   bool is_iso_date_part_ = false;
@@ -189,7 +196,20 @@ Interval negate_interval(Interval interval) {
                        -__int128{interval.microseconds});
 }
 
+Interval truncate_interval(Interval interval, TimeUnit unit) {
+  const Interval length = get_unit_length(unit);
+  if (unit >= TimeUnit::kMonth) {
+    return {interval.months - interval.months % length.months};
+  }
+  interval.microseconds -=
+      unit == TimeUnit::kDay ? interval.microseconds : interval.microseconds % length.microseconds;
+  return interval;
+}
+
 Interval scale_interval(Interval interval, double factor, double divisor) {
+  if (std::isinf(factor) && interval.get_total_microseconds() != 0) {
+    throw_unsupported("an infinite interval");
+  }
   constexpr double kSecondsPerDay = 86400;
   const double months = interval.months * factor / divisor;
   const double days = interval.days * factor / divisor;
@@ -247,9 +267,9 @@ void append_interval(std::string& output, Interval interval) {
   }
 }
 
-Interval parse_interval(std::string_view text) {
+Interval parse_interval(std::string_view text, TimeUnit default_unit) {
   try {
-    return IntervalParser(text).parse_value();
+    return IntervalParser(text, default_unit).parse_value();
   } catch (const Error& error) {
     if (error.get_state() != sql_state::kDatetimeFieldOverflow) {
       throw;

@@ -51,6 +51,9 @@ Interval make_interval(int64_t months, int64_t days, __int128 microseconds);
 Interval add_intervals(Interval left, Interval right);
 Interval negate_interval(Interval interval);
 
+// Removes what is smaller than `unit`, which must not be kWeek.
+Interval truncate_interval(Interval interval, TimeUnit unit);
+
 // Returns `interval` * `factor` / `divisor`. Fractions of months and days move to smaller fields.
 Interval scale_interval(Interval interval, double factor, double divisor = 1);
 
@@ -59,7 +62,8 @@ int64_t add_interval_to_timestamp(int64_t time, Interval interval, const TimeZon
 
 void append_interval(std::string& output, Interval interval);
 
-// Accepts PostgreSQL's style ("1 day 02:00:00") and ISO 8601 durations ("P1DT2H").
-Interval parse_interval(std::string_view text);
+// Accepts PostgreSQL's style ("1 day 02:00:00") and ISO 8601 durations ("P1DT2H"). A final number
+// without a unit has `default_unit`.
+Interval parse_interval(std::string_view text, TimeUnit default_unit = TimeUnit::kSecond);
 
 }  // namespace walshift::types

@@ -32,6 +32,10 @@ int get_scale(const Value& value) {
   return static_cast<int>(split_numeric(value).fraction_digits.size());
 }
 
+bool is_nan_or_positive_infinity(const Value& value) {
+  return !is_finite_numeric(value) && get_numeric_sign(value) >= 0;
+}
+
 Decimal convert_to_decimal(const Value& value) {
   if (!is_finite_numeric(value)) {
     throw_unsupported(fmt::format("a numeric root, power or logarithm of {}", value.get_text()));
@@ -114,6 +118,9 @@ Decimal convert_logarithm_argument(const Value& value) {
 }  // namespace
 
 Value compute_numeric_square_root(const Value& value) {
+  if (is_nan_or_positive_infinity(value)) {
+    return value;
+  }
   const int weight = get_group_weight(convert_to_decimal(value)) * 2 + 1;
   return compute_numeric_square_root(value,
                                      std::max(kMinSignificantDigits - weight, get_scale(value)));
@@ -128,6 +135,9 @@ Value compute_numeric_square_root(const Value& value, int scale) {
 }
 
 Value compute_numeric_exponential(const Value& exponent) {
+  if (is_nan_or_positive_infinity(exponent)) {
+    return exponent;
+  }
   const Decimal argument = convert_to_decimal(exponent);
   const int weight = estimate_exponential_weight(argument);
   return round_approximation(exp(argument),
@@ -135,6 +145,9 @@ Value compute_numeric_exponential(const Value& exponent) {
 }
 
 Value compute_numeric_natural_logarithm(const Value& value) {
+  if (is_nan_or_positive_infinity(value)) {
+    return value;
+  }
   const Decimal argument = convert_logarithm_argument(value);
   const int weight = estimate_logarithm_weight(argument);
   return round_approximation(log(argument),

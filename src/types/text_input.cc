@@ -10,6 +10,7 @@
 #include "types/interval.h"
 #include "types/json.h"
 #include "types/numeric.h"
+#include "types/typmod.h"
 
 namespace walshift::types {
 namespace {
@@ -216,7 +217,9 @@ class ArrayParser {
   Scanner scanner_;
 };
 
-Value parse_without_typmod(std::string_view text, Oid type, const FormatOptions& options) {
+Value parse_unconstrained_value(std::string_view text, Type full_type,
+                                const FormatOptions& options) {
+  const Oid type = full_type.oid;
   const auto require_valid = [&](auto result) {
     if (!result) {
       throw_invalid_text(type, text);
@@ -269,7 +272,8 @@ Value parse_without_typmod(std::string_view text, Oid type, const FormatOptions&
     case kTimestamptz:
       return Value::from_integer(parse_datetime(text, type, options.time_zone));
     case kInterval:
-      return parse_interval(text).to_value();
+      return parse_interval(text, find_interval_field(full_type).value_or(TimeUnit::kSecond))
+          .to_value();
     case kRegclass:
     case kRegnamespace:
     case kRegproc:
@@ -295,7 +299,7 @@ Value parse_without_typmod(std::string_view text, Oid type, const FormatOptions&
 
 Value parse_text(std::string_view text, Type type, const FormatOptions& options) {
   check_utf8(text);
-  return apply_typmod(parse_without_typmod(text, type.oid, options), type,
+  return apply_typmod(parse_unconstrained_value(text, type, options), type,
                       CastContext::kAssignment);
 }
 

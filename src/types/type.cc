@@ -147,7 +147,11 @@ Type resolve_type(std::string_view name, std::span<const int32_t> modifiers, boo
     }
     throw Error(sql_state::kUndefinedObject, "type \"{}\" does not exist", name);
   }
-  return {is_array ? get_array_type(type->oid) : type->oid, make_typmod(type->oid, modifiers)};
+  const int32_t typmod = make_typmod(type->oid, modifiers);
+  if (is_array && find_interval_field({type->oid, typmod})) {
+    throw_unsupported("an array of an interval type with a field");
+  }
+  return {is_array ? get_array_type(type->oid) : type->oid, typmod};
 }
 
 std::string format_type(Type type) {

@@ -14,6 +14,24 @@ constexpr int32_t kMaxStringLength = 10 * 1024 * 1024;
 constexpr int32_t kMaxNumericPrecision = 1000;
 constexpr int32_t kMaxTimePrecision = 6;
 constexpr int32_t kAllIntervalFields = 0x7FFF;
+constexpr int32_t kNoIntervalPrecision = 0xFFFF;
+
+// An interval's typmod has PostgreSQL's field mask in its high half.
+struct IntervalField {
+  int32_t mask;
+  TimeUnit unit;
+  std::string_view name;
+};
+
+constexpr IntervalField kIntervalFields[] = {
+    {1 << 2, TimeUnit::kYear, "year"},      {1 << 1, TimeUnit::kMonth, "month"},
+    {1 << 3, TimeUnit::kDay, "day"},        {1 << 10, TimeUnit::kHour, "hour"},
+    {1 << 11, TimeUnit::kMinute, "minute"}, {1 << 12, TimeUnit::kSecond, "second"}};
+
+const IntervalField* find_field_by_mask(int32_t mask) {
+  const IntervalField* field = std::ranges::find(kIntervalFields, mask, &IntervalField::mask);
+  return field == std::end(kIntervalFields) ? nullptr : field;
+}
 
 int get_time_precision(int32_t typmod) { return typmod & 0xFFFF; }
 
@@ -79,8 +97,11 @@ int32_t make_typmod(Oid type, std::span<const int32_t> modifiers) {
     case kTimestamptz:
       return std::min(get_modifier(0, "precision", 0, INT32_MAX), kMaxTimePrecision);
     case kInterval:
+      if (modifiers.size() == 1 && find_field_by_mask(modifiers[0]) != nullptr) {
+        return modifiers[0] << 16 | kNoIntervalPrecision;
+      }
       if (modifiers[0] != kAllIntervalFields) {
-        throw_unsupported("an interval type with a field restriction");
+        throw_unsupported("an interval type with a field range, or a field and a precision");
       }
       return kAllIntervalFields << 16 |
              std::min(get_modifier(1, "precision", 0, INT32_MAX), kMaxTimePrecision);
@@ -90,7 +111,16 @@ int32_t make_typmod(Oid type, std::span<const int32_t> modifiers) {
   }
 }
 
+std::optional<TimeUnit> find_interval_field(Type type) {
+  const IntervalField* field =
+      type.oid == kInterval ? find_field_by_mask(type.typmod >> 16) : nullptr;
+  return field == nullptr ? std::nullopt : std::optional(field->unit);
+}
+
 std::string format_typmod(Type type) {
+  if (find_interval_field(type)) {
+    return fmt::format(" {}", find_field_by_mask(type.typmod >> 16)->name);
+  }
   if (type.oid == kNumeric) {
     return fmt::format("({},{})", get_numeric_precision(type.typmod),
                        get_numeric_scale(type.typmod));
@@ -122,7 +152,8 @@ Value apply_typmod(Value value, Type type, CastContext context) {
       return Value::from_integer(
           check_timestamp_range(round_microseconds(value.get_integer(), type.typmod)));
     case kInterval: {
-      const Interval interval = Interval::from_value(value);
+      const Interval interval = truncate_interval(
+          Interval::from_value(value), find_interval_field(type).value_or(TimeUnit::kMicrosecond));
       return make_interval(interval.months, interval.days,
                            round_microseconds(interval.microseconds, type.typmod))
           .to_value();

@@ -3,38 +3,11 @@
 from pathlib import Path
 
 import pytest
-from psycopg.pq import DiagnosticField, ExecStatus
 from psycopg.types.json import Json, Jsonb
 
+from tests.integration.sql_outcome import describe_difference, read_outcome
+
 CASE_FILES = sorted(Path(__file__).with_name("sql_cases").glob("*.sql"))
-FIRST_USER_OID = 16384
-
-
-def mask_type(oid):
-    """The OIDs of user-defined types differ between servers."""
-    return min(oid, FIRST_USER_OID)
-
-
-def read_outcome(connection, statement):
-    """Returns the SQLSTATE of `statement`, or its description and sorted rows in text format."""
-    if b"$1" in statement:
-        result = connection.pgconn.prepare(b"", statement)
-        if result.status != ExecStatus.FATAL_ERROR:
-            result = connection.pgconn.describe_prepared(b"")
-    else:
-        result = connection.pgconn.exec_(statement)
-    if result.status == ExecStatus.FATAL_ERROR:
-        return {"sql_state": result.error_field(DiagnosticField.SQLSTATE)}
-    columns = range(result.nfields)
-    rows = [[result.get_value(row, column) for column in columns] for row in range(result.ntuples)]
-    return {
-        "command_tag": result.command_status,
-        "parameter_types": [mask_type(result.param_type(index)) for index in range(result.nparams)],
-        "column_names": [result.fname(column) for column in columns],
-        "column_types": [(mask_type(result.ftype(column)), result.fmod(column))
-                         for column in columns],
-        "rows": sorted(rows, key=repr),
-    }
 
 
 @pytest.mark.parametrize("path", CASE_FILES, ids=lambda path: path.stem)
@@ -45,13 +18,8 @@ def test_statements_match_postgresql(connection, postgres, path):
         for statement in (line for line in lines if line and not line.startswith(b"--")):
             expected = read_outcome(reference, statement)
             actual = read_outcome(connection, statement)
-            for key in ["sql_state", *expected]:
-                if actual.get(key) != expected.get(key):
-                    differences.append(
-                        f"{statement.decode()}\n  expected {key}: {expected.get(key)}"
-                        f"\n  actual {key}:   {actual.get(key)}"
-                    )
-                    break
+            if actual != expected:
+                differences.append(describe_difference(statement, expected, actual))
     assert not differences, "\n".join(differences)
 
 
@@ -61,7 +29,8 @@ def test_call_whose_result_could_differ_from_postgresql_is_refused(connection):
         "'a' ~ '(?m)a'", "'a' ~ '(?=a)'", "regexp_replace('ab', 'a.*?', '')",
         "regexp_match('abc', '(a|ab)(c|bc)')", "regexp_like('a', 'a', 'n')",
         "to_char(now(), 'DDth')", "to_char(now(), 'TZ')", "to_char(1, 'RN')",
-        "to_date('2024/01/02', 'YYYY-MM-DD')", "exp(1000.0)", "2.0 ^ 1000", "ln('NaN'::numeric)",
+        "to_date('2024/01/02', 'YYYY-MM-DD')", "exp(1000.0)", "2.0 ^ 1000",
+        "log('NaN'::numeric)",
         "exp(-1e-8)", "to_char(0, 'FM9,.9')",
     ]:
         outcome = read_outcome(connection, f"SELECT {expression}".encode())

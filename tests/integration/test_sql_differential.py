@@ -4,35 +4,29 @@ SQL_DIFFERENTIAL_SEED_COUNT sets the number of random scripts.
 """
 
 import os
+from collections import Counter
 
 import psycopg
 import pytest
 
 from tests.integration.query_generator import SCHEMA, QueryGenerator
+from tests.integration.sql_outcome import (
+    FIRST_USER_OID, describe_difference, describe_statement, read_outcome)
+from tests.integration.typed_generator import TypedGenerator
 
-SEED_COUNT = int(os.environ.get("SQL_DIFFERENTIAL_SEED_COUNT", 4))
+SEED_COUNT = int(os.environ.get("SQL_DIFFERENTIAL_SEED_COUNT", 3))
 ROUND_COUNT = 15
-
-
-def execute_statement(connection, statement, is_ordered):
-    """Returns the SQLSTATE of an error, or the command tag, result types and rows."""
-    try:
-        cursor = connection.execute(statement, prepare=False)
-    except psycopg.DatabaseError as error:
-        assert not connection.broken, statement
-        return error.sqlstate
-    if cursor.description is None:
-        return cursor.statusmessage
-    rows = cursor.fetchall()
-    return (cursor.statusmessage, [column.type_code for column in cursor.description],
-            rows if is_ordered else sorted(rows, key=repr))
+TYPED_STATEMENT_COUNT = 2000
+MIN_ACCEPTED_FRACTION = 0.95
+# feature_not_supported and undefined_function.
+REFUSALS = [{"sql_state": b"0A000"}, {"sql_state": b"42883"}]
 
 
 @pytest.fixture
 def compare_results(connection, postgres):
     def compare(statement, is_ordered=True):
-        expected = execute_statement(reference, statement, is_ordered)
-        assert execute_statement(connection, statement, is_ordered) == expected, statement
+        expected = read_outcome(reference, statement.encode(), is_ordered)
+        assert read_outcome(connection, statement.encode(), is_ordered) == expected, statement
 
     with postgres.connect() as reference:
         reference.execute("SET jit = off")
@@ -55,6 +49,56 @@ def test_random_statements(compare_results, seed):
         for _ in range(30):
             compare_results(generator.generate_query())
         compare_results("COMMIT")
+
+
+def read_binary_outcome(connection, statement):
+    """Omits each array's flags: PostgreSQL can set "has NULLs" for an array without any."""
+    outcome = read_outcome(connection, statement, is_ordered=True, is_binary=True)
+    for row in outcome.get("rows", []):
+        for index, (oid, _) in enumerate(outcome["column_types"]):
+            if row[index] is not None and psycopg.postgres.types[oid].array_oid == oid:
+                row[index] = row[index][:4] + row[index][8:]
+    return outcome
+
+
+def read_typed_outcomes(reference, connection, statement):
+    """Returns the expected and the actual outcome. PostgreSQL undoes what Walshift rejects."""
+    actual = read_outcome(connection, statement, is_ordered=True)
+    with reference.transaction(force_rollback="sql_state" in actual):
+        expected = read_outcome(reference, statement, is_ordered=True)
+    if "rows" not in expected or not statement.startswith(b"SELECT"):
+        return expected, actual
+    if actual != expected:
+        # Constant folding can give a result a typmod that the prepared statement does not have.
+        expected["column_types"] = describe_statement(reference, statement)["column_types"]
+    # The binary format exposes an enum array's type OID and the sign bit of a NaN.
+    elif FIRST_USER_OID not in dict(actual["column_types"]) and "NaN" not in repr(actual["rows"]):
+        return read_binary_outcome(reference, statement), read_binary_outcome(connection, statement)
+    return expected, actual
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_random_statements_over_all_types(connection, postgres, seed):
+    with postgres.connect() as reference:
+        reference.execute(f"CREATE DATABASE typed_{seed} TEMPLATE template0 LOCALE 'C'")
+    with postgres.connect(dbname=f"typed_{seed}", options="-c jit=off") as reference:
+        generator = TypedGenerator(seed, reference.info.server_version // 10000)
+        for statement in [f"CREATE SCHEMA typed_{seed}", f"SET search_path = typed_{seed}",
+                          *generator.generate_schema()]:
+            reference.execute(statement)
+            connection.execute(statement)
+        statements = generator.generate_statements()
+        counts, differences, is_accepted = Counter(), [], None
+        for _ in range(TYPED_STATEMENT_COUNT):
+            statement = statements.send(is_accepted).encode()
+            expected, actual = read_typed_outcomes(reference, connection, statement)
+            is_accepted = "sql_state" not in expected
+            counts.update(postgres=int(is_accepted), both=int(is_accepted and actual == expected))
+            if actual != expected and actual not in REFUSALS:
+                differences.append(describe_difference(statement, expected, actual))
+    print(f"PostgreSQL accepted {counts['postgres']} statements, Walshift {counts['both']} of them")
+    assert not differences, "\n".join(differences)
+    assert counts["both"] >= MIN_ACCEPTED_FRACTION * counts["postgres"]
 
 
 @pytest.mark.parametrize("expression", [

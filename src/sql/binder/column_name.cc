@@ -73,6 +73,9 @@ std::string derive_column_name(const Node& expression) {
   if (std::string name = find_inherited_name(expression); !name.empty()) {
     return name;
   }
+  if (expression.has_type("A_Indirection") || expression.has_type("CollateClause")) {
+    return derive_column_name(expression["arg"]);
+  }
   if (expression.has_type("TypeCast")) {
     return find_last_string(expression["typeName"]["names"]);
   }

@@ -1,5 +1,7 @@
 #include "sql/binder/expression_builder.h"
 
+#include "types/typmod.h"
+
 namespace walshift::sql {
 namespace {
 
@@ -137,6 +139,8 @@ void coerce_expression(Expression& expression, types::Type type, Scope& scope,
                        CastContext context) {
   if (expression.kind == ExpressionKind::kParameter && expression.type.oid == types::kUnknown) {
     infer_parameter_type(expression, type.oid, context, scope);
+    // Only a literal takes its default unit from the type.
+    scope.state.needs_literals |= types::find_interval_field(type).has_value();
   }
   const Oid source = expression.type.oid;
   const bool is_explicit = context == CastContext::kExplicit;

@@ -20,9 +20,9 @@ const Column& get_table_column(const Table& table, const std::string& name) {
               table.name);
 }
 
-const Column& get_assigned_column(const Table& table, const Node& target) {
+const Column& get_inserted_column(const Table& table, const Node& target) {
   if (target["indirection"]) {
-    throw_unsupported("assignment to an array element or a field");
+    throw_unsupported("INSERT into an array element or a field");
   }
   return get_table_column(table, target["name"].get_string());
 }
@@ -114,18 +114,44 @@ const Node& get_assigned_value(const Node& target) {
   return fields.at(value["colno"].get_integer() - 1);
 }
 
+// Returns the new array for SET column[index] = value.
+Expression bind_element_assignment(const Node& target, Column column, Scope& scope) {
+  const Node& indices = target["indirection"].at(0);
+  const Node& value = get_assigned_value(target);
+  if (!types::is_array_type(column.type.oid) || target["indirection"].size() > 1 ||
+      !indices.has_type("A_Indices") || indices["is_slice"].get_boolean() ||
+      value.has_type("SetToDefault")) {
+    throw_unsupported("assignment to part of a column, other than of a value to an array element,");
+  }
+  Expression array = find_column_by_name(scope.relations[0].columns, column.name)->expression;
+  Expression index = *bind_clause(indices["uidx"], {"array subscript"}, scope, types::kInt4);
+  column.type.oid = types::get_element_type(column.type.oid);
+  std::vector<Expression> arguments =
+      make_list(std::move(array), std::move(index), bind_column_value(value, column, scope));
+  const ResolvedFunction resolved = scope.state.environment.functions.resolve_function(
+      "array_set_element", list_types(arguments));
+  return make_call(resolved, std::move(arguments), scope);
+}
+
 std::vector<Assignment> bind_assignments(const Node& list, const Table& table, Scope& scope) {
   const ScopedValue clause(scope.clause, {"UPDATE"});
   std::vector<Assignment> assignments;
+  std::vector<bool> has_element_assignment(table.columns.size());
   for (const Node& target : list) {
-    const Column& column = get_assigned_column(table, target);
+    const Column& column = get_table_column(table, target["name"].get_string());
     const size_t column_index = column.number - 1;
+    if (target["indirection"] && has_element_assignment[column_index]) {
+      throw_unsupported("assignment to several elements of one array");
+    }
     if (std::ranges::count(assignments, column_index, &Assignment::column_index) > 0) {
       throw Error(sql_state::kSyntaxError, "multiple assignments to same column \"{}\"",
                   column.name);
     }
     const Node& value = get_assigned_value(target);
-    if (value.has_type("SetToDefault")) {
+    if (target["indirection"]) {
+      has_element_assignment[column_index] = true;
+      assignments.push_back({column_index, bind_element_assignment(target, column, scope)});
+    } else if (value.has_type("SetToDefault")) {
       assignments.push_back({column_index, bind_stored_default(column, scope)});
     } else {
       check_not_generated_always(column);
@@ -141,7 +167,7 @@ std::vector<const Column*> list_insert_columns(const Node& node, const Table& ta
                                                size_t value_count) {
   std::vector<const Column*> columns;
   for (const Node& target : node["cols"]) {
-    const Column* column = &get_assigned_column(table, target);
+    const Column* column = &get_inserted_column(table, target);
     if (std::ranges::count(columns, column) > 0) {
       throw Error(sql_state::kDuplicateColumn, "column \"{}\" specified more than once",
                   column->name);

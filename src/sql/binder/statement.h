@@ -115,6 +115,8 @@ enum class WindowFunction : uint8_t {
   kLead,  // as kLag
   kFirstValue,
   kLastValue,
+  kPercentRank,
+  kCumulativeDistribution,
 };
 enum class FrameBoundKind : uint8_t { kUnbounded, kCurrentRow, kPreceding, kFollowing };
 

@@ -19,7 +19,7 @@ constexpr int64_t kFrameExclusion = 0x38000;
 
 // Functions that are not implemented map to nullopt.
 const std::map<std::string_view, std::optional<WindowFunction>> kWindowFunctions{
-    {"cume_dist", std::nullopt},
+    {"cume_dist", WindowFunction::kCumulativeDistribution},
     {"dense_rank", WindowFunction::kDenseRank},
     {"first_value", WindowFunction::kFirstValue},
     {"lag", WindowFunction::kLag},
@@ -27,7 +27,7 @@ const std::map<std::string_view, std::optional<WindowFunction>> kWindowFunctions
     {"lead", WindowFunction::kLead},
     {"nth_value", std::nullopt},
     {"ntile", std::nullopt},
-    {"percent_rank", std::nullopt},
+    {"percent_rank", WindowFunction::kPercentRank},
     {"rank", WindowFunction::kRank},
     {"row_number", WindowFunction::kRowNumber},
 };
@@ -98,7 +98,9 @@ WindowCall resolve_window_function(std::string_view name, std::vector<Expression
   } else if (has_value) {
     coerce_unknown_to_text(arguments[0], scope);
   }
-  const Oid type = has_value ? arguments[0].type.oid : types::kInt8;
+  const bool is_fraction = function == WindowFunction::kPercentRank ||
+                           function == WindowFunction::kCumulativeDistribution;
+  const Oid type = has_value ? arguments[0].type.oid : is_fraction ? types::kFloat8 : types::kInt8;
   return {*function, {ExpressionKind::kCall, type, std::move(arguments)}};
 }
 

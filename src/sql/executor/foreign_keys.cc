@@ -73,10 +73,13 @@ Error make_child_error(const Reference& reference, const Row& row, SessionContex
       session);
 }
 
-Error make_parent_error(const Reference& reference, const Row& row, SessionContext& session) {
+Error make_parent_error(const Reference& reference, ReferentialAction action, const Row& row,
+                        SessionContext& session) {
+  constexpr SqlState kRestrictViolation = "23001";
   const auto& [child, key, parent] = reference;
   return describe_violation(
-      Error(sql_state::kForeignKeyViolation,
+      Error(action == ReferentialAction::kRestrict ? kRestrictViolation
+                                                   : sql_state::kForeignKeyViolation,
             R"(update or delete on table "{}" violates foreign key constraint "{}" on table "{}")",
             parent->name, key->name, child->name),
       reference,
@@ -350,7 +353,7 @@ class Enforcer {
     }
     if ((action == ReferentialAction::kRestrict || !is_key_reused) &&
         has_child(reference, child_row)) {
-      throw make_parent_error(reference, change.old_row, session_);
+      throw make_parent_error(reference, action, change.old_row, session_);
     }
   }
 

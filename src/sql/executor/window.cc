@@ -47,6 +47,10 @@ int64_t evaluate_frame_offset(const FrameBound& bound, std::string_view bound_na
   return bound.kind == FrameBoundKind::kPreceding ? -distance : distance;
 }
 
+Value make_fraction(int64_t numerator, int64_t denominator) {
+  return Value::from_float(static_cast<double>(numerator) / static_cast<double>(denominator));
+}
+
 struct Partition {
   explicit Partition(Execution& execution) : rows(execution, "a window partition") {}
 
@@ -121,6 +125,10 @@ class PartitionEvaluator {
         return Value::from_integer(peer_begin_ + 1);
       case WindowFunction::kDenseRank:
         return Value::from_integer(peer_group_count_);
+      case WindowFunction::kPercentRank:
+        return make_fraction(peer_begin_, std::max<int64_t>(std::ssize(rows_) - 1, 1));
+      case WindowFunction::kCumulativeDistribution:
+        return make_fraction(peer_end_, std::ssize(rows_));
       case WindowFunction::kLag:
         return read_relative_row(-1);
       case WindowFunction::kLead:

@@ -53,10 +53,7 @@ class SumAccumulator : public Accumulator {
     if (result_type_ == kNumeric) {
       return divide_numerics(sum, make_numeric(row_count_));
     }
-    const auto divisor = static_cast<double>(row_count_);
-    return result_type_ == kFloat8
-               ? Value::from_float(sum.get_float() / divisor)
-               : scale_interval(Interval::from_value(sum), 1, divisor).to_value();
+    return scale_interval(Interval::from_value(sum), 1, static_cast<double>(row_count_)).to_value();
   }
 
  private:
@@ -138,11 +135,24 @@ class FloatVarianceAccumulator : public Accumulator {
     return Value::from_float(options_.is_standard_deviation ? std::sqrt(variance) : variance);
   }
 
+ protected:
+  Value get_mean() const {
+    return row_count_ == 0 ? Value() : Value::from_float(sum_.get_float() / row_count_);
+  }
+
  private:
   VarianceOptions options_;
   double row_count_ = 0;
   Value sum_ = Value::from_float(0);
   double squared_deviations_ = 0;
+};
+
+// As in PostgreSQL, it overflows when the variance does.
+class FloatAverageAccumulator : public FloatVarianceAccumulator {
+ public:
+  FloatAverageAccumulator() : FloatVarianceAccumulator({}) {}
+
+  Value get_result() const override { return get_mean(); }
 };
 
 // Keeps the greatest value if `direction` is 1, and the least if it is -1.
@@ -161,6 +171,20 @@ class ExtremumAccumulator : public Accumulator {
  private:
   int direction_;
   Value extremum_;
+};
+
+template <typename Operation>
+class BitwiseAccumulator : public Accumulator {
+ public:
+  void add_row(const FunctionCall& call) override {
+    result_ = result_.is_null()
+                  ? call[0]
+                  : Value::from_integer(Operation()(result_.get_integer(), call[0].get_integer()));
+  }
+  Value get_result() const override { return result_; }
+
+ private:
+  Value result_;
 };
 
 class StringAccumulator : public Accumulator {
@@ -222,7 +246,12 @@ void add_aggregate_functions(FunctionRegistry& registry) {
                                   {kInterval, kInterval, kInterval}};
   for (const auto& [input_type, sum_type, average_type] : kSumTypes) {
     add_aggregate<SumAccumulator>(registry, "sum", {input_type}, sum_type, sum_type, false);
-    add_aggregate<SumAccumulator>(registry, "avg", {input_type}, average_type, average_type, true);
+    if (is_float_type(input_type)) {
+      add_aggregate<FloatAverageAccumulator>(registry, "avg", {input_type}, average_type);
+    } else {
+      add_aggregate<SumAccumulator>(registry, "avg", {input_type}, average_type, average_type,
+                                    true);
+    }
   }
   for (const Oid type :
        {kInt2, kInt4, kInt8, kNumeric, kFloat4, kFloat8, kText, kBpchar, kBytea, kOid, kDate, kTime,
@@ -233,6 +262,11 @@ void add_aggregate_functions(FunctionRegistry& registry) {
   add_aggregate<ExtremumAccumulator>(registry, "bool_and", {kBool}, kBool, -1);
   add_aggregate<ExtremumAccumulator>(registry, "every", {kBool}, kBool, -1);
   add_aggregate<ExtremumAccumulator>(registry, "bool_or", {kBool}, kBool, 1);
+  for (const Oid type : {kInt2, kInt4, kInt8}) {
+    add_aggregate<BitwiseAccumulator<std::bit_and<>>>(registry, "bit_and", {type}, type);
+    add_aggregate<BitwiseAccumulator<std::bit_or<>>>(registry, "bit_or", {type}, type);
+    add_aggregate<BitwiseAccumulator<std::bit_xor<>>>(registry, "bit_xor", {type}, type);
+  }
   add_aggregate<StringAccumulator, false>(registry, "string_agg", {kText, kText}, kText);
   add_aggregate<StringAccumulator, false>(registry, "string_agg", {kBytea, kBytea}, kBytea);
   add_aggregate<ArrayAccumulator, false>(registry, "array_agg", {kAnyElement}, kAnyArray);

@@ -69,19 +69,85 @@ Value is_contained(const FunctionCall& call) {
                           call[kIndex].get_array().elements.size());
 }
 
-Value find_element_position(const FunctionCall& call) {
+// Returns the subscripts of the elements that equal call[1].
+Value find_element_positions(const FunctionCall& call) {
   if (call[0].is_null()) {
     return {};
   }
   check_comparable_type(call.argument_types[0].oid);
+  std::vector<Value> positions;
   int64_t position = call[0].get_array().lower_bound;
   for (const Value& element : call[0].get_array().elements) {
     if (compare_values(element, call[1], call.argument_types[1].oid) == 0) {
-      return Value::from_integer(position);
+      positions.push_back(Value::from_integer(position));
     }
     ++position;
   }
+  return Value::from_array(std::move(positions));
+}
+
+Value find_element_position(const FunctionCall& call) {
+  if (call[0].is_null() || call[0].get_array().elements.empty()) {
+    return {};
+  }
+  if (call[2].is_null()) {
+    throw Error(sql_state::kNullValueNotAllowed, "initial position must not be null");
+  }
+  const Value positions = find_element_positions(call);
+  for (const Value& position : positions.get_array().elements) {
+    if (position.get_integer() >= call[2].get_integer()) {
+      return position;
+    }
+  }
   return {};
+}
+
+// Extends the array with NULLs up to the subscript call[1], where it stores call[2].
+Value set_element(const FunctionCall& call) {
+  if (call[1].is_null()) {
+    throw Error(sql_state::kNullValueNotAllowed, "array subscript in assignment must not be null");
+  }
+  const int64_t subscript = call[1].get_integer();
+  Row elements = call[0].is_null() ? Row() : call[0].get_array().elements;
+  const int64_t old_lower_bound = elements.empty() ? subscript : call[0].get_array().lower_bound;
+  const int64_t lower_bound = std::min(subscript, old_lower_bound);
+  const size_t size = std::max(subscript + 1, old_lower_bound + std::ssize(elements)) - lower_bound;
+  check_value_size(size * sizeof(Value));
+  elements.insert(elements.begin(), old_lower_bound - lower_bound, Value());
+  elements.resize(size);
+  elements[subscript - lower_bound] = call[2];
+  return Value::from_array(std::move(elements), static_cast<int32_t>(lower_bound));
+}
+
+Value fill_array(const FunctionCall& call) {
+  if (call[1].is_null() || std::ranges::any_of(call[1].get_array().elements, &Value::is_null)) {
+    throw Error(sql_state::kNullValueNotAllowed, "array dimensions cannot be null");
+  }
+  const Row& dimensions = call[1].get_array().elements;
+  if (dimensions.size() > 1) {
+    throw_unsupported("a multidimensional array");
+  }
+  // As in PostgreSQL, a negative length exceeds the size limit.
+  const size_t length = dimensions.empty() ? 0 : static_cast<uint32_t>(dimensions[0].get_integer());
+  check_value_size(length * sizeof(Value));
+  return Value::from_array(Row(length, call[0]));
+}
+
+Value trim_array(const FunctionCall& call) {
+  const Row& elements = call[0].get_array().elements;
+  const int64_t count = call[1].get_integer();
+  if (count < 0 || count > std::ssize(elements)) {
+    throw Error(sql_state::kArraySubscriptError,
+                "number of elements to trim must be between 0 and {}", elements.size());
+  }
+  return Value::from_array(Row(elements.begin(), elements.end() - count));
+}
+
+Value format_dimensions(const FunctionCall& call) {
+  const auto& [elements, lower_bound] = call[0].get_array();
+  return elements.empty() ? Value()
+                          : Value::from_text(fmt::format("[{}:{}]", lower_bound,
+                                                         lower_bound + std::ssize(elements) - 1));
 }
 
 // Replaces the elements that equal call[1] with call[2], or removes them if there is no call[2].
@@ -152,9 +218,12 @@ RowGenerator generate_element_rows(const Value& array, Row (*make_row)(const Arr
   };
 }
 
-RowGenerator generate_elements(const FunctionCall& call) {
+RowGenerator generate_elements(const Value& value) {
+  if (value.is_null()) {
+    return make_row_generator({});
+  }
   return generate_element_rows(
-      call[0], [](const Array& array, int64_t index) { return Row{array.elements[index]}; });
+      value, [](const Array& array, int64_t index) { return Row{array.elements[index]}; });
 }
 
 RowGenerator generate_numbered_elements(const FunctionCall& call) {
@@ -185,6 +254,11 @@ void add_array_functions(FunctionRegistry& registry) {
   registry.add_scalar("cardinality", {kAnyArray}, kInt4, [](const FunctionCall& call) {
     return Value::from_integer(std::ssize(call[0].get_array().elements));
   });
+  registry.add_scalar("array_ndims", {kAnyArray}, kInt4, [](const FunctionCall& call) {
+    return call[0].get_array().elements.empty() ? Value() : Value::from_integer(1);
+  });
+  registry.add_scalar("array_dims", {kAnyArray}, kText, format_dimensions);
+  registry.add_scalar("trim_array", {kAnyArray, kInt4}, kAnyArray, trim_array);
   registry.add_scalar("<@", {kAnyArray, kAnyArray}, kBool, is_contained<0>);
   registry.add_scalar("@>", {kAnyArray, kAnyArray}, kBool, is_contained<1>);
   registry.add_scalar("&&", {kAnyArray, kAnyArray}, kBool, [](const FunctionCall& call) {
@@ -208,8 +282,13 @@ void add_array_functions(FunctionRegistry& registry) {
   add_concatenation("array_cat", kAnyCompatibleArray, kAnyCompatibleArray);
   add_concatenation("array_append", kAnyCompatibleArray, kAnyCompatible);
   add_concatenation("array_prepend", kAnyCompatible, kAnyCompatibleArray);
-  add_non_strict("array_position", {kAnyCompatibleArray, kAnyCompatible}, kInt4,
-                 find_element_position);
+  add_non_strict("array_position",
+                 {kAnyCompatibleArray, kAnyCompatible, {kInt4, "", Value::from_integer(INT32_MIN)}},
+                 kInt4, find_element_position);
+  add_non_strict("array_positions", {kAnyCompatibleArray, kAnyCompatible}, kInt4Array,
+                 find_element_positions);
+  add_non_strict("array_fill", {kAnyElement, kInt4Array}, kAnyArray, fill_array);
+  add_non_strict("array_set_element", {kAnyArray, kInt4, kAnyElement}, kAnyArray, set_element);
   add_non_strict("array_remove", {kAnyCompatibleArray, kAnyCompatible}, kAnyCompatibleArray,
                  replace_elements);
   add_non_strict("array_replace", {kAnyCompatibleArray, kAnyCompatible, kAnyCompatible},
@@ -219,10 +298,18 @@ void add_array_functions(FunctionRegistry& registry) {
                  Volatility::kStable);
   add_non_strict("string_to_array", {kText, kText, null_string}, kTextArray, split_into_array);
 
-  registry.add_function({.name = "unnest",
-                         .parameters = {kAnyArray},
-                         .result_type = kAnyElement,
-                         .generate = generate_elements});
+  registry.add_function(
+      {.name = "unnest",
+       .parameters = {kAnyArray},
+       .result_type = kAnyElement,
+       .generate = [](const FunctionCall& call) { return generate_elements(call[0]); }});
+  registry.add_function({.name = "string_to_table",
+                         .parameters = {kText, kText, null_string},
+                         .result_type = kText,
+                         .is_strict = false,
+                         .generate = [](const FunctionCall& call) {
+                           return generate_elements(split_into_array(call));
+                         }});
   registry.add_function({.name = "generate_subscripts",
                          .parameters = {kAnyArray, kInt4},
                          .result_type = kInt4,

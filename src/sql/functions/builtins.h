@@ -11,6 +11,7 @@ void add_array_functions(FunctionRegistry& registry);
 void add_bytea_functions(FunctionRegistry& registry);
 void add_comparison_operators(FunctionRegistry& registry);
 void add_datetime_constructors(FunctionRegistry& registry);
+void add_datetime_field_functions(FunctionRegistry& registry);
 void add_datetime_formatting(FunctionRegistry& registry);
 void add_datetime_functions(FunctionRegistry& registry);
 void add_enum_functions(FunctionRegistry& registry);
@@ -31,6 +32,12 @@ types::Value add_values(const types::Value& left, const types::Value& right, Oid
 
 // Returns the session's time zone if `type` is timestamptz, and otherwise UTC.
 types::TimeZone get_zone(const FunctionCall& call, Oid type);
+
+// Returns the volatility of a function that calls get_zone with `type`.
+Volatility get_volatility(Oid type);
+
+// Throws 22023 if `name` is not a time zone or an abbreviation.
+types::TimeZone resolve_zone(std::string_view name);
 
 // Returns the Monday on or before `day`.
 absl::CivilDay get_week_start(absl::CivilDay day);

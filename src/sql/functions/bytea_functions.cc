@@ -73,6 +73,16 @@ Value convert_character_encoding(const FunctionCall& call) {
   return call[0];
 }
 
+size_t get_byte_index(const FunctionCall& call) {
+  const int64_t size = std::ssize(call[0].get_bytes());
+  const int64_t index = call[1].get_integer();
+  if (index < 0 || index >= size) {
+    throw Error(sql_state::kArraySubscriptError, "index {} out of valid range, 0..{}", index,
+                size - 1);
+  }
+  return index;
+}
+
 Value generate_random_uuid(const FunctionCall&) {
   std::string bytes = generate_random_bytes(16);
   // The version and variant fields of RFC 9562.
@@ -97,13 +107,16 @@ void add_bytea_functions(FunctionRegistry& registry) {
   registry.add_scalar("convert_from", {kBytea, kName}, kText, convert_character_encoding);
   registry.add_scalar("convert_to", {kText, kName}, kBytea, convert_character_encoding);
   registry.add_scalar("get_byte", {kBytea, kInt4}, kInt4, [](const FunctionCall& call) {
-    const std::string_view bytes = call[0].get_bytes();
-    const int64_t index = call[1].get_integer();
-    if (index < 0 || index >= std::ssize(bytes)) {
-      throw Error(sql_state::kArraySubscriptError, "index {} out of valid range, 0..{}", index,
-                  std::ssize(bytes) - 1);
-    }
-    return Value::from_integer(static_cast<uint8_t>(bytes[index]));
+    return Value::from_integer(static_cast<uint8_t>(call[0].get_bytes()[get_byte_index(call)]));
+  });
+  registry.add_scalar("set_byte", {kBytea, kInt4, kInt4}, kBytea, [](const FunctionCall& call) {
+    std::string bytes(call[0].get_bytes());
+    bytes[get_byte_index(call)] = static_cast<char>(call[2].get_integer());
+    return Value::from_bytes(bytes);
+  });
+  registry.add_scalar("position", {kBytea, kBytea}, kInt4, [](const FunctionCall& call) {
+    return Value::from_integer(
+        static_cast<int64_t>(call[0].get_bytes().find(call[1].get_bytes()) + 1));
   });
   registry.add_scalar("gen_random_uuid", {}, kUuid, generate_random_uuid, Volatility::kVolatile);
 }

@@ -38,10 +38,26 @@ int64_t build_time(std::span<const Value> fields) {
          static_cast<int64_t>(microseconds);
 }
 
+// Unlike in AT TIME ZONE, a numeric offset is positive east of Greenwich.
+int64_t convert_zone_time_to_utc(int64_t local_time, std::string_view zone) {
+  Scanner scanner(zone);
+  if (absl::ascii_isalpha(scanner.peek_character())) {
+    return resolve_zone(zone).convert_to_utc(local_time);
+  }
+  const std::optional<int64_t> offset =
+      zone.starts_with('+') || zone.starts_with('-') ? read_zone_offset(scanner) : std::nullopt;
+  if (!offset || !scanner.is_at_end()) {
+    throw Error(sql_state::kInvalidParameterValue, "invalid numeric time zone \"{}\"", zone);
+  }
+  return check_timestamp_range(__int128{local_time} - __int128{*offset} * kMicrosecondsPerSecond);
+}
+
 Value build_timestamp(const FunctionCall& call) {
   const int64_t local_time =
       make_timestamp(kEpochDay + build_date(call.arguments), build_time(call.arguments.subspan(3)));
-  return Value::from_integer(get_zone(call, call.result_type.oid).convert_to_utc(local_time));
+  return Value::from_integer(call.arguments.size() > 6
+                                 ? convert_zone_time_to_utc(local_time, call[6].get_text())
+                                 : get_zone(call, call.result_type.oid).convert_to_utc(local_time));
 }
 
 Value build_interval(const FunctionCall& call) {
@@ -59,9 +75,8 @@ Value build_interval(const FunctionCall& call) {
 }  // namespace
 
 void add_datetime_constructors(FunctionRegistry& registry) {
-  const std::vector<FunctionParameter> fields = {{kInt4, "year"}, {kInt4, "month"},
-                                                 {kInt4, "mday"}, {kInt4, "hour"},
-                                                 {kInt4, "min"},  {kFloat8, "sec"}};
+  std::vector<FunctionParameter> fields = {{kInt4, "year"}, {kInt4, "month"}, {kInt4, "mday"},
+                                           {kInt4, "hour"}, {kInt4, "min"},   {kFloat8, "sec"}};
   registry.add_scalar(
       "make_date", {fields[0], fields[1], {kInt4, "day"}}, kDate,
       [](const FunctionCall& call) { return Value::from_integer(build_date(call.arguments)); });
@@ -69,6 +84,9 @@ void add_datetime_constructors(FunctionRegistry& registry) {
       "make_time", {fields[3], fields[4], fields[5]}, kTime,
       [](const FunctionCall& call) { return Value::from_integer(build_time(call.arguments)); });
   registry.add_scalar("make_timestamp", fields, kTimestamp, build_timestamp);
+  registry.add_scalar("make_timestamptz", fields, kTimestamptz, build_timestamp,
+                      Volatility::kStable);
+  fields.emplace_back(kText, "timezone");
   registry.add_scalar("make_timestamptz", fields, kTimestamptz, build_timestamp,
                       Volatility::kStable);
 

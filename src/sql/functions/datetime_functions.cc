@@ -11,13 +11,9 @@ namespace {
 
 using namespace types;
 
-[[noreturn]] void throw_infinite_argument() {
-  throw_unsupported("this operation on an infinite date or timestamp");
-}
-
 int64_t get_finite_timestamp(const Value& value) {
   if (!is_finite_timestamp(value.get_integer())) {
-    throw_infinite_argument();
+    throw_unsupported("this operation on an infinite date or timestamp");
   }
   return value.get_integer();
 }
@@ -56,10 +52,6 @@ Value offset_time(const FunctionCall&, const Value& time, const Value& offset, i
 Value offset_interval(const FunctionCall&, const Value& interval, const Value& offset, int sign) {
   return add_intervals(Interval::from_value(interval), get_signed_interval(offset, sign))
       .to_value();
-}
-
-Volatility get_volatility(Oid type) {
-  return type == kTimestamptz ? Volatility::kStable : Volatility::kImmutable;
 }
 
 void add_offset_operators(FunctionRegistry& registry, Oid base_type, Oid offset_type,
@@ -118,144 +110,6 @@ void add_arithmetic_operators(FunctionRegistry& registry) {
     }
     return scale_interval(Interval::from_value(call[0]), 1, call[1].get_float()).to_value();
   });
-}
-
-[[noreturn]] void throw_unsupported_unit(std::string_view name, Oid type) {
-  throw_unsupported(fmt::format("unit \"{}\" for type {}", name, format_type(type)));
-}
-
-TimeUnit get_unit(std::string_view name, Oid type) {
-  const auto unit = find_time_unit(name);
-  if (!unit || unit > TimeUnit::kYear || type == (unit < TimeUnit::kDay ? kDate : kTime)) {
-    throw_unsupported_unit(name, type);
-  }
-  return *unit;
-}
-
-int64_t extract_calendar_field(absl::CivilDay day, TimeUnit unit) {
-  switch (unit) {
-    case TimeUnit::kDay:
-      return day.day();
-    // An ISO week belongs to the year of its Thursday.
-    case TimeUnit::kWeek:
-      return (absl::GetYearDay(get_week_start(day) + 3) + 6) / 7;
-    case TimeUnit::kMonth:
-      return day.month();
-    case TimeUnit::kQuarter:
-      return (day.month() + 2) / 3;
-    default:
-      return day.year() > 0 ? day.year() : day.year() - 1;
-  }
-}
-
-Value extract_clock_field(int64_t microseconds, TimeUnit unit) {
-  switch (unit) {
-    case TimeUnit::kHour:
-      return make_numeric(microseconds / kMicrosecondsPerHour);
-    case TimeUnit::kMinute:
-      return make_numeric(microseconds / kMicrosecondsPerMinute % 60);
-    default:
-      return make_numeric(microseconds % kMicrosecondsPerMinute, unit == TimeUnit::kSecond ? 6
-                                                                 : unit == TimeUnit::kMillisecond
-                                                                     ? 3
-                                                                     : 0);
-  }
-}
-
-Value extract_interval_field(Interval interval, std::string_view name) {
-  if (name == "epoch") {
-    // A whole year counts 365.25 days instead of 360.
-    return make_numeric(interval.get_total_microseconds() +
-                            __int128{interval.months / 12} * (kMicrosecondsPerDay * 21 / 4),
-                        6);
-  }
-  switch (const TimeUnit unit = get_unit(name, kInterval)) {
-    case TimeUnit::kDay:
-      return make_numeric(interval.days);
-    case TimeUnit::kWeek:
-      return make_numeric(interval.days / 7);
-    case TimeUnit::kMonth:
-      return make_numeric(interval.months % 12);
-    case TimeUnit::kQuarter:
-      throw_unsupported_unit(name, kInterval);
-    case TimeUnit::kYear:
-      return make_numeric(interval.months / 12);
-    default:
-      return extract_clock_field(interval.microseconds, unit);
-  }
-}
-
-Value extract_field(const FunctionCall& call) {
-  const std::string name = convert_to_lower(call[0].get_text());
-  const Oid type = call.argument_types[1].oid;
-  if (type == kInterval) {
-    return extract_interval_field(Interval::from_value(call[1]), name);
-  }
-  const int64_t value = call[1].get_integer();
-  if (type == kTime) {
-    return name == "epoch" ? make_numeric(value, 6)
-                           : extract_clock_field(value, get_unit(name, type));
-  }
-  const int64_t time = type == kDate ? convert_date_to_timestamp(value) : value;
-  if (!is_finite_timestamp(time)) {
-    throw_infinite_argument();
-  }
-  if (name == "epoch") {
-    return round_numeric(make_numeric(__int128{time} + kPostgresEpochOffset / 1us, 6),
-                         type == kDate ? 0 : 6);
-  }
-  const int64_t local_time = get_zone(call, type).convert_to_local(time);
-  const absl::CivilDay day = get_civil_day(local_time);
-  if (name == "dow" || name == "isodow") {
-    const int64_t iso_weekday = day - get_week_start(day) + 1;
-    return make_numeric(name == "dow" ? iso_weekday % 7 : iso_weekday);
-  }
-  if (name == "isoyear") {
-    return make_numeric(extract_calendar_field(get_week_start(day) + 3, TimeUnit::kYear));
-  }
-  if (type == kTimestamptz && name == "timezone") {
-    return make_numeric((local_time - time) / kMicrosecondsPerSecond);
-  }
-  if (name == "doy") {
-    return make_numeric(absl::GetYearDay(day));
-  }
-  const TimeUnit unit = get_unit(name, type);
-  return unit < TimeUnit::kDay ? extract_clock_field(get_time_of_day(local_time), unit)
-                               : make_numeric(extract_calendar_field(day, unit));
-}
-
-Value extract_float_field(const FunctionCall& call) {
-  return cast_value(extract_field(call), kNumeric, kFloat8, CastContext::kImplicit);
-}
-
-TimeZone resolve_zone(std::string_view name) {
-  const auto zone = TimeZone::find_by_abbreviation_or_name(name);
-  if (!zone) {
-    throw Error(sql_state::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
-  }
-  return *zone;
-}
-
-Value truncate_timestamp(const FunctionCall& call) {
-  const TimeUnit unit = get_unit(convert_to_lower(call[0].get_text()), call.result_type.oid);
-  const int64_t time = call[1].get_integer();
-  if (!is_finite_timestamp(time)) {
-    return call[1];
-  }
-  const TimeZone zone = call.arguments.size() == 3 ? resolve_zone(call[2].get_text())
-                                                   : get_zone(call, call.result_type.oid);
-  const int64_t local_time = zone.convert_to_local(time);
-  const Interval length = get_unit_length(unit);
-  if (unit < TimeUnit::kDay) {
-    return Value::from_integer(time - get_time_of_day(local_time) % length.microseconds);
-  }
-  absl::CivilDay day = get_civil_day(local_time);
-  if (unit == TimeUnit::kWeek) {
-    day = get_week_start(day);
-  } else if (unit >= TimeUnit::kMonth) {
-    day = absl::CivilMonth(day) - (day.month() - 1) % length.months;
-  }
-  return Value::from_integer(zone.convert_to_utc(make_timestamp(day)));
 }
 
 Value convert_time_zone(const FunctionCall& call) {
@@ -367,15 +221,23 @@ Value justify_interval(const FunctionCall& call) {
 }
 
 // Returns the start and end of a period. If only one bound is NULL, that is the end.
-std::pair<Value, Value> sort_bounds(const Value& first, const Value& second) {
+std::pair<Value, Value> get_period(const FunctionCall& call, size_t index) {
+  const Value& first = call[index];
+  Value second = call[index + 1];
+  if (call.argument_types[index + 1].oid == kInterval && !second.is_null()) {
+    second = first.is_null() ? Value()
+                             : Value::from_integer(add_interval_to_timestamp(
+                                   first.get_integer(), Interval::from_value(second),
+                                   get_zone(call, call.argument_types[index].oid)));
+  }
   const bool is_reversed =
       first.is_null() || (!second.is_null() && first.get_integer() > second.get_integer());
   return is_reversed ? std::pair(second, first) : std::pair(first, second);
 }
 
 Value test_overlap(const FunctionCall& call) {
-  const auto [left_start, left_end] = sort_bounds(call[0], call[1]);
-  const auto [right_start, right_end] = sort_bounds(call[2], call[3]);
+  const auto [left_start, left_end] = get_period(call, 0);
+  const auto [right_start, right_end] = get_period(call, 2);
   if (left_start.is_null() || right_start.is_null()) {
     return {};
   }
@@ -390,6 +252,16 @@ Value test_overlap(const FunctionCall& call) {
   return left_end.is_null() || right_end.is_null() ? Value() : Value::from_bool(false);
 }
 
+void add_overlap_test(FunctionRegistry& registry, Oid type, Oid left_end_type, Oid right_end_type) {
+  const bool has_interval = left_end_type == kInterval || right_end_type == kInterval;
+  registry.add_function({.name = "overlaps",
+                         .parameters = {type, left_end_type, type, right_end_type},
+                         .result_type = kBool,
+                         .volatility = has_interval ? get_volatility(type) : Volatility::kImmutable,
+                         .is_strict = false,
+                         .evaluate = test_overlap});
+}
+
 Value test_finiteness(const FunctionCall& call) {
   const int64_t value = call[0].get_integer();
   return Value::from_bool(call.argument_types[0].oid == kDate ? is_finite_date(value)
@@ -397,6 +269,18 @@ Value test_finiteness(const FunctionCall& call) {
 }
 
 }  // namespace
+
+TimeZone resolve_zone(std::string_view name) {
+  const auto zone = TimeZone::find_by_abbreviation_or_name(name);
+  if (!zone) {
+    throw Error(sql_state::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
+  }
+  return *zone;
+}
+
+Volatility get_volatility(Oid type) {
+  return type == kTimestamptz ? Volatility::kStable : Volatility::kImmutable;
+}
 
 TimeZone get_zone(const FunctionCall& call, Oid type) {
   return type == kTimestamptz ? call.session.get_format_options().time_zone : TimeZone();
@@ -420,22 +304,14 @@ void add_datetime_functions(FunctionRegistry& registry) {
   registry.add_scalar("statement_timestamp", {}, kTimestamptz, get_statement_time,
                       Volatility::kStable);
   registry.add_scalar("clock_timestamp", {}, kTimestamptz, get_clock_time, Volatility::kVolatile);
-  for (const Oid type : {kDate, kTime, kTimestamp, kTimestamptz, kInterval}) {
-    registry.add_scalar("extract", {kText, type}, kNumeric, extract_field, get_volatility(type));
-    registry.add_scalar("date_part", {kText, type}, kFloat8, extract_float_field,
-                        get_volatility(type));
-  }
   for (const Oid type : {kTimestamp, kTimestamptz}) {
     registry.add_scalar("age", {type, type}, kInterval, compute_age, get_volatility(type));
     registry.add_scalar("age", {type}, kInterval, compute_age, Volatility::kStable);
     registry.add_scalar("date_bin", {kInterval, type, type}, type, compute_bin_start);
-    registry.add_scalar("date_trunc", {kText, type}, type, truncate_timestamp,
-                        get_volatility(type));
   }
   registry.add_scalar("timezone", {kText, kTimestamp}, kTimestamptz, convert_time_zone);
   registry.add_scalar("timezone", {kText, kTimestamptz}, kTimestamp, convert_time_zone);
   registry.add_scalar("to_timestamp", {kFloat8}, kTimestamptz, convert_unix_time);
-  registry.add_scalar("date_trunc", {kText, kTimestamptz, kText}, kTimestamptz, truncate_timestamp);
   registry.add_scalar("+", {kDate, kTime}, kTimestamp, combine_date_and_time<0>);
   registry.add_scalar("+", {kTime, kDate}, kTimestamp, combine_date_and_time<1>);
   registry.add_scalar("justify_hours", {kInterval}, kInterval, justify_hours);
@@ -444,12 +320,14 @@ void add_datetime_functions(FunctionRegistry& registry) {
   for (const Oid type : {kDate, kTimestamp, kTimestamptz}) {
     registry.add_scalar("isfinite", {type}, kBool, test_finiteness);
   }
-  for (const Oid type : {kTime, kTimestamp, kTimestamptz}) {
-    registry.add_function({.name = "overlaps",
-                           .parameters = {type, type, type, type},
-                           .result_type = kBool,
-                           .is_strict = false,
-                           .evaluate = test_overlap});
+  registry.add_scalar("isfinite", {kInterval}, kBool,
+                      [](const FunctionCall&) { return Value::from_bool(true); });
+  add_overlap_test(registry, kTime, kTime, kTime);
+  for (const Oid type : {kTimestamp, kTimestamptz}) {
+    for (const Oid left_end_type : {type, kInterval}) {
+      add_overlap_test(registry, type, left_end_type, type);
+      add_overlap_test(registry, type, left_end_type, kInterval);
+    }
   }
 }
 

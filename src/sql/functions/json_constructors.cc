@@ -21,7 +21,9 @@ bool is_composite(const Value& value) {
 // Appends the arguments `index` and `index` + 1 as an object member.
 void append_pair(std::string& output, const FunctionCall& call, size_t index) {
   if (call[index].is_null()) {
-    throw Error(sql_state::kNullValueNotAllowed, "null value not allowed for object key");
+    throw Error(call.result_type.oid == kJsonb ? sql_state::kInvalidParameterValue
+                                               : sql_state::kNullValueNotAllowed,
+                "null value not allowed for object key");
   }
   if (is_composite(call[index]) || is_json_type(call.argument_types[index].oid)) {
     throw Error(sql_state::kInvalidParameterValue,

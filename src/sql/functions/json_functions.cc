@@ -257,8 +257,12 @@ Value apply_path_operation(const FunctionCall& call, PathOperation operation) {
   const Row& path = call[1].get_array().elements;
   const std::string_view replacement =
       operation == PathOperation::kDelete ? "" : call[2].get_text();
-  return path.empty() ? call[0]
-                      : parse_text(modify_path(json, path, replacement, operation), kJsonb);
+  const bool has_no_target =
+      (json == "[]" || json == "{}") &&
+      (operation == PathOperation::kDelete || operation == PathOperation::kReplace);
+  return path.empty() || has_no_target
+             ? call[0]
+             : parse_text(modify_path(json, path, replacement, operation), kJsonb);
 }
 
 std::string strip_null_members(std::string_view json) {

@@ -1,5 +1,7 @@
+#include <cfloat>
 #include <cmath>
 #include <numbers>
+#include <numeric>
 #include <random>
 
 #include "sql/functions/builtins.h"
@@ -48,6 +50,17 @@ Value add_arguments(const FunctionCall& call) {
   return add_values(call[0], call[1], call.result_type.oid);
 }
 
+uint64_t get_magnitude(const Value& integer) {
+  const __int128 value = integer.get_integer();
+  return std::max(value, -value);
+}
+
+Value compute_least_common_multiple(const FunctionCall& call) {
+  const uint64_t left = get_magnitude(call[0]);
+  const uint64_t right = get_magnitude(call[1]);
+  return make_integer_result(call, left == 0 ? 0 : __int128{left / std::gcd(left, right)} * right);
+}
+
 void add_integer_functions(FunctionRegistry& registry) {
   for (const Oid type : kIntegerTypes) {
     for (const Oid other : kIntegerTypes) {
@@ -77,9 +90,14 @@ void add_integer_functions(FunctionRegistry& registry) {
       return make_integer_result(call, -__int128{call[0].get_integer()});
     });
     registry.add_scalar("abs", {type}, type, [](const FunctionCall& call) {
-      const __int128 value = call[0].get_integer();
-      return make_integer_result(call, std::max(value, -value));
+      return make_integer_result(call, get_magnitude(call[0]));
     });
+  }
+  for (const Oid type : {kInt4, kInt8}) {
+    registry.add_scalar("gcd", {type, type}, type, [](const FunctionCall& call) {
+      return make_integer_result(call, std::gcd(get_magnitude(call[0]), get_magnitude(call[1])));
+    });
+    registry.add_scalar("lcm", {type, type}, type, compute_least_common_multiple);
   }
 }
 
@@ -175,7 +193,40 @@ void add_float_functions(FunctionRegistry& registry) {
   registry.add_scalar("random", {}, kFloat8, generate_random_float, Volatility::kVolatile);
 }
 
+void add_trigonometric_functions(FunctionRegistry& registry) {
+  const auto add_function = [&](const char* name, double (*compute)(double), double max_magnitude) {
+    registry.add_scalar(name, {kFloat8}, kFloat8, [=](const FunctionCall& call) {
+      if (std::abs(call[0].get_float()) > max_magnitude) {
+        throw Error(sql_state::kNumericValueOutOfRange, "input {} is out of range for {}",
+                    call[0].get_float(), name);
+      }
+      return Value::from_float(compute(call[0].get_float()));
+    });
+  };
+  add_function("sin", std::sin, DBL_MAX);
+  add_function("cos", std::cos, DBL_MAX);
+  add_function("tan", std::tan, DBL_MAX);
+  add_function("asin", std::asin, 1);
+  add_function("acos", std::acos, 1);
+  add_function("atan", std::atan, INFINITY);
+  registry.add_scalar("atan2", {kFloat8, kFloat8}, kFloat8, [](const FunctionCall& call) {
+    return Value::from_float(std::atan2(call[0].get_float(), call[1].get_float()));
+  });
+  static constexpr double kRadiansPerDegree = std::numbers::pi / 180;
+  registry.add_scalar("radians", {kFloat8}, kFloat8, [](const FunctionCall& call) {
+    const double angle = call[0].get_float();
+    return make_float_result(kFloat8, angle * kRadiansPerDegree, angle, 0, angle == 0);
+  });
+  registry.add_scalar("degrees", {kFloat8}, kFloat8, [](const FunctionCall& call) {
+    const double angle = call[0].get_float();
+    return make_float_result(kFloat8, angle / kRadiansPerDegree, angle, 0, true);
+  });
+}
+
 void add_power_functions(FunctionRegistry& registry) {
+  registry.add_scalar("cbrt", {kFloat8}, kFloat8, [](const FunctionCall& call) {
+    return Value::from_float(std::cbrt(call[0].get_float()));
+  });
   for (const char* name : {"^", "pow", "power"}) {
     registry.add_scalar(name, {kFloat8, kFloat8}, kFloat8, compute_power);
     registry.add_scalar(name, {kNumeric, kNumeric}, kNumeric, [](const FunctionCall& call) {
@@ -307,6 +358,7 @@ void add_math_functions(FunctionRegistry& registry) {
   add_float_functions(registry);
   add_numeric_functions(registry);
   add_power_functions(registry);
+  add_trigonometric_functions(registry);
   add_lsn_functions(registry);
   add_rounding_function(registry, "round", std::rint, Rounding::kHalfAwayFromZero);
   add_rounding_function(registry, "trunc", std::trunc, Rounding::kTowardZero);

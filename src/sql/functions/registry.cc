@@ -75,6 +75,7 @@ FunctionRegistry::FunctionRegistry() {
   add_bytea_functions(*this);
   add_comparison_operators(*this);
   add_datetime_constructors(*this);
+  add_datetime_field_functions(*this);
   add_datetime_formatting(*this);
   add_datetime_functions(*this);
   add_enum_functions(*this);

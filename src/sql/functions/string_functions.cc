@@ -27,6 +27,11 @@ Value cast_to_text(const FunctionCall& call, size_t index) {
                     call.session.get_format_options());
 }
 
+Value quote_value(const FunctionCall& call) {
+  return Value::from_text(call[0].is_null() ? "NULL"
+                                            : quote_literal(cast_to_text(call, 0).get_text()));
+}
+
 std::string format_argument(const FunctionCall& call, size_t index) {
   return format_text(call[index], call.argument_types[index].oid,
                      call.session.get_format_options());
@@ -315,6 +320,12 @@ void add_length_functions(FunctionRegistry& registry) {
     registry.add_scalar("octet_length", {type}, kInt4, count_bytes);
   }
   registry.add_scalar("length", {kBytea}, kInt4, count_bytes);
+  for (const Oid type : {kText, kBytea}) {
+    registry.add_scalar("bit_length", {type}, kInt4, [](const FunctionCall& call) {
+      return Value::from_integer(
+          check_integer_range(__int128{8} * call[0].get_bytes().size(), kInt4));
+    });
+  }
   for (const char* name : {"length", "char_length", "character_length"}) {
     registry.add_scalar(name, {kText}, kInt4, [](const FunctionCall& call) {
       return make_count(count_characters(call[0].get_text()));
@@ -373,6 +384,13 @@ void add_string_functions(FunctionRegistry& registry) {
                  [](std::string_view text) { return absl::AsciiStrToUpper(std::string(text)); });
   add_conversion("quote_ident", quote_identifier);
   add_conversion("quote_literal", quote_literal);
+  registry.add_scalar("quote_literal", {kAnyElement}, kText, quote_value, Volatility::kStable);
+  registry.add_function({.name = "quote_nullable",
+                         .parameters = {kAny},
+                         .result_type = kText,
+                         .volatility = Volatility::kStable,
+                         .is_strict = false,
+                         .evaluate = quote_value});
   add_conversion("reverse", reverse_characters);
   add_conversion("initcap", capitalize_words);
 }

@@ -33,3 +33,15 @@ SELECT num_nulls(1, NULL, 'a'), num_nonnulls(1, NULL, 'a'), num_nulls(VARIADIC A
 SELECT i, justify_hours(i), justify_days(i), justify_interval(i) FROM (SELECT make_interval(months => m, days => d, hours => h) AS i FROM generate_series(-1, 1) m, unnest(ARRAY[-65, -30, -1, 0, 1, 35]) d, unnest(ARRAY[-800, -24, -1, 0, 1, 30]) h) s
 WITH v (t) AS (VALUES (date '2024-01-01'), ('2024-01-02'), ('2024-01-03'), ('infinity'), (NULL)) SELECT *, (a.t, b.t) OVERLAPS (c.t, d.t), isfinite(a.t), isfinite(a.t::timestamp) FROM v a, v b, v c, v d
 SELECT hashtext(t), hashtextextended(t, 0), hashtextextended(t, -7) FROM generate_series(0, 26) n, left('abcdéfghijklmnopqrstuvwxyz', n) t
+SELECT interval '1' day, '2'::interval hour, interval '1 day 02:03:04' minute, interval '14' month
+SELECT '3'::interval day
+SELECT '3'::text::interval day, interval '25 months'::interval year
+SELECT ('{1}'::int[])[1], 'a'::text COLLATE "C"
+SELECT text 1
+SELECT '42'::date
+SELECT '[]'::jsonb #- '{a}', jsonb_set('[]', '{a}', '1', false)
+SELECT avg(x) FROM unnest('{-0}'::float8[]) x
+SELECT avg(x) FROM unnest('{1,1e308}'::float8[]) x
+SELECT make_timestamptz(2024, 1, 1, 0, 0, 0, z) FROM unnest('{+03,-05:30,UTC+3,CET}'::text[]) z
+SELECT u, d, date_trunc(u, d), date_part(u, d) FROM unnest('{decade,century,millennium}'::text[]) u, unnest('{2000-12-31,2001-01-01,0001-01-01 BC,0101-01-01 BC,infinity}'::timestamp[]) d
+SELECT id, percent_rank() OVER w, cume_dist() OVER w FROM numbers WINDOW w AS (ORDER BY id / 3)

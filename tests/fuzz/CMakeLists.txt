@@ -1,0 +1,22 @@
+set(WALSHIFT_FUZZ_OPTIONS -runs=1000 -seed=1 CACHE STRING "libFuzzer options for each target")
+
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(fuzzer EXCLUDE_FROM_ALL ${sources})
+target_include_directories(fuzzer PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(fuzzer PRIVATE server)
+target_compile_options(fuzzer PRIVATE -fsanitize=fuzzer)
+target_link_options(fuzzer PRIVATE -fsanitize=fuzzer)
+
+if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  add_dependencies(unit_tests fuzzer)
+  foreach(target binary_value client_handshake client_session copy peer_handshake peer_message
+                 replication_command sql_statement sql_text text_value wal_record)
+    # LeakSanitizer runs only at exit, because it does not scan suspended coroutines.
+    add_test(NAME fuzz_${target} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+      COMMAND fuzzer ${CMAKE_CURRENT_BINARY_DIR}/corpus/${target} -max_len=4096 -timeout=120
+              -rss_limit_mb=8192 -artifact_prefix=${CMAKE_CURRENT_BINARY_DIR}/${target}-
+              -detect_leaks=0 ${WALSHIFT_FUZZ_OPTIONS})
+    set_tests_properties(fuzz_${target} PROPERTIES
+      LABELS "fuzz;unit" ENVIRONMENT WALSHIFT_FUZZ_TARGET=${target})
+  endforeach()
+endif()

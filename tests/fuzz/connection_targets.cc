@@ -1,0 +1,168 @@
+// Parsers that read from a socket. Both ends of each connection are in this process.
+
+#include <absl/strings/str_split.h>
+#include <netinet/in.h>
+#include <unistd.h>
+
+#include <future>
+
+#include "node/node.h"
+#include "protocol/handshake.h"
+#include "replication/channel.h"
+#include "server/node_settings.h"
+#include "server/query_processor.h"
+#include "server/session.h"
+#include "sql/access/privileges.h"
+#include "sql/system/system_catalog.h"
+#include "tests/fuzz/target.h"
+#include "tests/unit/common/test_support.h"
+
+namespace walshift::fuzz {
+namespace {
+
+using namespace std::string_literals;
+
+// Runs `serve` in a coroutine, on a socket that delivers `input` and discards all output.
+void serve_input(std::string_view input, const std::function<void(runtime::Socket)>& serve) {
+  static runtime::EventLoop loop("fuzz");
+  static runtime::Listener listener(loop, {"127.0.0.1", 0});
+  const auto task =
+      std::make_shared<std::packaged_task<void()>>([&] { serve(listener.accept(loop)); });
+  std::future<void> result = task->get_future();
+  const int client = socket(AF_INET, SOCK_STREAM, 0);
+  const sockaddr_in address{AF_INET, htons(listener.get_port()), {htonl(INADDR_LOOPBACK)}};
+  WALSHIFT_CHECK(connect(client, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) ==
+                 0);
+  send(client, input.data(), input.size(), MSG_NOSIGNAL);
+  shutdown(client, SHUT_WR);
+  loop.spawn([task] { (*task)(); });
+  std::array<char, 4096> output;
+  while (read(client, output.data(), output.size()) > 0) {
+  }
+  close(client);
+  result.get();
+}
+
+std::string add_length(std::string_view body) {
+  std::string frame;
+  ByteWriter(frame).write_big_endian<uint32_t>(body.size() + sizeof(uint32_t));
+  return frame.append(body);
+}
+
+// A node with one table, whose sessions have an unprivileged role and a statement timeout.
+class Server {
+ public:
+  Server() {
+    node_.start();
+    while (node_.get_writable_term() == 0) {
+      std::this_thread::sleep_for(10ms);
+    }
+    run_session(
+        "QCREATE ROLE client; CREATE TABLE t (a int PRIMARY KEY CHECK (a BETWEEN 0 AND 99),"
+        " b varchar(20), c numeric[]); GRANT ALL ON t TO client\0"s);
+    user_oid_ = sql::find_role(*node_.get_database().get_catalog(), "client")->oid;
+  }
+
+  // `input` has messages without their lengths, which mutation would break, separated by "`".
+  void run_session(std::string_view input) {
+    std::string messages;
+    for (const absl::string_view message :
+         absl::StrSplit(std::string(input) + "`X", '`', absl::SkipEmpty())) {
+      messages += message[0] + add_length({message.data() + 1, message.size() - 1});
+    }
+    serve_input(messages, [&](runtime::Socket socket) {
+      protocol::Connection connection(std::move(socket));
+      server::Session session(
+          context_, connection,
+          {.settings = settings_.get_snapshot()->values, .user_oid = user_oid_});
+      if (user_oid_ != sql::kInitialRoleOid) {
+        session.get_settings().set_default(server::Setting::kStatementTimeout, "500ms");
+        session.apply_settings();
+      }
+      server::process_queries(session);
+    });
+  }
+
+ private:
+  Path write_configuration() const {
+    const Path& directory = directory_.get_path();
+    write_file_atomically(directory / "secret", "secret");
+    // Nothing listens on or connects to these addresses.
+    const std::string address = "127.0.0.1:1";
+    write_file_atomically(directory / "walshift.toml",
+                          server::format_configuration({.cluster_name = "fuzz",
+                                                        .node_name = "node1",
+                                                        .system_identifier = 1,
+                                                        .data_directory = "data",
+                                                        .listen_address = address,
+                                                        .http_address = address,
+                                                        .password_file = "secret",
+                                                        .peer_secret_file = "secret",
+                                                        .members = {{1, "node1", address}}}));
+    return directory / "walshift.toml";
+  }
+
+  static std::string find_free_address() {
+    runtime::EventLoop loop("probe");
+    return fmt::format("127.0.0.1:{}", runtime::Listener(loop, {"127.0.0.1", 0}).get_port());
+  }
+
+  const TemporaryDirectory directory_;
+  server::SettingService settings_{write_configuration()};
+  server::SessionRegistry sessions_;
+  node::Node node_{{.directory = directory_.get_path() / "data",
+                    .replication = {1, {{1, "node1", find_free_address()}}, 1, "secret"},
+                    .on_writable_term_changed = [] {}}};
+  sql::Engine engine_;
+  DurationHistogram commit_durations_;
+  const server::ServerContext context_{
+      settings_.get_configuration(), node_, engine_, sessions_, settings_, commit_durations_};
+  Oid user_oid_ = sql::kInitialRoleOid;
+};
+
+void run_session(std::string_view input) {
+  static Server server;
+  server.run_session(input);
+}
+
+void run_client_handshake(std::string_view input) {
+  serve_input(input, [](runtime::Socket socket) {
+    static const ScramVerifier verifier = make_scram_verifier("password", "salt");
+    protocol::Connection connection(std::move(socket));
+    protocol::read_first_request(connection, /*tls=*/nullptr, kNoDeadline);
+    WALSHIFT_CHECK(!protocol::authenticate_client(connection, verifier, true, kNoDeadline));
+  });
+}
+
+void run_peer_handshake(std::string_view input) {
+  serve_input(input, [](runtime::Socket socket) {
+    replication::Channel::accept(std::move(socket), {.node_id = 1, .peer_secret = "secret"}, 1);
+    log_fatal("accepted a peer that does not know the secret");
+  });
+}
+
+}  // namespace
+
+void add_connection_targets(Targets& targets) {
+  targets["client_handshake"] = {
+      run_client_handshake,
+      {add_length("\4\322\26\57") + add_length("\0\3\0\2user\0a\0_pq_.b\0c\0\0"s) + "p" +
+       add_length("SCRAM-SHA-256\0\0\0\0\11n,,n=,r=a"s) + "p" +
+       add_length("c=biws,r=a,p=" + std::string(43, 'A') + "=")}};
+  targets["peer_handshake"] = {run_peer_handshake,
+                               {"\100\0\0\0WALSHIFT\1"s + std::string(100, '\0')}};
+  targets["client_session"] = {
+      run_session,
+      {"Ps\0SELECT $1, * FROM t\0\0\1\0\0\0\27`DSs\0`Bp\0s\0\0\1\0\1\0\1\0\0\0\4abcd\0\1\0\1`DPp\0"
+       "`Ep\0\0\0\0\1`H`Ep\0\0\0\0\0`CPp\0`CSs\0`S"s,
+       "P\0UPDATE t SET c = $1 RETURNING *\0\0\0`B\0\0\0\0\0\1\0\0\0\3{1}\0\0`E\0\0\0\0\0`S"s,
+       "QBEGIN; COPY t FROM STDIN (FORMAT csv)\0`d7,a,`d{1}\n`c`QCOPY t TO STDOUT BINARY\0"s,
+       "QCOPY t (a) FROM STDIN\0`d8\n`fstop\0`QINSERT INTO t VALUES (1), (2)\0"s,
+       "QBEGIN; SAVEPOINT s; DECLARE c CURSOR FOR TABLE t; FETCH c; ROLLBACK TO s\0`Ec\0\0\0\0\0`S"s,
+       "QPREPARE s (int) AS SELECT $1; EXECUTE s (1); SET TIME ZONE 'UTC'; DISCARD ALL\0`F"s}};
+  targets["sql_statement"] = {
+      [](std::string_view input) { run_session('Q' + std::string(input) + '\0'); },
+      read_sample_queries()};
+}
+
+}  // namespace walshift::fuzz

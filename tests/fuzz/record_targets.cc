@@ -1,0 +1,127 @@
+// WAL records, their payloads, and the messages of authenticated peers.
+
+#include "consensus/messages.h"
+#include "replication/reseed.h"
+#include "slot/command.h"
+#include "tests/fuzz/target.h"
+#include "tests/unit/catalog/sample_objects.h"
+#include "transaction/commit_record.h"
+#include "types/row_codec.h"
+#include "wal/record.h"
+
+namespace walshift::fuzz {
+namespace {
+
+using transaction::EntryType;
+using wal::RecordType;
+
+void parse_entry(const transaction::Entry& entry) {
+  if (entry.type == EntryType::kCatalogChange) {
+    ByteReader reader(entry.value);
+    catalog::decode_changes(reader);
+  } else if (entry.type == EntryType::kTruncate) {
+    transaction::decode_truncation(entry.value);
+  } else if (entry.type == EntryType::kMessage) {
+    transaction::decode_message(entry.value);
+  } else {
+    std::string row;
+    types::append_patched_row(row, entry.old_row, entry.value);
+    types::Row values(4);
+    types::decode_row(row, values, /*skipped_columns=*/2);
+    types::decode_field(row, 2);
+  }
+}
+
+void parse_entries(std::string_view payload, bool is_rich) {
+  for (transaction::CommitRecordReader reader(payload, is_rich);
+       const auto entry = reader.read_entry();) {
+    parse_entry(*entry);
+  }
+}
+
+void parse_payload(const wal::Record& record) {
+  wal::get_record_type_name(record.type);
+  switch (record.type) {
+    case RecordType::kTermStart:
+      wal::decode_term_start(record.payload);
+      break;
+    case RecordType::kStatus:
+      wal::decode_status(record.payload);
+      break;
+    case RecordType::kSlot:
+      slot::describe_command(slot::decode_command(record.payload));
+      break;
+    case RecordType::kMembership:
+      consensus::format_membership(consensus::decode_membership(record.payload));
+      break;
+    case RecordType::kChunk:
+    case RecordType::kCommit:
+      parse_entries(wal::split_chunked_payload(record.payload).body,
+                    record.type == RecordType::kCommit);
+      break;
+    default:
+      parse_entries(record.payload, record.type == RecordType::kRichTransaction);
+  }
+}
+
+// The log has one valid record, of the input's type byte and payload, and then the raw input.
+void parse_wal(std::string_view input) {
+  const auto type = ByteReader(input).read_fixed<RecordType>();
+  std::string log =
+      wal::RecordEncoder(type, input.substr(1)).encode_at(wal::kFirstLsn).append(input);
+  log.resize(wal::measure_valid_records(log, wal::kFirstLsn));
+  for (wal::RecordIterator records(log, wal::kFirstLsn);
+       const auto record = records.read_record();) {
+    parse_payload(*record);
+  }
+}
+
+// The first byte selects a seed manifest or a consensus message.
+void parse_peer_message(std::string_view input) {
+  if (ByteReader(input).read_fixed<char>() == 'm') {
+    replication::estimate_seed_size(input.substr(1));
+  } else {
+    consensus::decode_message(input.substr(1));
+  }
+}
+
+std::string make_rich_record(EntryType type, std::string_view value) {
+  std::string record(1, static_cast<char>(RecordType::kRichTransaction));
+  transaction::encode_header({}, record);
+  transaction::encode_entry({type, catalog::kTableOid, "key", value, value}, record);
+  return record;
+}
+
+std::string make_catalog_record(auto object) {
+  std::string changes;
+  ByteWriter writer(changes);
+  catalog::encode_changes(std::array{catalog::make_put_change(std::move(object))}, writer);
+  return make_rich_record(EntryType::kCatalogChange, changes);
+}
+
+}  // namespace
+
+void add_record_targets(Targets& targets) {
+  using types::Value;
+  const std::string row = types::encode_row(
+      std::array{Value::from_integer(-1), Value::from_array({Value::from_text("a"), Value()}),
+                 Value::from_float(0.5)});
+  const consensus::Membership membership = consensus::make_initial_membership(
+      {{1, "node1", "127.0.0.1:1"}, {2, "node2", "127.0.0.1:2", 1}});
+  targets["wal_record"] = {
+      parse_wal,
+      {make_rich_record(EntryType::kUpdate, row),
+       make_rich_record(EntryType::kTruncate, transaction::encode_truncation({{1, 2}})),
+       make_rich_record(EntryType::kMessage, transaction::encode_message({true, "a", "b"})),
+       make_catalog_record(catalog::make_orders_table()),
+       make_catalog_record(catalog::make_all_tables_publication()),
+       static_cast<char>(RecordType::kSlot) + slot::encode_command({.name = "orders"}),
+       static_cast<char>(RecordType::kMembership) + consensus::encode_membership(membership)}};
+  Target& target = targets["peer_message"] = {parse_peer_message, {"m" + std::string(40, '\0')}};
+  for (const consensus::Message& message : std::initializer_list<consensus::Message>{
+           consensus::ProbeReply{}, consensus::VoteRequest{}, consensus::Heartbeat{}}) {
+    consensus::encode_message(message, target.seeds.emplace_back("c"));
+  }
+}
+
+}  // namespace walshift::fuzz
