@@ -118,6 +118,10 @@ class Consensus {
   void handle_timer(TimePoint now);
   TimePoint get_timer_deadline() const { return timer_deadline_; }
 
+  // Reports how long Environment::save_state has just blocked. An election needs two such syncs in
+  // sequence, so on slow disks each one would otherwise be overtaken by the next.
+  void handle_state_saved(Duration sync_duration, TimePoint now);
+
   // Asks the primary, if one is known, to transfer leadership here. Repeat it until that happens.
   void request_leadership();
 

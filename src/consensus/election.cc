@@ -15,6 +15,14 @@ void Consensus::schedule_election(TimePoint earliest_time) {
                                       : get_lease_duration());
 }
 
+void Consensus::handle_state_saved(Duration sync_duration, TimePoint now) {
+  if (is_voter_ && !is_primary()) {
+    primary_timeout_at_ = std::max(
+        primary_timeout_at_, now + std::min(3 * sync_duration, configuration_.election_timeout));
+    timer_deadline_ = std::max(timer_deadline_, primary_timeout_at_);
+  }
+}
+
 void Consensus::start_pre_vote(TimePoint now) {
   const auto retry_percent = static_cast<int>(25 + random_() % 50);
   timer_deadline_ = now + configuration_.heartbeat_interval * retry_percent / 100;

@@ -66,11 +66,13 @@ void Consensus::process_message(MemberState& /*sender*/, const Resignation& resi
     return;
   }
   primary_id_ = kNoNode;
-  granted_lease_expiry_ = primary_timeout_at_ = now;
+  granted_lease_expiry_ = now;
+  // The successor has no rival, so a second election can help only if the successor has failed.
+  primary_timeout_at_ = now + configuration_.election_timeout * 2 / 3;
   if (resignation.successor_id == configuration_.node_id) {
     start_election(VoteKind::kTransfer, now);
   } else {
-    schedule_election(now + get_lease_duration());
+    schedule_election(now);
   }
 }
 

@@ -127,7 +127,9 @@ class Replicator::Implementation final : private consensus::Environment {
   }
 
   void save_state(const consensus::DurableState& state) override {
+    const TimePoint start_time = get_monotonic_time();
     abort_on_error([&] { save_vote_file(options_.directory, state); });
+    unreported_sync_duration_ = get_monotonic_time() - start_time;
   }
 
   // Consensus cannot continue from the middle of an event.
@@ -289,6 +291,9 @@ class Replicator::Implementation final : private consensus::Environment {
 
   // Runs after each consensus event.
   void publish_changes() {
+    if (const auto duration = std::exchange(unreported_sync_duration_, std::nullopt)) {
+      consensus_.handle_state_saved(*duration, get_monotonic_time());
+    }
     if (consensus_.get_membership() != status_.membership) {
       publish_membership();
       update_contacts();
@@ -404,6 +409,7 @@ class Replicator::Implementation final : private consensus::Environment {
   Receiver receiver_;
   std::shared_ptr<runtime::Task> timer_task_;
   TimePoint timer_deadline_ = consensus::kNever;  // When timer_task_ wakes by itself.
+  std::optional<Duration> unreported_sync_duration_;
   Lsn handled_flush_lsn_ = kInvalidLsn;
   bool is_recovering_ = false;
   bool is_removed_ = false;

@@ -49,6 +49,8 @@ def parse_options():
         add_count_option(command, "--warmup", 10, "seconds of load before it", 0)
         add_count_option(command, "--sessions", 32, "sessions of the order mix per cluster")
     add_count_option(drill, "--rate", 500, "their transactions/s")
+    drill.add_argument("--peak-directory", type=Path, help="the output of peak; overrides --rate")
+    add_count_option(drill, "--load-percent", 70, "the share of each cluster's rate there")
     add_count_option(drill, "--slowdown", 20, "multiplies the pauses of the recording clients")
     add_count_option(drill, "--fault-seconds", 0, "time for the operator to fail machines", 0)
     add_count_option(drill, "--creations", 200, "sessions that create slots at once", 4)

@@ -1,6 +1,7 @@
 """What a command does with one cluster. Each function returns figures by name for report.py."""
 
 import contextlib
+import json
 import math
 import random
 import time
@@ -20,6 +21,7 @@ from tests.fault.slot_clients import switch_modes
 from tests.fault.trial import check_history
 from tests.fault.workload import Workload
 from tests.fleet import races
+from tests.fleet.report import RESULT_FILE_NAME
 
 
 def load_tables(cluster, directory, options):
@@ -134,11 +136,19 @@ def compute_phase_figures(phase, order_commits, commit_times):
     return figures
 
 
+def choose_rate(cluster, options):
+    if not options.peak_directory:
+        return options.rate
+    figures = json.loads((options.peak_directory / cluster.name / RESULT_FILE_NAME).read_text())
+    return figures["commits/s"] * options.load_percent / 100
+
+
 def run_drill(cluster, directory, options):
     """Under load, switches modes, switches over and races slot creations. Checks the history."""
+    rate = choose_rate(cluster, options)
     with Workload(cluster.dsns, directory, None, options.slowdown) as workload:
         drill = Drill(cluster, workload)
-        with start_order_load(cluster, directory, options, options.rate) as order_load:
+        with start_order_load(cluster, directory, options, rate) as order_load:
             drill.run_phases(options)
         # The checks would take processor time from the clients of the slower clusters.
         options.wait_for_other_clusters()
@@ -157,4 +167,6 @@ def run_drill(cluster, directory, options):
             raise Violation(f"unplanned elections by phase: {drill.unplanned_elections}")
     except Violation as violation:
         return {**figures, "failure": str(violation)}
+    with workload.connect_to_primary() as primary:  # The test can then run again.
+        primary.execute("DROP PUBLICATION history; DROP TABLE accounts, transfers, padding")
     return figures

@@ -82,6 +82,22 @@ TEST_P(ScenarioTest, ResumesWritesWhenTheSuccessorFailsDuringTransfer) {
   EXPECT_TRUE(cluster.run_until_commit(1s));
 }
 
+TEST_P(ScenarioTest, WaitsForASlowSuccessor) {
+  get_consensus(3).request_leadership();
+  ASSERT_TRUE(cluster.run_until([&] { return get_consensus(3).get_term() == 2; }, 200ms));
+  cluster.get_node(3).is_paused = true;
+  cluster.run_for(600ms);
+  // The voters' own syncs were slow too, so they wait longer still.
+  for (const NodeId id : {1, 2, 4}) {
+    get_consensus(id).handle_state_saved(150ms, cluster.get_time());
+  }
+  cluster.run_for(350ms);
+  cluster.get_node(3).is_paused = false;
+  ASSERT_TRUE(cluster.run_until_commit(200ms));
+  EXPECT_EQ(cluster.find_primary(), 3);
+  EXPECT_EQ(get_consensus(3).get_term(), 2);
+}
+
 TEST_P(ScenarioTest, RejoiningStandbyDoesNotDeposeThePrimary) {
   cluster.isolate_node(3);
   cluster.run_for(10s);

@@ -74,6 +74,7 @@ class SimulatedCluster {
   SimulatedCluster(size_t member_count, uint64_t seed);
 
   Node& get_node(NodeId id) { return nodes_[id - 1]; }
+  TimePoint get_time() const { return now_; }
   // Includes former members.
   NodeId get_node_count() const { return nodes_.size(); }
 
