@@ -183,6 +183,7 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
   SessionOptions options = parse_session_options(request, settings->values);
   options.user_oid = user_oid;
   authorize_connection(*server.node.get_database().get_catalog(), options);
+  runtime::Task::get_current().set_urgent(options.is_replication);
   Session session(server, connection, std::move(options));
   {
     protocol::MessageWriter writer(connection.get_output(), protocol::BackendType::kBackendKeyData);

@@ -27,7 +27,6 @@ constexpr char kStatusUpdate = 'r';
 constexpr char kHotStandbyFeedback = 'h';
 
 constexpr size_t kFlushThreshold = 128 << 10;
-constexpr Duration kMaxFlushPollInterval = 32ms;
 
 // The WAL that is decoded between two checks for input, and the most by which restart_lsn trails.
 constexpr Lsn kBatchSize = 256 << 10;
@@ -172,23 +171,24 @@ class WalSender final : private decoding::MessageSink {
     }
   }
 
-  // Reads while it waits, because a client that is blocked in sending feedback does not read. The
-  // socket's buffer is full, so polling for space does not starve the client.
+  // Reads while it waits, because a client that is blocked in sending feedback does not read.
   void wait_for_flush() {
     const TimePoint start_time = get_monotonic_time();
-    for (Duration interval = 1ms; !connection_.try_flush();) {
+    do {
       runtime::Task::get_current().check_interrupts(runtime::Interrupts::kFatalOnly);
-      const TimePoint now = get_monotonic_time();
-      if (timeout_ > 0s && now >= std::max(start_time, last_reply_time_) + timeout_) {
+      const TimePoint deadline =
+          timeout_ > 0s ? std::max(start_time, last_reply_time_) + timeout_ : kNoDeadline;
+      if (get_monotonic_time() >= deadline) {
         connection_.get_socket().shut_down();
         throw_timeout();
       }
-      if (connection_.get_socket().wait_readable(now + interval)) {
+      if (has_received_copy_done_) {
+        // Further input belongs to the next command, and stays unread.
+        connection_.get_socket().wait_writable(deadline, runtime::Interrupts::kFatalOnly);
+      } else if (connection_.get_socket().wait_ready(/*is_write_pending=*/true, deadline)) {
         read_client_messages();
-      } else {
-        interval = std::min(2 * interval, kMaxFlushPollInterval);
       }
-    }
+    } while (!connection_.try_flush());
   }
 
   // A stream adopts no other reloaded setting, because its output format must not change.
@@ -218,8 +218,9 @@ class WalSender final : private decoding::MessageSink {
         std::min(kSendIntervalPerStream * stream_count.load(), kMaxSendInterval);
     bool has_waited = false;
     // At a lower rate of commits, the timer would only add a wakeup.
-    if (now - std::exchange(last_wait_time_, now) < 2 * interval) {
-      // All streams use the same instants, so that one timer expiry serves an event loop.
+    if (now - std::exchange(last_wait_time_, now) < 2 * interval ||
+        applied_watermark_.get_lsn() > reader_.get_lsn()) {
+      // All streams use the same instants, so that one timer expiry serves them all.
       const TimePoint send_time = now + interval - now.time_since_epoch() % interval;
       for (; get_monotonic_time() < send_time; has_waited = true) {
         if (socket.wait_readable(send_time)) {
