@@ -1,7 +1,6 @@
 #include "node/disk_monitor.h"
 
 #include "common/corruption.h"
-#include "common/huge_pages.h"
 #include "common/log.h"
 #include "node/disk_space.h"
 #include "node/node.h"
@@ -24,7 +23,6 @@ void DiskMonitor::run_checks() {
   while (true) {
     check_free_space();
     check_corruption();
-    enable_huge_pages_if_large();
     if (has_quarantine && node_.get_role() != Role::kRecovering) {
       std::filesystem::remove_all(quarantine_directory);
       has_quarantine = false;

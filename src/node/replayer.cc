@@ -9,11 +9,6 @@ namespace walshift::node {
 // Bounds the memory of a batch, and the wait of its first commit, during catch-up.
 constexpr uint64_t kMaxUnpublishedSize = uint64_t{256} << 10;
 
-// A standby without consumers collects records for this long, which saves wakeups and cache misses.
-constexpr Duration kBatchingDelay = 2ms;
-// It does not after a control record, because a session may wait for the next one.
-constexpr Duration kSlotOperationDuration = 20ms;
-
 Replayer::Replayer(const Checkpoint& checkpoint, const wal::Wal& wal,
                    const runtime::Watermark& commit_watermark, transaction::Database& database,
                    SlotService& slot_service)
@@ -45,7 +40,6 @@ Checkpoint Replayer::capture_checkpoint() {
 void Replayer::replay_records(Lsn redo_lsn) {
   const runtime::Watermark& flush_watermark = wal_.get_flush_watermark();
   wal::Reader reader(wal_, redo_lsn);
-  TimePoint batching_start_time;
   while (true) {
     const TimePoint deadline = database_.drain_overlays();
     if (!commit_watermark_.wait_for(reader.get_lsn() + 1, deadline) ||
@@ -61,7 +55,6 @@ void Replayer::replay_records(Lsn redo_lsn) {
       if (wal::is_control_record(record->type) || wal::is_chunked_begin(record->type) ||
           wal::is_chunked_end(record->type)) {
         apply_control_record(*record);
-        batching_start_time = make_deadline(kSlotOperationDuration);
         continue;
       }
       database_.apply_record(*record);
@@ -69,10 +62,6 @@ void Replayer::replay_records(Lsn redo_lsn) {
           record->end_lsn - database_.get_applied_watermark().get_lsn() >= kMaxUnpublishedSize) {
         database_.publish(record->end_lsn);
       }
-    }
-    if (deadline == kNoDeadline && get_monotonic_time() >= batching_start_time &&
-        !slot_service_.is_replay_awaited()) {
-      runtime::sleep_for(kBatchingDelay);
     }
   }
 }

@@ -130,14 +130,6 @@ void SlotService::end_chunked_transaction(Lsn begin_lsn) {
   state_machine_.end_chunked_transaction(begin_lsn);
 }
 
-bool SlotService::is_replay_awaited() {
-  if (replicator_.has_lease()) {
-    return true;
-  }
-  const std::lock_guard lock(mutex_);
-  return !reader_holds_.empty();
-}
-
 void SlotService::wait_for_current_state() {
   const runtime::Watermark& applied_watermark = database_.get_applied_watermark();
   if (replicator_.has_lease()) {

@@ -156,9 +156,6 @@ class SlotService final : private slot::Environment {
   bool is_rich() const { return is_rich_; }
   std::string_view get_effective_wal_level() const { return is_rich_ ? "logical" : "replica"; }
 
-  // Returns true if commits or consumers on this node wait for each record's replay.
-  bool is_replay_awaited();
-
   // Blocks until the level and the slots are as recent as a new snapshot would be. On the primary,
   // that includes every change that any node has acknowledged.
   void wait_for_current_state();

@@ -109,7 +109,7 @@ class Store::Writer {
 
  private:
   // A read folds all merge operands of its key, so a frequently patched key is rewritten whole.
-  static constexpr size_t kMaxOperandCount = 0;
+  static constexpr size_t kMaxOperandCount = 8;
 
   struct OperandCounter {
     uint8_t hash_tag = 0;
