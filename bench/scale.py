@@ -128,7 +128,7 @@ class ScaleExperiment(Experiment):
 
 def measure_latency(weights: Mapping[str, int], experiment: Experiment,
                     options: argparse.Namespace) -> Figures:
-    """T1. On Walshift, each slot's creation and drop switches the mode."""
+    """T1, with a mode switch every second, which PostgreSQL lacks."""
     traffic = experiment.start_traffic(options.sessions, options.warmup + options.seconds,
                                        options.rate, weights)
     creations = switch_modes(experiment, traffic)[::2]
@@ -205,11 +205,11 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--dsn", action="append", required=True,
                         help="the connection string of each node, the primary's first")
     parser.add_argument("--measure", nargs="*", choices=MEASUREMENTS, default=["peak"],
-                        help="what to measure; with no value, only loads the data")
+                        help="PostgreSQL supports the peaks; with no value, only loads the data")
     parser.add_argument("--pid-file", type=Path, help="for recovery: has the primary's process id")
     parser.add_argument("--start-command", help="for recovery: a shell command that starts the "
                         "primary in the background and writes --pid-file")
-    add_count_option(parser, "--parcels", 65_000_000, "rows in the parcels table", minimum=2)
+    add_count_option(parser, "--parcels", 67_000_000, "rows in the parcels table", minimum=2)
     add_count_option(parser, "--sessions", 800, "pgbench sessions")
     add_count_option(parser, "--rate", 20_000, "transactions per second, except at peak")
     add_count_option(parser, "--seconds", 60, "duration of each measurement")

@@ -31,15 +31,27 @@ class PatchMergeOperator final : public rocksdb::MergeOperator {
   const char* Name() const override { return "walshift.patch"; }
 
   bool FullMergeV2(const MergeOperationInput& input, MergeOperationOutput* output) const override {
-    if (input.existing_value == nullptr) {
-      return false;
-    }
-    // RocksDB is not exception-safe. It reports false as corruption.
+    return input.existing_value != nullptr &&
+           fold_patches(*input.existing_value, input.operand_list.begin(), input.operand_list.end(),
+                        output->new_value);
+  }
+
+  // Leaves one patch per file, however long the row itself stays in a lower level.
+  bool PartialMergeMulti(const rocksdb::Slice&, const std::deque<rocksdb::Slice>& patches,
+                         std::string* output, rocksdb::Logger*) const override {
+    return fold_patches(patches.front(), patches.begin() + 1, patches.end(), *output);
+  }
+
+ private:
+  template <typename SliceIterator>
+  bool fold_patches(rocksdb::Slice base, SliceIterator patch, SliceIterator end,
+                    std::string& output) const {
+    // RocksDB is not exception-safe. It reports a failed full merge as corruption.
     try {
       ValuePatcher patcher(apply_patch_);
-      output->new_value = input.existing_value->ToStringView();
-      for (const rocksdb::Slice& operand : input.operand_list) {
-        patcher.patch_value(output->new_value, decode_versioned_value(operand.ToStringView()));
+      output = base.ToStringView();
+      for (; patch != end; ++patch) {
+        patcher.patch_value(output, decode_versioned_value(patch->ToStringView()));
       }
       return true;
     } catch (const Error&) {
@@ -47,7 +59,6 @@ class PatchMergeOperator final : public rocksdb::MergeOperator {
     }
   }
 
- private:
   PatchFunction apply_patch_;
 };
 

@@ -19,7 +19,8 @@ namespace walshift::storage {
 class Batch;
 class RangeCache;
 
-// Appends `value` with `patch` applied to `output`.
+// Appends `value` with `patch` applied to `output`. If `value` is itself a patch, the result must
+// be a patch with the effect of both.
 using PatchFunction = void (*)(std::string_view value, std::string_view patch, std::string& output);
 
 struct StoreOptions {

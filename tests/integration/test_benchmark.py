@@ -41,6 +41,22 @@ def test_leaves_running_cluster_without_tables_or_slots(run_benchmark, walshift_
         assert not cluster.get_primary().execute("SELECT 1 FROM pg_class WHERE relname = 'orders'")
 
 
+def test_scale_run_checks_totals_after_a_crash(walshift_binary, tmp_path):
+    pid_path = tmp_path / "pid"
+    with start_walshift(walshift_binary) as cluster:
+        primary = cluster.get_primary()
+        nodes = [primary, *(node for node in cluster.nodes if node is not primary)]
+        pid_path.write_text(str(primary.pid))
+        output = run_command(
+            sys.executable, "-m", "bench.scale", *(f"--dsn={node.dsn}" for node in nodes),
+            "--parcels=5000", "--sessions=4", "--seconds=1", "--warmup=0", "--rate=500",
+            "--measure", "uniform-latency", "peak", "recovery", "--pid-file", pid_path,
+            f"--start-command={cluster.binary} cluster up --data-directory {cluster.directory}",
+            cwd=REPOSITORY).stdout
+        primary.wait_for_exit()
+    assert "checked the totals" in output
+
+
 @pytest.mark.parametrize("scenario", ["switches", "rich"])
 def test_endurance_run_records_latency_and_resources(run_benchmark, tmp_path, scenario):
     output = run_benchmark("bench.endurance", scenario, "--seconds=4", "--cycles=2")

@@ -10,6 +10,7 @@
 
 #include "common/crypto.h"
 #include "common/memory_budget.h"
+#include "runtime/event_loop.h"
 #include "storage/batch.h"
 #include "tests/unit/common/test_support.h"
 
@@ -104,6 +105,21 @@ TEST_F(StoreTest, SnapshotIsUnaffectedByPatchesAndRangeErasure) {
   EXPECT_EQ(read_key("key", snapshot), "x");
 }
 
+TEST_F(StoreTest, FlushCombinesPatchesBetweenSnapshots) {
+  write_key(MutationType::kPut, "key", "a");
+  store->flush();
+  write_key(MutationType::kPatch, "key", "b");
+  write_key(MutationType::kPatch, "key", "c");
+  const SnapshotPtr snapshot = store->create_snapshot();
+  write_key(MutationType::kPatch, "key", "d");
+  write_key(MutationType::kPatch, "key", "e");
+  store->flush();
+  EXPECT_EQ(read_key("key", snapshot), "abc");
+  std::string value;
+  EXPECT_EQ(store->read_value(nullptr, "key", value), lsn);
+  EXPECT_EQ(value, "abcde");
+}
+
 TEST_F(StoreTest, ScansWithinBounds) {
   for (const char* key : {"a", "b", "c", "d"}) {
     write_key(MutationType::kPut, key, key);
@@ -152,8 +168,11 @@ TEST_F(StoreTest, ReadsBlocksThatLeftThePageCache) {
   reopen_store();
   write_key(MutationType::kPatch, "k12345", "+");
   evict_page_cache();
-  EXPECT_EQ(read_key("k12345"), "12345+");
-  EXPECT_EQ(read_key("k5000x"), std::nullopt);
+  runtime::EventLoop loop("test");
+  loop.spawn([&] {
+    EXPECT_EQ(read_key("k12345"), "12345+");
+    EXPECT_EQ(read_key("k5000x"), std::nullopt);
+  });
 }
 
 // A backward scan of "b" fails to read the older file, and then meets the erased keys of the newer.
