@@ -19,7 +19,6 @@ Replayer::Replayer(const Checkpoint& checkpoint, const wal::Wal& wal,
       is_rich_(checkpoint.is_rich) {
   database_.publish(checkpoint.redo_lsn);
   worker_.emplace("replay", [this, redo_lsn = checkpoint.redo_lsn] {
-    runtime::request_short_time_slice();
     try {
       replay_records(redo_lsn);
     } catch (const Error& error) {

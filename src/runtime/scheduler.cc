@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "runtime/worker.h"
-
 namespace walshift::runtime {
 namespace {
 
@@ -102,7 +100,6 @@ void Scheduler::start_thread(bool is_watchdog) {
 
 void Scheduler::run_thread(bool is_watchdog) {
   set_thread_name(thread_name_);
-  request_short_time_slice();
   Guard guard(*this);
   if (is_watchdog) {
     is_watchdog_starting_ = false;

@@ -1,8 +1,5 @@
 #include "runtime/worker.h"
 
-#include <sys/syscall.h>
-#include <unistd.h>
-
 #include <future>
 
 #include "common/log.h"
@@ -21,20 +18,6 @@ void run_to_completion(const std::function<void()>& function) {
     if (!error.is_fatal()) {
       log_fatal("unhandled error {} in a task: {}", error.get_state(), error.what());
     }
-  }
-}
-
-void request_short_time_slice() {
-  // struct sched_attr of sched_setattr(2), which glibc 2.36 does not declare.
-  struct {
-    uint32_t size, policy;
-    uint64_t flags;
-    int32_t nice, priority;
-    uint64_t runtime_ns, deadline_ns, period_ns;
-  } attributes{};
-  if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) == 0) {
-    attributes.runtime_ns = 100us / 1ns;
-    ::syscall(SYS_sched_setattr, 0, &attributes, 0);
   }
 }
 

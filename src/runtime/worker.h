@@ -13,10 +13,6 @@ Error make_shutdown_error();
 // Runs the body of a task. A fatal Error ends it, and any other exception aborts the process.
 void run_to_completion(const std::function<void()>& function);
 
-// Asks the kernel to let the calling thread preempt others when it wakes, with no larger share of
-// the CPU. For the threads that each commit waits for. It has no effect before Linux 6.12.
-void request_short_time_slice();
-
 // A background task with its own thread. Destruction interrupts it and waits for it to end.
 class Worker {
  public:

@@ -2,7 +2,6 @@
 
 #include "common/check.h"
 #include "common/corruption.h"
-#include "runtime/worker.h"
 #include "wal/segment_store.h"
 #include "wal/tail_cache.h"
 
@@ -313,7 +312,6 @@ void Wal::remove_unretained_segments() { segments_->remove_unretained_segments(r
 
 void Wal::run_flusher() {
   runtime::set_thread_name("wal-flush");
-  runtime::request_short_time_slice();
   const auto has_pending_records = [&] {
     return tail_->get_end_lsn() > flush_watermark_.get_lsn();
   };
