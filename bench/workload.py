@@ -22,6 +22,8 @@ SCRIPTS = [ORDER, SCAN, HOLD, RELEASE, UNIFORM_SCAN]
 MIX_WEIGHTS = {ORDER: 30, SCAN: 60, HOLD: 5, RELEASE: 5}
 SCAN_WEIGHTS = {SCAN: 1}
 PGBENCH_THREAD_COUNT = 4
+# A pgbench thread polls all its sockets for each result, while a session may hold a busy row.
+MAX_SESSIONS_PER_THREAD = 200
 # How long pgbench may run past its duration before the server counts as hung.
 PGBENCH_EXIT_TIMEOUT = 180
 # For traffic that a fault ends.
@@ -107,7 +109,8 @@ class PgbenchRun:
         with (output_directory / "output").open("w") as output:
             self.process = subprocess.Popen(
                 ["pgbench", server.dsn, "--no-vacuum", "--protocol=prepared",
-                 f"--client={session_count}", f"--jobs={thread_count}",
+                 f"--client={session_count}",
+                 f"--jobs={max(thread_count, session_count // MAX_SESSIONS_PER_THREAD)}",
                  f"--define=parcel_count={parcel_count}", f"--random-seed={self.seed}",
                  f"--time={self._seconds}", "--log", f"--log-prefix={output_directory}/log",
                  *([f"--rate={rate}"] if rate else []),
