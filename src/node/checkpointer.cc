@@ -37,6 +37,7 @@ void Checkpointer::take_checkpoint() {
     runtime::pause_at_injection_point("checkpoint_before_save");
     directory_.save_checkpoint(checkpoint);
     redo_hold_->advance_to(checkpoint.redo_lsn);
+    ++checkpoint_count_;
   }
   slot_service_.on_checkpoint_durable();
   runtime::pause_at_injection_point("checkpoint_before_removal");

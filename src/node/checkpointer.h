@@ -28,6 +28,8 @@ class Checkpointer {
   // The new limits count from the previous scheduled checkpoint.
   void set_options(CheckpointOptions options);
 
+  uint64_t get_checkpoint_count() const { return checkpoint_count_; }
+
  private:
   void wait_until_due();
   void run_schedule();
@@ -42,6 +44,7 @@ class Checkpointer {
   Replayer& replayer_;
   const std::unique_ptr<wal::RetentionHold> redo_hold_;
   std::mutex checkpoint_mutex_;
+  std::atomic<uint64_t> checkpoint_count_ = 0;
   runtime::Watermark request_watermark_;  // The applied LSN at the latest request.
   runtime::Worker worker_;
 };

@@ -61,6 +61,7 @@ class Node final : private replication::Listener {
 
   // The CHECKPOINT statement. Blocks the calling task.
   void checkpoint();
+  uint64_t get_checkpoint_count() const { return checkpointer_->get_checkpoint_count(); }
 
   // Call it after start.
   void set_checkpoint_options(CheckpointOptions options) { checkpointer_->set_options(options); }

@@ -77,6 +77,8 @@ void collect_wal_metrics(node::Node& node, const SampleWriter& writer) {
   writer.add_gauge("walshift_wal_retained_bytes",
                    compute_distance(node.get_wal().get_retention().get_oldest_lsn(), flush_lsn),
                    "Size of the local WAL.");
+  writer.add_counter("walshift_checkpoints_total", node.get_checkpoint_count(),
+                     "Checkpoints that advanced the redo LSN.");
   for (const bool is_rich : {false, true}) {
     const SampleWriter level = writer.extend_labels({{"level", is_rich ? "logical" : "replica"}});
     level.add_gauge("walshift_effective_wal_level", node.get_slot_service().is_rich() == is_rich,
@@ -159,6 +161,9 @@ void collect_resource_metrics(const node::DiskSpace& space, const SampleWriter& 
   std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
   writer.add_gauge("process_resident_memory_bytes", resident_page_count * sysconf(_SC_PAGESIZE),
                    "Resident memory of the node.");
+  writer.add_gauge("process_open_fds",
+                   std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd")),
+                   "Open file descriptors of the node.");
   writer.add_counter("process_cpu_seconds_total",
                      static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
                      "User and system CPU time of the node.");
