@@ -368,6 +368,7 @@ void Transaction::release_locks_early(Lsn end_lsn) noexcept {
     primary_state_->get_key_update_log().add_update(update, end_lsn);
     runtime::yield_if_due(runtime::Interrupts::kNone);
   }
+  workspace_->release_written_keys(end_lsn);
 }
 
 Lsn Transaction::commit() {
