@@ -3,7 +3,9 @@
 #include <vector>
 
 #include "common/adaptive_mutex.h"
+#include "runtime/background_job.h"
 #include "runtime/task.h"
+#include "runtime/wait.h"
 
 namespace walshift::runtime {
 namespace {
@@ -67,6 +69,12 @@ class IoPool {
   size_t thread_count_ = 0;
 };
 
+IoPool& get_pool() {
+  // Never destroyed, because its threads are detached.
+  static IoPool* const pool = new IoPool;
+  return *pool;
+}
+
 }  // namespace
 
 void run_blocking(const std::function<void()>& function) {
@@ -75,11 +83,9 @@ void run_blocking(const std::function<void()>& function) {
     function();
     return;
   }
-  // Never destroyed, because its threads are detached.
-  static IoPool* const pool = new IoPool;
   std::atomic<bool> is_done = false;
   std::exception_ptr exception;
-  pool->submit([&, waiter = task.shared_from_this()] {
+  get_pool().submit([&, waiter = task.shared_from_this()] {
     try {
       function();
     } catch (...) {
@@ -91,6 +97,40 @@ void run_blocking(const std::function<void()>& function) {
   task.wait_until([&] { return is_done.load(); }, kNoDeadline, Interrupts::kNone);
   if (exception) {
     std::rethrow_exception(exception);
+  }
+}
+
+struct BackgroundJob::State {
+  void wait_until_done() {
+    std::unique_lock lock(mutex);
+    done.wait_until(lock, [this] { return is_done; }, kNoDeadline, Interrupts::kNone);
+  }
+
+  std::mutex mutex;
+  WaitQueue done;
+  bool is_done = false;
+  std::exception_ptr exception;
+};
+
+BackgroundJob::BackgroundJob(std::function<void()> function) : state_(std::make_shared<State>()) {
+  get_pool().submit([state = state_, function = std::move(function)] {
+    try {
+      function();
+    } catch (...) {
+      state->exception = std::current_exception();
+    }
+    const std::lock_guard lock(state->mutex);
+    state->is_done = true;
+    state->done.notify_all();
+  });
+}
+
+BackgroundJob::~BackgroundJob() { state_->wait_until_done(); }
+
+void BackgroundJob::finish() {
+  state_->wait_until_done();
+  if (state_->exception) {
+    std::rethrow_exception(state_->exception);
   }
 }
 

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "common/bytes.h"
+#include "runtime/background_job.h"
 #include "runtime/task.h"
 #include "storage/nonblocking_read.h"
 #include "storage/range_cache.h"
@@ -11,7 +12,8 @@ namespace walshift::storage {
 namespace {
 
 // Copies entries out of RocksDB in growing chunks. It reads on the calling thread until a block
-// needs the disk, and from then on reads each chunk on the I/O pool.
+// needs the disk, and from then on reads each chunk on the I/O pool. A long scan also moves there,
+// and reads one chunk ahead of its caller.
 class ChunkedIterator final : public Iterator {
  public:
   ChunkedIterator(rocksdb::DB& database, SnapshotPtr snapshot, KeyRange range, Direction direction)
@@ -43,23 +45,34 @@ class ChunkedIterator final : public Iterator {
   static constexpr size_t kMaxSkippedKeyCount =
       4096;  // A longer run of deleted keys moves to the pool.
   static constexpr size_t kMaxChunkBytes = size_t{256} << 10;
+  static constexpr size_t kLongScanBytes = size_t{2} << 20;
 
   void load_chunk() {
     if (std::exchange(is_valid_, false)) {
       last_key_ = key_;
     }
-    if (!uses_io_pool_ && !try_copy_entries()) {
+    const bool reads_ahead =
+        read_size_ >= kLongScanBytes && runtime::Task::get_current().is_coroutine();
+    if (!uses_io_pool_ && (reads_ahead || !try_copy_entries())) {
       uses_io_pool_ = true;
       iterator_.reset();
       exclude_returned_keys();
     }
-    if (uses_io_pool_) {
+    if (readahead_) {
+      readahead_->finish();
+      readahead_.reset();
+    } else if (uses_io_pool_) {
       runtime::run_blocking([this] { copy_entries(); });
     }
     check_status(iterator_->status(), "scan");
     is_exhausted_ = !iterator_->Valid();
+    chunk_.swap(next_chunk_);
+    read_size_ += chunk_.size();
     reader_ = ByteReader(chunk_);
     chunk_entry_count_ = std::min(chunk_entry_count_ * 4, kMaxChunkEntryCount);
+    if (reads_ahead && !is_exhausted_) {
+      readahead_.emplace([this] { copy_entries(); });
+    }
   }
 
   // If this returns false, neither the chunk nor the iterator is usable.
@@ -99,15 +112,19 @@ class ChunkedIterator final : public Iterator {
     if (iterator_ == nullptr) {
       open_iterator();
     }
-    chunk_.clear();
-    ByteWriter writer(chunk_);
-    for (size_t count = 0;
-         count < chunk_entry_count_ && chunk_.size() < kMaxChunkBytes && iterator_->Valid();
-         ++count) {
-      writer.write_string(iterator_->key().ToStringView());
-      writer.write_string(iterator_->value().ToStringView());
-      is_forward_ ? iterator_->Next() : iterator_->Prev();
+    // A local variable, which shares no cache line with the caller's position.
+    std::string chunk = std::move(next_chunk_);
+    chunk.clear();
+    ByteWriter writer(chunk);
+    rocksdb::Iterator& iterator = *iterator_;
+    const bool is_forward = is_forward_;
+    for (size_t count = chunk_entry_count_;
+         count > 0 && chunk.size() < kMaxChunkBytes && iterator.Valid(); --count) {
+      writer.write_string(iterator.key().ToStringView());
+      writer.write_string(iterator.value().ToStringView());
+      is_forward ? iterator.Next() : iterator.Prev();
     }
+    next_chunk_ = std::move(chunk);
   }
 
   rocksdb::DB& database_;
@@ -122,11 +139,15 @@ class ChunkedIterator final : public Iterator {
   std::optional<std::string> last_key_;  // Of the previous chunk.
 
   size_t chunk_entry_count_ = 4;
+  size_t read_size_ = 0;
   std::string chunk_;
+  std::string next_chunk_;
   ByteReader reader_{{}};
   bool is_valid_ = false;
   std::string_view key_;
   std::string_view value_;
+  // Uses iterator_ and next_chunk_. It is the last member, so that it ends first.
+  std::optional<runtime::BackgroundJob> readahead_;
 };
 
 }  // namespace

@@ -158,6 +158,26 @@ TEST_F(StoreTest, ReadsThroughCacheMisses) {
   }
 }
 
+TEST_F(StoreTest, LongScanOfACoroutineCanEndAnywhere) {
+  constexpr size_t kKeyCount = 5000;
+  const auto make_value = [](size_t index) { return fmt::format("{:1000}", index); };
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    batch.add_mutation({MutationType::kPut, 1, fmt::format("k{:04}", index), make_value(index)});
+  }
+  store->write_batch(batch, ++lsn);
+  runtime::run_concurrently(4, [&](runtime::EventLoop&, size_t scan_index) {
+    const bool is_forward = scan_index % 2 == 0;
+    const size_t read_count = scan_index < 2 ? 3000 : kKeyCount;
+    const auto iterator = store->create_iterator(
+        nullptr, make_prefix_range("k"), is_forward ? Direction::kForward : Direction::kBackward);
+    for (size_t index = 0; index < read_count; ++index, iterator->advance()) {
+      ASSERT_EQ(iterator->get_value().bytes,
+                make_value(is_forward ? index : kKeyCount - 1 - index));
+    }
+    EXPECT_EQ(iterator->is_valid(), read_count < kKeyCount);
+  });
+}
+
 TEST_F(StoreTest, ReadsBlocksThatLeftThePageCache) {
   for (int index = 0; index < 20000; ++index) {
     batch.add_mutation(
