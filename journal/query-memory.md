@@ -16,6 +16,8 @@ The sorter packs each row into bytes once, and uses that form in memory and on d
 8-byte key prefix first. Sorting 100,000 rows by a 64-byte key took 171 ms (143-227) before and 87 ms
 (85-131) after; PostgreSQL takes 99 ms. All operators of a statement share one spill file, so that many
 sorters cannot exhaust the file descriptors. Its space is freed only when they have all finished.
+With `memory_budget = 64MB`, sorting 1,500,000 rows (600 MB with their keys) raised the node's peak
+resident size from 30 MB to 61 MB.
 
 Hash tables do not spill. Partitioning them would change the order of rows and complicate outer joins,
 for queries that an order database rarely runs; they fail with 53200 instead.
