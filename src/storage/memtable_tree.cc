@@ -204,11 +204,18 @@ void MemtableTree::Cursor::seek_to_first() { seek_after({}); }
 void MemtableTree::Cursor::seek_to_last() { seek_before({~Prefix{0}, {}, true}); }
 
 void MemtableTree::Cursor::move_forward() {
-  if (++rank_ == order_.get_count() && next_leaf_entry_ != nullptr) {
-    seek_at_or_before(get_internal_key(next_leaf_entry_));
-    for (size_t slot_index = 0; slot_index < order_.get_count(); ++slot_index) {
-      __builtin_prefetch(leaf_->entries[slot_index]);
-    }
+  if (++rank_ != order_.get_count() || next_leaf_entry_ == nullptr) {
+    return;
+  }
+  // A split publishes its right half first, so this leaf can be the one that it replaces.
+  if (const Entry last_entry = leaf_->entries[order_.get_slot(rank_ - 1)];
+      tree_.comparator_(next_leaf_entry_, last_entry) <= 0) [[unlikely]] {
+    seek_after(make_boundary(get_internal_key(last_entry), true));
+    return;
+  }
+  seek_at_or_before(get_internal_key(next_leaf_entry_));
+  for (size_t slot_index = 0; slot_index < order_.get_count(); ++slot_index) {
+    __builtin_prefetch(leaf_->entries[slot_index]);
   }
 }
 

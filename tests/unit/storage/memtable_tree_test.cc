@@ -1,0 +1,68 @@
+#include "storage/memtable_tree.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <atomic>
+#include <random>
+#include <thread>
+
+namespace walshift::storage {
+namespace {
+
+struct BytewiseComparator : rocksdb::MemTableRep::KeyComparator {
+  int operator()(const char* left, const char* right) const override {
+    return (*this)(left, MemtableTree::get_internal_key(right));
+  }
+  int operator()(const char* entry, const rocksdb::Slice& key) const override {
+    return MemtableTree::get_internal_key(entry).compare(key);
+  }
+};
+
+bool is_scan_ascending(const MemtableTree& tree) {
+  MemtableTree::Cursor cursor(tree);
+  MemtableTree::Entry previous = nullptr;
+  for (cursor.seek_to_first(); cursor.is_valid(); cursor.move_forward()) {
+    if (previous != nullptr && BytewiseComparator()(previous, cursor.get_entry()) >= 0) {
+      return false;
+    }
+    previous = cursor.get_entry();
+  }
+  return true;
+}
+
+// The trees are small, so that the reader often descends to the leaf that is being split.
+TEST(MemtableTreeTest, ScanDuringSplitsReturnsNoEntryTwice) {
+  constexpr size_t kTreeCount = 20000;
+  constexpr size_t kEntryCount = 48;
+  std::vector<std::string> entries(kEntryCount);
+  for (size_t index = 0; index < kEntryCount; ++index) {
+    entries[index] = fmt::format("\x0C{:04}sequence", index);
+  }
+  std::ranges::shuffle(entries, std::minstd_rand(1));
+
+  const BytewiseComparator comparator;
+  std::atomic<std::shared_ptr<const MemtableTree>> shared_tree(
+      std::make_shared<MemtableTree>(comparator));
+  std::atomic<size_t> unordered_scan_count = 0;
+  {
+    const auto scan_trees = [&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        unordered_scan_count += is_scan_ascending(*shared_tree.load()) ? 0 : 1;
+      }
+    };
+    const std::array readers{std::jthread(scan_trees), std::jthread(scan_trees)};
+    for (size_t count = 0; count < kTreeCount; ++count) {
+      const auto tree = std::make_shared<MemtableTree>(comparator);
+      shared_tree = tree;
+      for (const std::string& entry : entries) {
+        tree->insert_entry(entry.data());
+      }
+    }
+  }
+  EXPECT_EQ(unordered_scan_count, 0);
+}
+
+}  // namespace
+}  // namespace walshift::storage
