@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "types/input_memory.h"
+
 namespace walshift::protocol {
 namespace {
 
@@ -83,9 +85,16 @@ std::span<char> Connection::reserve_input() {
   }
   if (input_end_ == 0 && input_.size() > kMaxRetainedBufferSize) {
     std::string().swap(input_);
+    input_memory_.release_all();
   }
   if (input_end_ == input_.size()) {
-    input_.resize(std::max(kInitialInputSize, 2 * input_.size()));
+    const size_t size = std::max(kInitialInputSize, 2 * input_.size());
+    try {
+      input_memory_ = types::reserve_input_memory(size, "a client message");
+    } catch (Error& error) {
+      throw std::move(error).mark_fatal();  // The rest of the message is unread.
+    }
+    input_.resize(size);
   }
   return std::span(input_).subspan(input_end_);
 }

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "common/clock.h"
+#include "common/memory_budget.h"
 #include "protocol/message.h"
 #include "runtime/socket.h"
 #include "runtime/tls.h"
@@ -17,8 +18,8 @@ inline constexpr size_t kMaxStartupMessageSize = 10'000;
 inline constexpr size_t kMaxMessageSize = size_t{256} << 20;
 
 // The server's end of a client connection, with an input and an output buffer. One task uses it.
-// A lost connection throws a fatal 08006, and broken framing a fatal 08P01. By default, only
-// fatal interrupts end a wait.
+// A lost connection throws a fatal 08006, broken framing a fatal 08P01, and a message that
+// exceeds the free work memory a fatal 53200. By default, only fatal interrupts end a wait.
 class Connection {
  public:
   explicit Connection(runtime::Socket socket) : socket_(std::move(socket)) {}
@@ -81,6 +82,7 @@ class Connection {
   runtime::Socket socket_;
   size_t max_message_size_ = kMaxStartupMessageSize;
   std::string input_;  // The unread bytes are [input_start_, input_end_).
+  MemoryReservation input_memory_;
   size_t input_start_ = 0;
   size_t input_end_ = 0;
   std::string output_;

@@ -3,6 +3,7 @@
 #include <simdjson.h>
 
 #include "common/error.h"
+#include "types/input_memory.h"
 #include "types/key_codec.h"
 #include "types/numeric.h"
 #include "types/text.h"
@@ -256,7 +257,7 @@ std::string normalize_json(std::string_view json) {
   size_t total_size = 0;
   for (size_t index = 0; index < members.size(); ++index) {
     members[index].json = values[index] = normalize_json(members[index].json);
-    check_value_size(total_size += values[index].size());
+    check_new_value_size(total_size += values[index].size());
   }
   return format_json_container(kind, members);
 }

@@ -24,13 +24,16 @@ namespace {
 template <typename Integer>
 Value parse_integer(std::string_view text, Oid type) {
   Integer integer = 0;
-  if (std::from_chars(text.begin(), text.end(), integer) == std::from_chars_result{text.end(), {}})
-      [[likely]] {
+  if (std::is_signed_v<Integer> && std::from_chars(text.begin(), text.end(), integer) ==
+                                       std::from_chars_result{text.end(), {}}) [[likely]] {
     return Value::from_integer(static_cast<int64_t>(integer));
   }
   Scanner scanner(trim_spaces(text));
   const __int128 sign = scanner.read_sign();
-  const int base = scanner.read_base_prefix();
+  // PostgreSQL reads the unsigned types with strtoul, for which a leading zero means octal.
+  const bool is_octal = std::is_unsigned_v<Integer> && scanner.peek_character() == '0' &&
+                        absl::ascii_isdigit(scanner.peek_character(1));
+  const int base = is_octal ? 8 : scanner.read_base_prefix();
   const std::string digits = scanner.read_grouped_digits(base);
   if (digits.empty() || !scanner.is_at_end()) {
     throw_invalid_text(type, text);

@@ -71,6 +71,16 @@ SECOND_STATEMENTS = [
 
 # Each step is "session: statement".
 SCHEDULES = {
+    "dirty_write": [f"a: {INCREMENT}", "b: UPDATE t SET amount = 0",
+                    "a: UPDATE t SET amount = 21 WHERE id = 2", "a: COMMIT"],
+    "aborted_read": [f"a: {INCREMENT}", f"b: {READ}", "a: ROLLBACK", f"b: {READ}"],
+    "intermediate_read": [f"a: {INCREMENT}", f"b: {READ}", f"a: {INCREMENT}", "a: COMMIT",
+                          f"b: {READ}"],
+    "circular_information_flow": [f"a: {INCREMENT}", f"b: {INSERT}", f"a: {READ}", f"b: {READ}"],
+    "observed_transaction_vanishes": ["a: UPDATE t SET amount = 15", f"b: {INCREMENT}", "a: COMMIT",
+                                      f"c: {READ}", "b: COMMIT", f"c: {READ}"],
+    "predicate_write_skew": [f"a: {READ}", f"b: {READ}", f"a: {INSERT}",
+                             "b: INSERT INTO t VALUES (4, 4, 40)"],
     "read_skew": [f"a: {READ}", "b: UPDATE t SET amount = 15", "b: COMMIT", f"a: {READ}"],
     "phantom": ["a: SELECT count(*) FROM t WHERE amount > 5", f"b: {INSERT}", "b: COMMIT",
                 "a: SELECT count(*) FROM t WHERE amount > 5", "a: DELETE FROM t WHERE id = 3"],

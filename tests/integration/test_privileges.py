@@ -1,13 +1,18 @@
 """Roles, ownership and grants, compared with PostgreSQL."""
 
 import contextlib
+import re
+import socket
+import struct
+import tomllib
 from pathlib import Path
 
 import psycopg
 import pytest
 from psycopg import errors
 
-from bench.system import run_command
+from bench.cluster import REPOSITORY
+from bench.system import run_command, wait_until
 
 PASSWORD = "correct-horse-17"
 ROLES = ("keeper", "reader", "guest")
@@ -22,6 +27,8 @@ SETUP = f"""
     CREATE TABLE shop.orders (id serial PRIMARY KEY, note text NOT NULL);
     CREATE INDEX by_note ON shop.orders (note);
     CREATE TABLE shop.secrets (body text);
+    CREATE TYPE shop.state AS ENUM ('new');
+    CREATE VIEW shop.summary AS SELECT 1 AS total;
     INSERT INTO shop.orders (note) VALUES ('first');
     GRANT SELECT ON shop.orders TO reader"""
 TEARDOWN = """
@@ -31,73 +38,26 @@ TEARDOWN = """
     GRANT CONNECT ON DATABASE postgres TO PUBLIC;
     DROP ROLE IF EXISTS keeper, reader, guest"""
 
-PRIVILEGED_STATEMENTS = """
-    SELECT count(*) FROM shop.orders
-    INSERT INTO shop.orders VALUES (2, 'a')
-    UPDATE shop.orders SET note = 'a'
-    DELETE FROM shop.orders
-    COPY shop.orders TO STDOUT
-    COPY (TABLE shop.orders) TO STDOUT
-    COPY shop.orders FROM STDIN
-    PREPARE query AS TABLE shop.orders; EXECUTE query
-    DECLARE orders CURSOR FOR TABLE shop.orders; FETCH orders
-    LOCK shop.orders IN ACCESS SHARE MODE; SELECT 1
-    TRUNCATE shop.orders
-    CREATE TABLE created (id int)
-    CREATE TABLE shop.created (id int)
-    ALTER TABLE shop.orders ADD extra int
-    ALTER TABLE shop.orders RENAME TO renamed
-    ALTER TABLE shop.orders RENAME note TO renamed
-    ALTER TABLE shop.orders OWNER TO guest
-    DROP TABLE shop.orders
-    CREATE INDEX ON shop.orders (note)
-    ALTER INDEX shop.by_note RENAME TO renamed
-    DROP INDEX shop.by_note
-    CREATE SEQUENCE created
-    ALTER SEQUENCE shop.orders_id_seq RESTART
-    DROP SEQUENCE shop.orders_id_seq CASCADE
-    CREATE SCHEMA created
-    ALTER SCHEMA shop OWNER TO guest
-    DROP SCHEMA shop CASCADE
-    CREATE PUBLICATION created
-    ALTER PUBLICATION changes SET (publish = 'insert')
-    ALTER PUBLICATION changes RENAME TO renamed
-    ALTER PUBLICATION changes OWNER TO guest
-    DROP PUBLICATION changes
-    CREATE ROLE created
-    ALTER ROLE guest SUPERUSER
-    ALTER ROLE guest REPLICATION PASSWORD 'other'
-    ALTER ROLE keeper PASSWORD 'other'
-    DROP ROLE reader
-    GRANT keeper TO guest
-    REVOKE keeper FROM reader
-    GRANT SELECT ON shop.orders TO guest
-    REVOKE SELECT ON shop.orders FROM reader
-    GRANT ALL ON ALL SEQUENCES IN SCHEMA shop TO guest
-    SET ROLE postgres
-    SELECT set_config('role', 'keeper', false)
-    SHOW data_directory
-    SELECT current_setting('ssl_key_file'), current_setting('data_directory')
-    CHECKPOINT
-    SELECT nextval('shop.orders_id_seq')
-    SELECT currval('shop.orders_id_seq')
-    SELECT setval('shop.orders_id_seq', 1)
-    SELECT pg_promote()
-    SELECT pg_reload_conf()
-    SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE usename = 'keeper'
-    SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'keeper'
-    SELECT pg_create_logical_replication_slot('feed', 'pgoutput')
-    SELECT pg_create_physical_replication_slot('feed')
-    SELECT pg_copy_logical_replication_slot('feed', 'other')
-    SELECT pg_copy_physical_replication_slot('feed', 'other')
-    SELECT pg_replication_slot_advance('feed', '1/0')
-    SELECT pg_drop_replication_slot('feed')
-    SELECT pg_logical_slot_get_changes('feed', NULL, NULL)
-    SELECT pg_logical_slot_get_binary_changes('feed', NULL, NULL)
-    SELECT pg_logical_slot_peek_changes('feed', NULL, NULL, VARIADIC ARRAY['a', 'b'])
-    SELECT * FROM pg_logical_slot_peek_binary_changes('feed', NULL, NULL)
-""".strip().splitlines()
+# Each line of the file is "parse node type: statement".
+PRIVILEGED_CASES = [line.split(": ", 1) for line in
+                    Path(__file__).with_name("privileged_statements.sql").read_text().splitlines()]
+PRIVILEGED_STATEMENTS = [statement for _, statement in PRIVILEGED_CASES]
+# PostgreSQL 15 has none of these, and a release build no injection points.
+WALSHIFT_CALLS = {
+    "injection_points_attach": "'a', 'count'", "injection_points_detach": "'a'",
+    "injection_points_hit_count": "'a'", "pg_sync_replication_slots": "",
+    "walshift_add_node": "9, '', ''", "walshift_remove_node": "'missing'"}
 
+# What every role may use, as in PostgreSQL.
+PUBLIC_NODE_TYPES = {"ClosePortalStmt", "DeallocateStmt", "DiscardStmt", "FetchStmt", "PrepareStmt",
+                     "TransactionStmt", "UnlistenStmt", "VacuumStmt"}
+PUBLIC_VOLATILE_FUNCTIONS = re.compile(r"""
+    clock_timestamp | gen_random_uuid | random | pg_sleep | pg_(try_)?advisory_\w+
+    | pg_(current|last)_wal_\w*lsn | pg_(database|indexes|relation|table|total_relation)_size
+    | pg_export_snapshot | pg_is_in_recovery | pg_logical_emit_message | walshift_next_node_id
+    """, re.VERBOSE)
+
+UNSUPPORTED_REPLICATION_COMMANDS = ["BASE_BACKUP", "TIMELINE_HISTORY", "UPLOAD_MANIFEST"]
 REPLICATION_COMMANDS = [
     "IDENTIFY_SYSTEM",
     "CREATE_REPLICATION_SLOT feed LOGICAL pgoutput",
@@ -105,6 +65,7 @@ REPLICATION_COMMANDS = [
     "READ_REPLICATION_SLOT feed",
     "START_REPLICATION SLOT feed LOGICAL 0/0",
     "DROP_REPLICATION_SLOT feed",
+    "WALSHIFT_BACKUP",
 ]
 
 
@@ -144,15 +105,52 @@ def capture_outcome(session, statement):
     return cursor.fetchall() if cursor.description else cursor.statusmessage
 
 
+def list_functions(session, condition="true"):
+    return {name for (name,) in session.execute(f"SELECT proname FROM pg_proc WHERE {condition}")}
+
+
 def test_privileged_statements_are_refused(sessions, reference_sessions):
     for session in (reference_sessions["guest"], sessions["guest"]):
         assert [statement for statement in PRIVILEGED_STATEMENTS
                 if capture_outcome(session, statement) != "42501"] == []
-    assert capture_outcome(sessions["guest"], "SELECT pg_sync_replication_slots()") == "42501"
-    # A release build has no injection points.
-    for call in ("attach('a', 'count')", "detach('a')", "hit_count('a')"):
-        state = capture_outcome(sessions["guest"], f"SELECT injection_points_{call}")
-        assert state in ("42501", "42883")
+    for name in WALSHIFT_CALLS.keys() & list_functions(sessions["guest"]):
+        statement = f"SELECT {name}({WALSHIFT_CALLS[name]})"
+        assert capture_outcome(sessions["guest"], statement) == "42501", statement
+
+
+def test_every_statement_and_command_is_classified():
+    dispatchers = "".join(path.read_text() for path in (REPOSITORY / "src").rglob("*.cc")
+                          if path.name != "statement_name.cc")  # It names unsupported statements.
+    assert set(re.findall(r'"([A-Z]\w+Stmt)"', dispatchers)) == (
+        {node_type for node_type, _ in PRIVILEGED_CASES} | PUBLIC_NODE_TYPES)
+    keywords = re.search(r'{\s*("identify_system".*?)}', dispatchers, re.DOTALL)[1]
+    assert set(re.findall(r"\w+", keywords.upper())) == {
+        command.split()[0] for command in REPLICATION_COMMANDS + UNSUPPORTED_REPLICATION_COMMANDS}
+
+
+def test_every_function_is_classified(sessions, reference_sessions):
+    """Checks the functions that can have a side effect, and those that PostgreSQL restricts."""
+    restricted_names = list_functions(reference_sessions["guest"],
+                                      "NOT has_function_privilege(oid, 'EXECUTE')")
+    names = (list_functions(sessions["guest"], "provolatile = 'v'")
+             | list_functions(sessions["guest"]) & restricted_names)
+    # privilege_cases.sql has lastval, which needs earlier statements.
+    tested_names = {*re.findall(r"(\w+)\(", " ".join(PRIVILEGED_STATEMENTS)), *WALSHIFT_CALLS,
+                    "lastval"}
+    assert [name for name in names - tested_names
+            if not PUBLIC_VOLATILE_FUNCTIONS.fullmatch(name)] == []
+
+
+def test_peer_without_the_secret_is_refused(shared_node):
+    configuration = tomllib.loads(shared_node.directory.with_suffix(".toml").read_text())
+    host, port = configuration["members"][0]["peer_address"].split(":")
+    # Node 2 asks node 1 for a seed, with a proof of zeros.
+    hello = struct.pack("<8sIQIIQB32x", b"WALSHIFT", 1, int(configuration["system_identifier"]),
+                        2, 1, 1, 2)
+    with socket.create_connection((host, port), timeout=60) as peer, peer.makefile("rb") as reader:
+        peer.sendall(struct.pack("<I", len(hello)) + hello + struct.pack("<I32x", 32))
+        assert len(reader.read()) == 4 + len(hello)  # Only the node's own hello.
+    wait_until(lambda: "the peer secrets differ" in shared_node.read_log())
 
 
 def test_privilege_cases_match_postgres(sessions, reference_sessions):

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "common/bytes.h"
+#include "types/input_memory.h"
 #include "types/text.h"
 #include "types/value.h"
 
@@ -122,6 +123,11 @@ void read_csv_field(types::Scanner& scanner, const CopyOptions& options, const C
                   (has_quotes ? column.forces_null : !column.forces_not_null);
 }
 
+std::string describe_line_format(const CopyOptions& options) {
+  return fmt::format("Expected {} fields with the delimiter {:?}.", options.columns.size(),
+                     options.delimiter);
+}
+
 }  // namespace
 
 void append_copy_field(std::string& output, std::string_view text, const CopyOptions& options,
@@ -177,7 +183,7 @@ bool CopyReader::has_input() {
 }
 
 void CopyReader::read_bytes(size_t size, std::string& output) {
-  types::check_value_size(size);
+  types::check_new_value_size(size);
   output.clear();
   while (output.size() < size) {
     if (!has_input()) {
@@ -256,7 +262,7 @@ bool CopyReader::read_line() {
                                   : get_plain_prefix_size(chunk_, is_csv ? options_.quote : '\\');
     const size_t size =
         std::ranges::find_if(chunk_.substr(plain_size), is_line_end) - chunk_.begin();
-    types::check_value_size(line_.size() + size);
+    types::check_new_value_size(line_.size() + size);
     line_ += chunk_.substr(0, size);
     chunk_.remove_prefix(size);
     if (!chunk_.empty()) {
@@ -305,11 +311,24 @@ bool CopyReader::read_data_line() {
 }
 
 void CopyReader::read_header_line() {
-  if (!read_data_line() || options_.header != CopyHeader::kMatch) {
+  if (!read_data_line()) {
     return;
   }
-  types::check_utf8(line_);
-  split_line();
+  const bool must_match = options_.header == CopyHeader::kMatch;
+  try {
+    types::check_utf8(line_);
+    split_line();
+  } catch (const Error&) {
+    if (must_match) {
+      throw;
+    }
+    return;
+  }
+  // Any header is skipped, unless it shows that the columns would be swapped.
+  if (!must_match && !std::ranges::is_permutation(fields_, options_.columns, {}, &CopyField::bytes,
+                                                  &CopyColumn::name)) {
+    return;
+  }
   for (size_t index = 0; index < fields_.size(); ++index) {
     if (fields_[index].bytes != options_.columns[index].name) {
       throw Error(kBadCopyFileFormat,
@@ -325,7 +344,8 @@ void CopyReader::split_line() {
   for (size_t index = 0; index < fields_.size(); ++index) {
     if (index > 0 && !scanner.consume(options_.delimiter)) {
       throw Error(kBadCopyFileFormat, "missing data for column \"{}\"",
-                  options_.columns[index].name);
+                  options_.columns[index].name)
+          .with_detail(describe_line_format(options_));
     }
     CopyField& field = fields_[index];
     field.bytes.clear();
@@ -343,7 +363,8 @@ void CopyReader::split_line() {
     }
   }
   if (!scanner.is_at_end()) {
-    throw Error(kBadCopyFileFormat, "extra data after last expected column");
+    throw Error(kBadCopyFileFormat, "extra data after last expected column")
+        .with_detail(describe_line_format(options_));
   }
 }
 

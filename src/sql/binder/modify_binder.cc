@@ -5,6 +5,7 @@
 #include "sql/binder/index_binder.h"
 #include "sql/binder/query_binder.h"
 #include "sql/parser/parser.h"
+#include "types/input_memory.h"
 
 namespace walshift::sql {
 namespace {
@@ -243,6 +244,9 @@ void bind_insert_rows(const Node& node, Insert& insert, Scope& scope) {
   if (is_plain_values_list(select)) {
     const Node& rows = select["valuesLists"];
     check_values_rows(rows);
+    // The text's own reservation does not cover the columns that it omits.
+    const MemoryReservation reservation = types::reserve_input_memory(
+        rows.size() * table.columns.size() * sizeof(Expression), "the rows of VALUES");
     const std::vector<const Column*> columns = list_insert_columns(node, table, rows.at(0).size());
     for (const Node& row : rows) {
       for (size_t index = 0; index < columns.size(); ++index) {

@@ -3,6 +3,7 @@
 #include "sql/functions/builtins.h"
 #include "types/cast.h"
 #include "types/compare.h"
+#include "types/input_memory.h"
 #include "types/interval.h"
 #include "types/numeric.h"
 #include "types/numeric_math.h"
@@ -200,7 +201,7 @@ class StringAccumulator : public Accumulator {
     } else if (!call[1].is_null()) {
       *text_ += call[1].get_bytes();
     }
-    check_value_size(text_->append(call[0].get_bytes()).size());
+    check_new_value_size(text_->append(call[0].get_bytes()).size());
   }
   Value get_result() const override { return text_ ? Value::from_bytes(*text_) : Value(); }
 
@@ -213,7 +214,7 @@ class ArrayAccumulator : public Accumulator {
   bool retains_rows() const override { return true; }
 
   void add_row(const FunctionCall& call) override {
-    check_value_size(elements_.size() * sizeof(Value));
+    check_new_value_size(elements_.size() * sizeof(Value));
     elements_.push_back(call[0]);
   }
   Value get_result() const override {

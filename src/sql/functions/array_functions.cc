@@ -6,6 +6,7 @@
 #include "sql/session_context.h"
 #include "types/compare.h"
 #include "types/format.h"
+#include "types/input_memory.h"
 #include "types/key_codec.h"
 #include "types/text.h"
 
@@ -41,7 +42,7 @@ Value concatenate_arrays(const FunctionCall& call) {
   if (elements.empty() && call[0].is_null() && call[1].is_null()) {
     return {};
   }
-  check_value_size(elements.size() * sizeof(Value));
+  check_new_value_size(elements.size() * sizeof(Value));
   return Value::from_array(std::move(elements), lower_bound.value_or(1));
 }
 
@@ -112,7 +113,7 @@ Value set_element(const FunctionCall& call) {
   const int64_t old_lower_bound = elements.empty() ? subscript : call[0].get_array().lower_bound;
   const int64_t lower_bound = std::min(subscript, old_lower_bound);
   const size_t size = std::max(subscript + 1, old_lower_bound + std::ssize(elements)) - lower_bound;
-  check_value_size(size * sizeof(Value));
+  check_new_value_size(size * sizeof(Value));
   elements.insert(elements.begin(), old_lower_bound - lower_bound, Value());
   elements.resize(size);
   elements[subscript - lower_bound] = call[2];
@@ -129,7 +130,7 @@ Value fill_array(const FunctionCall& call) {
   }
   // As in PostgreSQL, a negative length exceeds the size limit.
   const size_t length = dimensions.empty() ? 0 : static_cast<uint32_t>(dimensions[0].get_integer());
-  check_value_size(length * sizeof(Value));
+  check_new_value_size(length * sizeof(Value));
   return Value::from_array(Row(length, call[0]));
 }
 
@@ -181,7 +182,7 @@ Value join_elements(const FunctionCall& call) {
       text += std::exchange(separator, call[1].get_text());
       append_text(text, value, element.is_null() ? kText : element_type,
                   call.session.get_format_options());
-      check_value_size(text.size());
+      check_new_value_size(text.size());
     }
   }
   return Value::from_text(text);
@@ -200,7 +201,7 @@ Value split_into_array(const FunctionCall& call) {
                                                       : text.substr(0, text.find(delimiter));
     const Value element = Value::from_text(part);
     elements.push_back(element == call[2] ? Value() : element);
-    check_value_size(elements.size() * sizeof(Value));
+    check_new_value_size(elements.size() * sizeof(Value));
     has_more = part.size() < text.size();
     text.remove_prefix(has_more ? part.size() + delimiter.size() : 0);
   }

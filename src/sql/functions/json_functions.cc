@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "runtime/task.h"
 #include "sql/functions/builtins.h"
+#include "types/input_memory.h"
 #include "types/json.h"
 #include "types/text.h"
 
@@ -292,7 +293,8 @@ void append_indented_json(std::string& output, std::string_view json,
   const std::string member_line_start = line_start + "    ";
   std::string_view separator;
   for (const JsonMember& member : list_json_members(json)) {
-    check_value_size(output.append(std::exchange(separator, ",")).append(member_line_start).size());
+    check_new_value_size(
+        output.append(std::exchange(separator, ",")).append(member_line_start).size());
     if (get_json_kind(json) == JsonKind::kObject) {
       append_json_string(output, member.key);
       output += ": ";

@@ -2,6 +2,7 @@
 #include "runtime/task.h"
 #include "sql/functions/builtins.h"
 #include "sql/functions/regular_expression.h"
+#include "types/input_memory.h"
 #include "types/text.h"
 
 // Functions whose first two arguments are a text and a regular expression.
@@ -60,7 +61,7 @@ RowGenerator generate_matches(const FunctionCall& call) {
   std::vector<Row> rows;
   visit_matches(compile_argument(call, call[2].get_text(), true), call[0].get_text(),
                 has_global_flag(call[2]), true, [&](const Match& match) {
-                  check_value_size(rows.size() * (sizeof(Row) + match.size() * sizeof(Value)));
+                  check_new_value_size(rows.size() * (sizeof(Row) + match.size() * sizeof(Value)));
                   rows.push_back({make_group_array(match)});
                 });
   return make_row_generator(std::move(rows));
@@ -78,7 +79,7 @@ bool has_group_reference(std::string_view replacement) {
 }
 
 void append_replacement(std::string& output, std::string_view replacement, const Match& match) {
-  for (Scanner scanner(replacement); !scanner.is_at_end(); check_value_size(output.size())) {
+  for (Scanner scanner(replacement); !scanner.is_at_end(); check_new_value_size(output.size())) {
     if (!scanner.consume('\\')) {
       output += scanner.read_character();
     } else if (scanner.consume('&')) {
@@ -113,7 +114,7 @@ Row split_at_matches(const FunctionCall& call) {
       compile_argument(call, call[2].get_text()), text, true, false, [&](const Match& match) {
         // An empty match does not split at either end of `text` or directly after another match.
         if (match[0].begin() < text.end() && match[0].end() > position) {
-          check_value_size(parts.size() * sizeof(Value));
+          check_new_value_size(parts.size() * sizeof(Value));
           parts.push_back(
               Value::from_text({std::exchange(position, match[0].end()), match[0].begin()}));
         }

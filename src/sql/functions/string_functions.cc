@@ -7,6 +7,7 @@
 #include "types/cast.h"
 #include "types/datetime.h"
 #include "types/identifier.h"
+#include "types/input_memory.h"
 #include "types/text.h"
 
 namespace walshift::sql {
@@ -91,7 +92,7 @@ Value apply_format(const FunctionCall& call) {
     const bool is_left_aligned = !scanner.read_while([](char flag) { return flag == '-'; }).empty();
     const size_t width = check_integer_range(parse_digits(scanner.read_digits()), kInt4);
     std::string field = apply_format_specifier(call, index, scanner.read_character());
-    check_value_size(text.size() + width);
+    check_new_value_size(text.size() + width);
     text += field.insert(is_left_aligned ? field.size() : 0,
                          width - std::min(width, count_characters(field)), ' ');
   }
@@ -168,7 +169,7 @@ Value replace_substrings(const FunctionCall& call) {
   std::string_view replacement;
   for (const std::string_view part : split_text(call[0].get_text(), call[1].get_text())) {
     text.append(std::exchange(replacement, call[2].get_text())).append(part);
-    check_value_size(text.size());
+    check_new_value_size(text.size());
   }
   return Value::from_text(text);
 }
@@ -185,7 +186,7 @@ Value extract_part(const FunctionCall& call) {
 
 std::string repeat_text(std::string_view text, int64_t count) {
   const size_t size = text.size() * std::max<int64_t>(count, 0);
-  check_value_size(size);
+  check_new_value_size(size);
   std::string result(text.substr(0, size));
   result.reserve(size);
   while (result.size() < size) {
@@ -224,7 +225,8 @@ Value translate_characters(const FunctionCall& call) {
   for (std::string_view text = call[0].get_text(); !text.empty();) {
     const std::string_view character = take_character(text);
     const auto entry = replacements.find(character);
-    check_value_size(result.append(entry == replacements.end() ? character : entry->second).size());
+    check_new_value_size(
+        result.append(entry == replacements.end() ? character : entry->second).size());
   }
   return Value::from_text(result);
 }

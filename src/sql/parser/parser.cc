@@ -11,6 +11,7 @@
 #include "common/error.h"
 #include "sql/parser/lexer.h"
 #include "sql/stack_guard.h"
+#include "types/input_memory.h"
 
 namespace walshift::sql {
 namespace {
@@ -57,6 +58,21 @@ bool is_plain_set_operation(simdjson::dom::object object) {
     }
   }
   return object["larg"].error() == simdjson::SUCCESS;
+}
+
+// Reserves the measured peak of parsing and binding `text`. Returns null for a short `text`.
+std::shared_ptr<MemoryReservation> reserve_statement_memory(std::string_view text) {
+  constexpr size_t kSizePerToken = 512;
+  constexpr size_t kSizePerByte = 8;
+  if (text.size() * (kSizePerToken + kSizePerByte) <= types::kUnchargedInputSize) {
+    return nullptr;
+  }
+  const size_t max_size = types::kUnchargedInputSize + get_memory_budget();
+  size_t size = text.size() * kSizePerByte;
+  for (Lexer lexer(text); size <= max_size && lexer.read_token().kind != TokenKind::kEnd;) {
+    size += kSizePerToken;
+  }
+  return std::make_shared<MemoryReservation>(types::reserve_input_memory(size, "the SQL text"));
 }
 
 simdjson::padded_string parse_to_json(std::string_view text) {
@@ -209,6 +225,7 @@ class TreeBuilder {
 };
 
 std::vector<Statement> parse_sql(std::string_view text) {
+  const std::shared_ptr<MemoryReservation> reservation = reserve_statement_memory(text);
   const simdjson::padded_string json = parse_to_json(text);
   thread_local simdjson::dom::parser reused_parser;
   simdjson::dom::parser temporary_parser;
@@ -231,9 +248,10 @@ std::vector<Statement> parse_sql(std::string_view text) {
   const simdjson::dom::array entries = document["stmts"].get_array().value();
   std::vector<Statement> statements;
   for (const simdjson::dom::element element : entries) {
-    const auto owner = std::make_shared<Node>();
-    builder.build_node(element, 0, *owner);
-    const Node& entry = *owner;
+    const auto owner =
+        std::make_shared<std::pair<Node, std::shared_ptr<MemoryReservation>>>(Node(), reservation);
+    builder.build_node(element, 0, owner->first);
+    const Node& entry = owner->first;
     const size_t offset = entry["stmt_location"].get_integer();
     const size_t length = entry["stmt_len"] ? entry["stmt_len"].get_integer() : text.size();
     statements.push_back(

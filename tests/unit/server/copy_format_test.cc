@@ -54,6 +54,16 @@ TEST(CopyFormatTest, AcceptsCommonFileVariants) {
   }
 }
 
+TEST(CopyFormatTest, RejectsHeaderWithSwappedColumns) {
+  CopyOptions options = kCsv;
+  options.header = CopyHeader::kPresent;
+  EXPECT_EQ(capture_sql_state([&] { read_fields(options, "b,a\n1,2"); }),
+            sql_state::kBadCopyFileFormat);
+  for (const char* input : {"a,b\n1,2", "b,c\n1,2", "title\n1,2"}) {
+    EXPECT_EQ(read_fields(options, input), (Fields{"1", "2"}));
+  }
+}
+
 TEST(CopyFormatTest, RejectsMalformedInput) {
   for (const char* input : {"1\n", "1,2,3\n", "1,\"2\n", "1,2\n3,4\r5,6\n", "1,2\n\\.\n3,4\n"}) {
     EXPECT_EQ(capture_sql_state([&] { read_fields(kCsv, input); }), sql_state::kBadCopyFileFormat)

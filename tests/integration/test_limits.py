@@ -1,0 +1,94 @@
+"""Input past a limit is refused in bounded memory, while another session carries on."""
+
+import contextlib
+import re
+import resource
+import struct
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from tests.integration.sql_outcome import read_outcome
+from tests.integration.test_tls import open_socket, read_until_closed
+
+MIB = 1 << 20
+# Without its limit, each large input below needs more than this.
+MAX_RESIDENT_SIZE = 200 * MIB
+HANDSHAKE_MARGIN = 1000
+
+
+@contextlib.contextmanager
+def run_node(start_cluster, **settings):
+    """Yields a node, on which one transaction stays open and must be able to commit."""
+    cluster = start_cluster(1, {"memory_budget": "64MB", **settings})
+    with cluster.nodes[0].connect(autocommit=False) as other_session:
+        other_session.execute("CREATE TABLE orders (id int)")
+        yield cluster.nodes[0], other_session
+        other_session.execute("INSERT INTO orders VALUES (1)")
+    status = Path(f"/proc/{cluster.get_pids()[0]}/status").read_text()
+    assert int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024 < MAX_RESIDENT_SIZE
+
+
+def repeat_text(template, count):
+    return ",".join(map(template.format, range(count)))
+
+
+def test_statements_past_a_limit_are_refused(start_cluster):
+    cases = [
+        ("53200", f"SELECT 1 IN ({repeat_text('1', 500_000)})"),
+        ("53200", "SELECT;" * 500_000),
+        ("53200", f"INSERT INTO wide VALUES {repeat_text('({})', 5000)}"),
+        ("53200", "SELECT repeat('x', 1000000000)"),
+        ("53200", "SELECT array_fill(1, ARRAY[50000000])"),
+        ("54000", "SELECT repeat('x', 2000000000)"),
+        ("54000", f"SELECT concat({repeat_text('{}', 101)})"),
+        ("54000", "CREATE TYPE state AS ENUM (" + repeat_text("'{}'", 10_001) + ")"),
+        ("54001", "SELECT " + "abs(" * 10_000 + "1" + ")" * 10_000),
+        ("54001", "SELECT 1" + "+1" * 10_000),
+        ("54001", "SELECT (repeat('[', 100000) || repeat(']', 100000))::jsonb"),
+        ("54001", f"SELECT FROM {repeat_text('generate_series(1, 1) s{}', 300)}"),
+        ("54011", f"SELECT {repeat_text('{}', 1665)}"),
+        ("54011", f"CREATE TABLE wider ({repeat_text('c{} int', 1601)})"),
+        ("54011", f"CREATE INDEX ON wide ({repeat_text('c{}', 33)})"),
+    ]
+    with run_node(start_cluster) as (node, _), node.connect() as connection:
+        connection.execute(f"CREATE TABLE wide ({repeat_text('c{} int', 1600)})")
+        for expected_state, statement in cases:
+            outcome = read_outcome(connection, statement.encode())
+            assert outcome == {"sql_state": expected_state.encode()}, statement[:80]
+
+
+def test_large_copy_line_is_refused(start_cluster):
+    with run_node(start_cluster) as (node, _), node.connect() as connection:
+        connection.execute("CREATE TABLE notes (body text)")
+        with (pytest.raises(psycopg.errors.OutOfMemory),
+              connection.cursor().copy("COPY notes FROM STDIN") as copy):
+            for _ in range(100):
+                copy.write(b"x" * MIB)
+
+
+def test_large_message_ends_its_session(start_cluster):
+    with run_node(start_cluster) as (node, _), node.connect() as connection:
+        assert connection.execute("SELECT length(%b)", [b"x" * 15 * MIB]).fetchone() == (15 * MIB,)
+        with pytest.raises(psycopg.OperationalError):
+            connection.execute("SELECT length(%b)", [b"x" * 130 * MIB])
+        assert connection.broken
+
+
+def test_large_and_stalled_handshakes_are_closed(start_cluster):
+    with run_node(start_cluster, authentication_timeout="3s") as (node, _):
+        for length, message in [(10_005, b"invalid message length"), (100, b"due to timeout")]:
+            with open_socket(node) as client:
+                client.sendall(struct.pack("!I", length))
+                assert message in read_until_closed(client)
+
+
+def test_excess_connections_are_closed(start_cluster):
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    with (run_node(start_cluster, max_connections=5, authentication_timeout="10min")
+          as (node, other_session), contextlib.ExitStack() as stack):
+        clients = [stack.enter_context(open_socket(node)) for _ in range(HANDSHAKE_MARGIN + 10)]
+        assert read_until_closed(clients[-1]) == b""
+        assert other_session.execute("SELECT 1").fetchone() == (1,)
