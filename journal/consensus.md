@@ -44,7 +44,7 @@ on all nodes. Seven runs each; every change of primary took exactly one term.
 | SIGKILL | 263 ms | 341 ms |
 | SIGSTOP | 1,200 ms | 1,252 ms |
 
-A sender waits for the current local sync, at most 1 ms, before its next batch (`kMaxBatchDelay`). Three
+A sender waited for the current local sync, at most 1 ms, before its next batch (`kMaxBatchDelay`). Three
 alternating runs with and without that wait:
 
 | Measurement | With | Without |
@@ -55,7 +55,16 @@ alternating runs with and without that wait:
 | The same, median commit latency, ms | 16; 47; 19 | 11; 20; 11 |
 
 The wait saved CPU only at the high rate, less than expected, and latency was worse in all three pairs.
-Scheduling delays dominate these figures, so the wait stays until it is measured on an idle machine.
+Scheduling delays dominate these figures. Three alternating pairs on a quiet 8-core VM (CPU steal at
+most 3.1%), with 800 sessions:
+
+| Measurement | With | Without |
+|---|---|---|
+| Mix at 20,000/s, commit p99, ms | 39.9; 35.7; 23.6 | 33.4; 27.7; 19.8 |
+| The same, server CPU relative to the run without | 0.94; 0.99; 0.94 | |
+| Scan peak, commits/s | 59,151; 55,660; 50,932 | 54,859; 57,610; 52,758 |
+
+The wait gained no throughput and cost latency in every pair, so it was removed. 1ba8672 has it.
 
 An idle replication thread used 0.2% of a core.
 

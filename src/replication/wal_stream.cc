@@ -11,7 +11,6 @@ using runtime::Watermark;
 constexpr size_t kMaxBatchSize = size_t{256} << 10;
 // Bounds the memory of a receiver whose disk is slower than the network.
 constexpr size_t kMaxUnflushedSize = size_t{16} << 20;
-constexpr Duration kMaxBatchDelay = 1ms;
 
 enum class FrameKind : uint8_t { kBatch, kWalUnavailable };
 
@@ -48,9 +47,6 @@ class Sender {
         position_ = get_end_position(position_, *batch);
         send_batch(batch->bytes, std::min(commit_lsn, position_.lsn));
         task.yield();
-        if (position_.lsn >= insert_lsn) {
-          wait_for_current_flush();
-        }
         continue;
       }
       const Lsn shared_commit_lsn = batch ? std::min(commit_lsn, position_.lsn) : sent_commit_lsn_;
@@ -73,15 +69,6 @@ class Sender {
     channel_.write_frame(header_, records, idle_timeout_);
     sent_commit_lsn_ = commit_lsn;
     keepalive_deadline_ = make_deadline(idle_timeout_ / 3);
-  }
-
-  // Records that arrive during a sync cannot become durable before it ends, and the receiver is
-  // syncing too. One batch per sync therefore costs little latency and saves a wakeup per commit.
-  void wait_for_current_flush() const {
-    const Watermark& flush_watermark = wal_.get_flush_watermark();
-    if (const Lsn flush_lsn = flush_watermark.get_lsn(); flush_lsn < position_.lsn) {
-      flush_watermark.wait_for(flush_lsn + 1, make_deadline(kMaxBatchDelay));
-    }
   }
 
   Channel& channel_;

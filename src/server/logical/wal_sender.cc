@@ -41,7 +41,7 @@ constexpr Duration kIdleProgressInterval = 1s;
 
 // A wakeup and a send cost more than the decoding of a transaction. Each stream therefore sends at
 // most once per interval, which grows with the number of streams (journal/shared-decoding.md).
-constexpr Duration kSendIntervalPerStream = 25us;
+constexpr Duration kSendIntervalPerStream = 50us;
 constexpr Duration kMaxSendInterval = 10ms;
 
 // A terminated stream buffers the rest of its transaction up to this size, so that it releases the
@@ -218,8 +218,7 @@ class WalSender final : private decoding::MessageSink {
         std::min(kSendIntervalPerStream * stream_count.load(), kMaxSendInterval);
     bool has_waited = false;
     // At a lower rate of commits, the timer would only add a wakeup.
-    if (now - std::exchange(last_wait_time_, now) < 2 * interval ||
-        applied_watermark_.get_lsn() > reader_.get_lsn()) {
+    if (now - std::exchange(last_wait_time_, now) < 2 * interval) {
       // All streams use the same instants, so that one timer expiry serves them all.
       const TimePoint send_time = now + interval - now.time_since_epoch() % interval;
       for (; get_monotonic_time() < send_time; has_waited = true) {
