@@ -1,5 +1,7 @@
 #include "cli/cluster_commands.h"
 
+#include <unistd.h>
+
 #include <thread>
 
 #include "cli/node_process.h"
@@ -157,6 +159,12 @@ void start_cluster(const Path& data_directory, const ClusterOptions& options,
   std::vector<NodeLayout> all_nodes = load_nodes(data_directory);
   const std::vector<NodeLayout> nodes = select_nodes(select_host_nodes(all_nodes, host), node_name);
   check_single_machine(nodes);
+  const auto is_new = [](const NodeLayout& node) {
+    return !std::filesystem::exists(node.configuration.data_directory);
+  };
+  if (!host.empty() && std::ranges::any_of(nodes, is_new)) {
+    ::sync();  // The operator's copy of the configuration must survive a power loss too.
+  }
   const std::string memory_budget = divide_memory(all_nodes, nodes.front());
   all_nodes = select_cluster_members(std::move(all_nodes), nodes);
 

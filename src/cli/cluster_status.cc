@@ -9,6 +9,7 @@ namespace walshift::cli {
 namespace {
 
 constexpr Duration kStatusTimeout = 1200ms;
+constexpr uint64_t kMaxHealthyLag = uint64_t{16} << 20;
 
 // Returns what is known without the node's help.
 Json describe_node(const NodeLayout& node) {
@@ -69,13 +70,15 @@ std::vector<Json> fetch_node_entries(std::span<const NodeLayout> nodes) {
 }
 
 Lsn get_applied_lsn(const Json& node) {
-  return parse_lsn(node["applied_lsn"].get<std::string>()).value();
+  return parse_lsn(node.value("applied_lsn", "0/0")).value();
 }
 
 void add_health_and_lag(Json& cluster) {
   const Json* primary = nullptr;
   bool is_complete = true;
+  Lsn highest_lsn = kInvalidLsn;
   for (const Json& node : cluster["nodes"]) {
+    highest_lsn = std::max(highest_lsn, get_applied_lsn(node));
     if (node["role"] == "primary" && (primary == nullptr || node["term"] > (*primary)["term"])) {
       primary = &node;
     }
@@ -83,9 +86,9 @@ void add_health_and_lag(Json& cluster) {
         node["role"] == "primary" || (node["role"] == "standby" && !node["upstream"].is_null());
   }
   for (Json& node : cluster["nodes"]) {
-    if (primary != nullptr && node["role"] != "down") {
-      const Lsn primary_lsn = get_applied_lsn(*primary);
-      node["lag_bytes"] = primary_lsn - std::min(primary_lsn, get_applied_lsn(node));
+    if (node["role"] != "down") {
+      node["lag_bytes"] = highest_lsn - get_applied_lsn(node);
+      is_complete &= node["lag_bytes"] <= kMaxHealthyLag;
     }
   }
   const auto& [unavailable, degraded, healthy] = kHealthNames;

@@ -4,6 +4,9 @@
 #include <rocksdb/rate_limiter.h>
 
 #include <algorithm>
+#include <atomic>
+#include <mutex>
+#include <thread>
 #include <utility>
 
 namespace walshift::storage {
@@ -11,7 +14,42 @@ namespace walshift::storage {
 constexpr int64_t kMinBytesPerSecond = int64_t{24} << 20;
 constexpr int64_t kMaxDoublingCount = 8;
 constexpr Duration kHalvingInterval = 1s;
-constexpr std::chrono::microseconds kRefillInterval = 10ms;
+constexpr Duration kBurstDuration = 10ms;
+
+namespace {
+
+// Grants requests in their order. RocksDB 7.8's GenericRateLimiter can lose a wakeup, which stops
+// all flushes forever.
+class SleepingRateLimiter final : public rocksdb::RateLimiter {
+ public:
+  using Priority = rocksdb::Env::IOPriority;
+  using RateLimiter::Request;
+
+  void Request(int64_t size, Priority, rocksdb::Statistics*) override {
+    total_size_ += size;
+    ++request_count_;
+    std::unique_lock lock(mutex_);
+    const TimePoint grant_time = std::max(next_grant_time_, get_monotonic_time() - kBurstDuration);
+    next_grant_time_ = grant_time + Duration(1s) * size / bytes_per_second_.load();
+    lock.unlock();
+    std::this_thread::sleep_until(grant_time);
+  }
+
+  void SetBytesPerSecond(int64_t rate) override { bytes_per_second_ = rate; }
+  int64_t GetBytesPerSecond() const override { return bytes_per_second_; }
+  int64_t GetSingleBurstBytes() const override { return bytes_per_second_ / (1s / kBurstDuration); }
+  int64_t GetTotalBytesThrough(Priority) const override { return total_size_; }
+  int64_t GetTotalRequests(Priority) const override { return request_count_; }
+
+ private:
+  std::atomic<int64_t> bytes_per_second_ = kMinBytesPerSecond;
+  std::atomic<int64_t> total_size_ = 0;
+  std::atomic<int64_t> request_count_ = 0;
+  std::mutex mutex_;
+  TimePoint next_grant_time_;
+};
+
+}  // namespace
 
 Backlog get_backlog(rocksdb::DB& database) {
   using Properties = rocksdb::DB::Properties;
@@ -25,8 +63,7 @@ Backlog get_backlog(rocksdb::DB& database) {
 }
 
 std::shared_ptr<rocksdb::RateLimiter> WritePacer::make_rate_limiter() {
-  return std::shared_ptr<rocksdb::RateLimiter>(
-      rocksdb::NewGenericRateLimiter(kMinBytesPerSecond, kRefillInterval.count()));
+  return std::make_shared<SleepingRateLimiter>();
 }
 
 WritePacer::WritePacer(rocksdb::DB& database)
