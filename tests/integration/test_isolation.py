@@ -262,6 +262,16 @@ def test_waiting_delete_of_a_parent_does_not_block_the_child_writer(runners, lev
                       setup=FOREIGN_KEY_SETUP.format(key="PRIMARY KEY", action="CASCADE"))
 
 
+@pytest.mark.parametrize("action", ["CASCADE", "SET NULL"])
+def test_referential_action_and_index_build_exclude_each_other(runners, action):
+    pair = ["UPDATE parent SET id = 3 WHERE id = 2", "CREATE INDEX ON child (parent_id)"]
+    compare_schedules(runners, "READ COMMITTED",
+                      [[f"a: {first}", f"b: {second}"] for first, second in (pair, pair[::-1])],
+                      final_read="SELECT * FROM child WHERE parent_id = 2 UNION ALL "
+                                 "SELECT * FROM child WHERE parent_id = 3",
+                      setup=FOREIGN_KEY_SETUP.format(key="PRIMARY KEY", action=action))
+
+
 def test_row_lock_modes_match_postgres(runners, level):
     locks = [f"SELECT * FROM t WHERE id = 1 FOR {mode}"
              for mode in ["KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE"]]

@@ -39,6 +39,10 @@ struct Reference {
   }
 };
 
+bool writes_child(ReferentialAction action) {
+  return action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict;
+}
+
 size_t count_nulls(const Row& row, const Columns& columns) {
   return std::ranges::count_if(columns, [&](auto number) { return row[number - 1].is_null(); });
 }
@@ -260,8 +264,8 @@ class Enforcer {
     }
   }
 
-  catalog::TablePtr open_table(Oid oid) {
-    transaction_.lock_table(oid, LockMode::kRowShare);
+  catalog::TablePtr open_table(Oid oid, LockMode mode = LockMode::kRowShare) {
+    transaction_.lock_table(oid, mode);
     return transaction_.get_catalog()->share_table(oid);
   }
 
@@ -272,7 +276,14 @@ class Enforcer {
       if (unlocked_child == nullptr || !unlocked_child->has_foreign_key_to(parent->oid)) {
         continue;
       }
-      if (const catalog::TablePtr child = open_table(oid)) {
+      // The lock on the parent prevents new foreign keys to it.
+      const bool may_write =
+          std::ranges::any_of(unlocked_child->foreign_keys, [&](const ForeignKey& key) {
+            return key.parent_oid == parent->oid &&
+                   (writes_child(key.delete_action) || writes_child(key.update_action));
+          });
+      if (const catalog::TablePtr child =
+              open_table(oid, may_write ? LockMode::kRowExclusive : LockMode::kRowShare)) {
         for (const ForeignKey& key : child->foreign_keys) {
           if (key.parent_oid == parent->oid) {
             references.push_back({child, &key, parent});
@@ -328,7 +339,7 @@ class Enforcer {
         *reference.parent, reference.get_parent_index(), change.old_row);
     const Row child_row =
         copy_key(change.old_row, key.parent_columns, *reference.child, key.columns);
-    if (action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict) {
+    if (writes_child(action)) {
       // The child's defaults and CHECK constraints are its owner's code, which the role that wrote
       // the parent has not chosen to run.
       session_.set_acting_owner(get_owner_oid(*transaction_.get_catalog(), reference.child->oid));
