@@ -43,7 +43,7 @@ records. Each mutation below ran against up to 150 seeds per size:
 | Learners count toward quorums | No commit after healing |
 | Standbys use only committed memberships | A removal never finishes |
 | Only voters stand for election | No commit after healing |
-| An empty disk asks only the new voters for the term | Not detected. The rule stays, by argument alone. |
+| An empty disk asks only the new voters for the term | Not detected by random faults. A directed scenario (the removal of a fifth voter, begun inside a partition) detects it: a deposed primary commits. |
 
 On real processes, 12 trials of 15 faults passed the history check; 96 of the faults were `rejoin` or
 `fifth_node`, each with two interrupted changes.

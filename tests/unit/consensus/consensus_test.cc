@@ -238,6 +238,37 @@ TEST_P(ScenarioTest, JointMembershipNeedsAnElectionQuorumOfTheOldVoters) {
   EXPECT_TRUE(run_until_members(3, "node1, node2, node3, node4, node5", 3s));
 }
 
+// Nodes 1 and 2 intersect every election quorum of the four new voters, but not that of nodes 3, 4
+// and 5, which never get the record. With an empty disk's acknowledgment, node 1 could commit.
+TEST_P(ScenarioTest, EmptyDiskAsksTheOldVotersOfAJointMembershipForTheTerm) {
+  const auto partition_nodes = [&](const std::set<NodeId>& first_side) {
+    cluster.blocked_links.clear();
+    for (const NodeId id : first_side) {
+      for (NodeId peer_id = 1; peer_id <= cluster.get_node_count(); ++peer_id) {
+        if (!first_side.contains(peer_id)) {
+          cluster.blocked_links.insert({{id, peer_id}, {peer_id, id}});
+        }
+      }
+    }
+  };
+  ASSERT_TRUE(cluster.add_member(1));
+  ASSERT_TRUE(run_until_members(1, "node1, node2, node3, node4, node5", 3s));
+  cluster.run_for(500ms);
+  partition_nodes({1, 2});
+  ASSERT_TRUE(cluster.remove_member(1, 5));
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.find_primary() != 1; }, 2s));
+
+  const NodeId empty_id = cluster.find_primary() == 3 ? 4 : 3;
+  partition_nodes({1, 2, empty_id});
+  replace_disk(empty_id, {});
+  EXPECT_FALSE(cluster.run_until([&] { return get_consensus(empty_id).is_voter(); }, 5s));
+  ASSERT_EQ(cluster.get_node(1).open_term, 1);
+
+  cluster.blocked_links.clear();
+  EXPECT_TRUE(cluster.run_until([&] { return get_consensus(empty_id).is_voter(); }, 5s));
+  EXPECT_TRUE(cluster.run_until_commit(1s));
+}
+
 TEST_P(ScenarioTest, RemovedMemberStopsWithoutDisruption) {
   cluster.isolate_node(2);
   ASSERT_TRUE(cluster.remove_member(1, 2));
