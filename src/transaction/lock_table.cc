@@ -196,7 +196,7 @@ LockTable::AcquireResult LockTable::acquire_lock(std::string_view key, LockReque
   std::unique_lock guard(shard.mutex);
   LockEntry& entry = shard.find_or_add_entry(key);
   bool is_blocked = false;
-  bool is_upgrade = false;
+  bool is_upgrade = options.is_upgrade;
   // Callers remember their table locks, but not the shared row locks that they hold.
   if ((entry.granted_mask & get_conflict_mask(request)) != 0 || !entry.waiting.empty() ||
       options.value_buffer != nullptr) {

@@ -55,6 +55,7 @@ class LockTable {
     // If set, is true while the request is queued.
     std::atomic<bool>* is_waiting = nullptr;
     bool is_intermittent = false;  // See WaitPolicy::kWaitIntermittently.
+    bool is_upgrade = false;       // The owner has a spilled lock on the key.
   };
 
   struct AcquireResult {

@@ -30,6 +30,23 @@ Workspace::~Workspace() {
   release_object_locks_from(0);
 }
 
+// Like LockTable::acquire_lock, but treats a lock in the spill as held.
+LockTable::AcquireResult Workspace::acquire_lock_after_spill(std::string_view key,
+                                                             LockRequest& request,
+                                                             LockTable::AcquireOptions options) {
+  const bool should_wait = std::exchange(options.should_wait, false);
+  const LockTable::AcquireResult result = lock_table_.acquire_lock(key, request, options);
+  if (result.outcome != Outcome::kUnavailable) {
+    return result;
+  }
+  const std::vector<LockMode> held_modes = spill_->get_lock_modes(key);
+  options.is_upgrade = !held_modes.empty();
+  // A transaction that holds a key of this one's spill is about to find that conflict.
+  options.should_wait =
+      should_wait || (options.is_upgrade && std::ranges::max(held_modes) >= request.mode);
+  return lock_table_.acquire_lock(key, request, options);
+}
+
 LockTable::AcquireResult Workspace::acquire_key_lock(std::string_view key, LockMode mode,
                                                      LockTable::AcquireOptions options) {
   const SpilledLocks& spilled_locks = state_.get_spilled_locks();
@@ -39,14 +56,8 @@ LockTable::AcquireResult Workspace::acquire_key_lock(std::string_view key, LockM
     }
     unused_request_->mode = mode;
     const LockTable::AcquireResult result =
-        lock_table_.acquire_lock(key, *unused_request_, options);
-    // A transaction that holds a key of this one's spill is about to find that conflict.
-    if (result.outcome == Outcome::kUnavailable && spill_ != nullptr &&
-        std::ranges::any_of(spill_->get_lock_modes(key),
-                            [&](LockMode held) { return held >= mode; })) {
-      options.should_wait = true;
-      continue;
-    }
+        spill_ == nullptr ? lock_table_.acquire_lock(key, *unused_request_, options)
+                          : acquire_lock_after_spill(key, *unused_request_, options);
     if (unused_request_->entry == nullptr) {
       return result;
     }

@@ -82,6 +82,8 @@ class Workspace {
   }
   void reserve_memory_or_spill();
 
+  LockTable::AcquireResult acquire_lock_after_spill(std::string_view key, LockRequest& request,
+                                                    LockTable::AcquireOptions options);
   LockTable::AcquireResult acquire_key_lock(std::string_view key, LockMode mode,
                                             LockTable::AcquireOptions options);
   LockTable::Outcome acquire_object_lock(std::string_view key, std::optional<uint64_t> object_id,
