@@ -44,3 +44,16 @@ its table modes, which the lock table already had.
 The reference lock is gone. A transaction that wrote the parent takes no lock for its children. A
 later deleter gets that parent's pending version and waits for it before it scans for children.
 `test_isolation.py` compares every pair of modes, and the three schedules, with PostgreSQL.
+
+## Deferred keys
+
+Django declares every foreign key `DEFERRABLE INITIALLY DEFERRED`, so its schemas were refused.
+
+PostgreSQL queues one event per written row until commit. That queue must spill, follow savepoints
+and block DDL. Walshift instead runs the usual check at the end of the statement, and records only
+the key values that fail. At commit each of them must have a parent or no child. That test reads the
+current rows, so an entry from a rolled-back savepoint is harmless, and a transaction that writes
+parents first records nothing.
+
+The cost is that the parent's `KEY SHARE` lock is taken earlier than in PostgreSQL: a concurrent delete
+of the parent waits and then fails, where PostgreSQL can let it pass and fail the child's commit.

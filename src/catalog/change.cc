@@ -35,11 +35,13 @@ auto tie_fields(T& object) {
   } else if constexpr (std::same_as<Object, ObjectComments>) {
     return std::tie(object.oid, object.entries);
   } else if constexpr (std::same_as<Object, CheckConstraint>) {
-    return std::tie(object.oid, object.name, object.expression, object.columns);
+    return std::tie(object.oid, object.name, object.expression, object.columns,
+                    object.is_validated);
   } else if constexpr (std::same_as<Object, ForeignKey>) {
     return std::tie(object.oid, object.name, object.columns, object.parent_oid,
                     object.parent_index_oid, object.parent_columns, object.is_match_full,
-                    object.update_action, object.delete_action, object.delete_set_columns);
+                    object.update_action, object.delete_action, object.delete_set_columns,
+                    object.is_deferrable, object.is_initially_deferred, object.is_validated);
   } else if constexpr (std::same_as<Object, ViewSource>) {
     return std::tie(object.position, object.relation_oid, object.schema_name, object.columns,
                     object.column_names, object.used_columns, object.needs_primary_key);

@@ -83,6 +83,7 @@ struct CheckConstraint {
   std::string name;
   std::string expression;
   std::vector<AttributeNumber> columns;  // Those that `expression` references.
+  bool is_validated = true;  // False if it is NOT VALID, so that older rows can violate it.
 };
 
 // The values of pg_constraint.confupdtype and confdeltype.
@@ -105,6 +106,9 @@ struct ForeignKey {
   ReferentialAction update_action = ReferentialAction::kNoAction;
   ReferentialAction delete_action = ReferentialAction::kNoAction;
   std::vector<AttributeNumber> delete_set_columns;  // Those that ON DELETE sets. Empty for all.
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+  bool is_validated = true;  // As in CheckConstraint.
 };
 
 // What one relation name in a view's query meant when the view was defined. Through it, the stored

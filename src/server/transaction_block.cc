@@ -4,6 +4,7 @@
 
 #include "node/node.h"
 #include "server/session.h"
+#include "sql/executor/foreign_keys.h"
 #include "sql/executor/index_evaluator.h"
 #include "transaction/database.h"
 
@@ -114,6 +115,16 @@ void TransactionBlock::begin() {
   state_ = State::kExplicit;
 }
 
+void TransactionBlock::run_deferred_checks() {
+  try {
+    sql::check_deferred_violations(session_, /*is_commit=*/true);
+  } catch (const Error&) {
+    transaction_->rollback();
+    transaction_->wait_for_dependencies();
+    throw;
+  }
+}
+
 void TransactionBlock::commit() {
   if (state_ == State::kIdle) {
     return;
@@ -121,6 +132,9 @@ void TransactionBlock::commit() {
   bool is_committed = false;
   const absl::Cleanup cleanup = [&] { end_transaction(is_committed); };
   session_.get_statements().close_all_portals();
+  if (!session_.get_deferred_checks().violations.empty()) {
+    run_deferred_checks();
+  }
   session_.get_status().is_committing.store(true, std::memory_order_relaxed);
   session_.get_status().task->set_urgent(false);
   const TimePoint start_time = get_monotonic_time();
@@ -141,6 +155,7 @@ void TransactionBlock::end_transaction(bool is_committed) {
   transaction_.reset();
   session_.get_status().task->set_urgent(false);
   savepoints_.clear();
+  session_.get_deferred_checks() = {};
   has_multiple_statements_ = false;
   is_serializable_ = false;
   state_ = State::kIdle;
@@ -176,7 +191,7 @@ void TransactionBlock::create_savepoint(std::string name) {
   savepoints_.push_back({std::move(name), get_transaction().create_savepoint(),
                          session_.get_settings().get_overrides(),
                          session_.get_statements().get_added_portal_count(),
-                         get_options().is_read_only});
+                         get_options().is_read_only, session_.get_deferred_checks().modes});
 }
 
 size_t TransactionBlock::find_savepoint_index(std::string_view name) const {
@@ -210,6 +225,7 @@ void TransactionBlock::rollback_to_savepoint(std::string_view name) {
   session_.get_statements().close_portals_after(target.portal_count);
   transaction_->rollback_to_savepoint(target.savepoint);
   transaction_->restore_read_only(target.is_read_only);
+  session_.get_deferred_checks().modes = target.constraint_modes;
   session_.get_settings().set_overrides(target.setting_overrides);
   session_.apply_settings();
   state_ = State::kExplicit;

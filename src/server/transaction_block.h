@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "server/settings.h"
+#include "sql/deferred_checks.h"
 #include "transaction/advisory_locks.h"
 #include "transaction/transaction.h"
 
@@ -74,11 +75,13 @@ class TransactionBlock {
     Settings::Overrides setting_overrides;
     uint64_t portal_count;
     bool is_read_only;
+    sql::ConstraintModes constraint_modes;
   };
 
   transaction::TransactionOptions get_options() const;
   size_t find_savepoint_index(std::string_view name) const;
   void release_savepoints_from(size_t index);
+  void run_deferred_checks();
   void end_transaction(bool is_committed);
 
   Session& session_;

@@ -66,7 +66,8 @@ class LiteralExtractor {
                              (token_.is_keyword("on") && previous_.is_keyword("distinct"));
         advance();
       } else if (!is_replaceable() ||
-                 !(token_.kind == TokenKind::kString ? extract_string() : extract_number())) {
+                 !(token_.kind == TokenKind::kString ? extract_string() : extract_number()) ||
+                 is_indirection()) {
         return std::nullopt;
       }
     }
@@ -77,7 +78,9 @@ class LiteralExtractor {
  private:
   void advance() {
     previous_ = std::exchange(token_, lexer_.read_token());
-    if (token_.text == ";") {
+    // A trailing comment stays in the template, because it can be malformed.
+    if (token_.text == ";" &&
+        &uncopied_text_[uncopied_text_.find_last_not_of(" \t\r\n")] == token_.text.data()) {
       uncopied_text_ = {uncopied_text_.begin(), token_.text.begin()};
     }
   }
@@ -85,6 +88,9 @@ class LiteralExtractor {
   bool is_adjacent() const {
     return token_.kind != TokenKind::kEnd && previous_.text.end() == token_.text.begin();
   }
+
+  // The grammar allows this after a parameter, but not after a literal.
+  bool is_indirection() const { return token_.text == "." || token_.text == "["; }
 
   bool is_replaceable() const {
     // After ORDER BY, GROUP BY or DISTINCT ON, a literal can be a column position or part of an
@@ -111,6 +117,7 @@ class LiteralExtractor {
     if (can_end_type_name(previous_)) {
       return false;
     }
+    const bool is_first_argument = previous_.text == "(";
     const auto begin = token_.text.begin();
     std::optional<Oid> type = find_integer_type(token_.text);
     advance();
@@ -123,7 +130,8 @@ class LiteralExtractor {
       advance();
     }
     const bool has_exponent = is_adjacent() && token_.kind == TokenKind::kWord;
-    if (!type || has_exponent) {
+    const bool is_extract_field = is_first_argument && token_.is_keyword("from");
+    if (!type || has_exponent || is_extract_field) {
       return false;
     }
     const std::string_view source(begin, previous_.text.end());

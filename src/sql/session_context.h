@@ -10,6 +10,7 @@
 #include "common/clock.h"
 #include "common/error.h"
 #include "common/identifiers.h"
+#include "sql/deferred_checks.h"
 
 namespace walshift::transaction {
 class Transaction;
@@ -74,9 +75,12 @@ class SessionContext {
   virtual void send_notice(NoticeSeverity severity, const Error& notice) = 0;
 
   SequenceValues& get_sequence_values() { return sequence_values_; }
+  // Whoever ends the transaction runs and clears these.
+  DeferredChecks& get_deferred_checks() { return deferred_checks_; }
 
  private:
   SequenceValues sequence_values_;
+  DeferredChecks deferred_checks_;
   Oid acting_owner_oid_ = kInvalidOid;
 };
 

@@ -51,7 +51,6 @@ def test_outcomes_equal_postgres(connection, postgres, name):
     "CREATE VIEW child AS SELECT nextval('counter')",
     "CREATE VIEW child AS TABLE parent; DELETE FROM child",
     "CREATE VIEW child AS TABLE parent; SELECT * FROM child FOR UPDATE",
-    "CREATE TABLE child (a int REFERENCES parent DEFERRABLE)",
     "CREATE TABLE child (a int UNIQUE DEFERRABLE)",
     "CREATE TABLE child (a int, UNIQUE (a) INITIALLY DEFERRED)",
     "CREATE TABLE child (a int, EXCLUDE (a WITH =))",
@@ -61,7 +60,6 @@ def test_outcomes_equal_postgres(connection, postgres, name):
     "CREATE TABLE child () INHERITS (parent)",
     "CREATE TABLE child (a int) PARTITION BY HASH (a)",
     "CREATE INDEX ON parent USING gin (a)",
-    "ALTER TABLE parent ADD CHECK (a > 0) NOT VALID",
     "ALTER TABLE parent ENABLE ROW LEVEL SECURITY",
 ])
 def test_unsupported_clause_is_refused(connection, statement):

@@ -11,13 +11,15 @@ SETUP = """
     DROP TABLE IF EXISTS parent, child;
     CREATE TABLE parent (id int PRIMARY KEY, amount int);
     CREATE TABLE child (id serial PRIMARY KEY,
-        parent_id int REFERENCES parent ON DELETE {action} ON UPDATE {action});
+        parent_id int REFERENCES parent ON DELETE {action} ON UPDATE {action} {deferral});
     CREATE INDEX ON child (parent_id)"""
 
 WRITES = [
     "INSERT INTO parent VALUES ({0}, 0) ON CONFLICT (id) DO UPDATE SET amount = parent.amount + 1",
     "INSERT INTO child (parent_id) VALUES ({0})",
     "DELETE FROM parent WHERE id = {0}",
+    "INSERT INTO child (parent_id) VALUES ({0}); UPDATE parent SET id = {0} WHERE id = {1}",
+    "DELETE FROM parent WHERE id = {0}; DELETE FROM child WHERE parent_id = {0}",
     "DELETE FROM child WHERE parent_id = {0}",
     "UPDATE parent SET id = {1} WHERE id = {0}",
     "UPDATE child SET id = DEFAULT WHERE id = (SELECT min(id) FROM child WHERE parent_id = {0})",
@@ -25,8 +27,9 @@ WRITES = [
 READ_ORPHANS = "SELECT * FROM child WHERE parent_id NOT IN (SELECT id FROM parent)"
 
 
-@pytest.mark.parametrize("action", ["NO ACTION", "CASCADE"])
-def test_concurrent_writes_leave_no_orphan(shared_node, action):
+@pytest.mark.parametrize("action, deferral", [
+    ("NO ACTION", ""), ("CASCADE", ""), ("NO ACTION", "INITIALLY DEFERRED")])
+def test_concurrent_writes_leave_no_orphan(shared_node, action, deferral):
     def run_writer(seed):
         generator = random.Random(seed)
         level = ["read committed", "repeatable read"][seed % 2]
@@ -39,7 +42,7 @@ def test_concurrent_writes_leave_no_orphan(shared_node, action):
                 assert session.execute(READ_ORPHANS).fetchall() == []
 
     with shared_node.connect() as connection, ThreadPoolExecutor(6) as pool:
-        connection.execute(SETUP.format(action=action))
+        connection.execute(SETUP.format(action=action, deferral=deferral))
         list(pool.map(run_writer, range(6)))
 
 

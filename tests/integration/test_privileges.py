@@ -49,8 +49,8 @@ WALSHIFT_CALLS = {
     "walshift_add_node": "9, '', ''", "walshift_remove_node": "'missing'"}
 
 # What every role may use, as in PostgreSQL.
-PUBLIC_NODE_TYPES = {"ClosePortalStmt", "DeallocateStmt", "DiscardStmt", "FetchStmt", "PrepareStmt",
-                     "TransactionStmt", "UnlistenStmt", "VacuumStmt"}
+PUBLIC_NODE_TYPES = {"ClosePortalStmt", "ConstraintsSetStmt", "DeallocateStmt", "DiscardStmt",
+                     "FetchStmt", "PrepareStmt", "TransactionStmt", "UnlistenStmt", "VacuumStmt"}
 PUBLIC_VOLATILE_FUNCTIONS = re.compile(r"""
     clock_timestamp | gen_random_uuid | random | pg_sleep | pg_(try_)?advisory_\w+
     | pg_(current|last)_wal_\w*lsn | pg_(database|indexes|relation|table|total_relation)_size

@@ -4,6 +4,7 @@
 
 #include "sql/ddl/access_statements.h"
 #include "sql/ddl/enum.h"
+#include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/view.h"
 #include "sql/parser/parser.h"
@@ -85,6 +86,7 @@ constexpr Handler kHandlers[] = {
     {"AlterSeqStmt", ddl::execute_alter_sequence, "ALTER SEQUENCE"},
     {"AlterTableStmt", ddl::execute_alter_table, "ALTER TABLE"},
     {"CommentStmt", ddl::execute_comment, "COMMENT"},
+    {"ConstraintsSetStmt", ddl::execute_set_constraints},
     {"CreateEnumStmt", ddl::execute_create_enum, "CREATE TYPE"},
     {"CreatePublicationStmt", ddl::execute_create_publication, "CREATE PUBLICATION"},
     {"CreateRoleStmt", ddl::execute_create_role, "CREATE ROLE"},

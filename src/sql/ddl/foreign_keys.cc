@@ -56,15 +56,6 @@ void check_key_types(const ForeignKey& key, Oid child_type, Oid parent_type) {
       .with_detail(fmt::format("Key columns are of incompatible types: {}.", type_names));
 }
 
-void validate_key(const Table& child, const ForeignKey& key, Context& context) {
-  const Table& parent = *context.get_catalog().find_table(key.parent_oid);
-  for (size_t i = 0; i < key.columns.size(); ++i) {
-    check_key_types(key, child.get_column(key.columns[i]).type.oid,
-                    parent.get_column(key.parent_columns[i]).type.oid);
-  }
-  validate_foreign_key(child, key, context.get_session());
-}
-
 // Stores `parent` even if it lists `child_oid` already: the new version makes a REPEATABLE READ
 // writer whose snapshot lacks the key fail.
 void register_child(Table parent, Oid child_oid, Context& context) {
@@ -82,10 +73,68 @@ auto make_dependency_test(Oid parent_oid, Oid index_oid) {
   };
 }
 
+// Returns the keys with that name in the first schema that has such a constraint.
+std::vector<Oid> resolve_deferrable_keys(const Node& range_variable, bool is_deferred,
+                                         Context& context) {
+  const std::string& name = range_variable["relname"].get_string();
+  const catalog::Catalog& catalog = context.get_catalog();
+  for (const std::string& schema_name : range_variable["schemaname"]
+                                            ? std::vector{range_variable["schemaname"].get_string()}
+                                            : context.get_session().get_search_path()) {
+    std::vector<Oid> key_oids;
+    bool is_found = false;
+    for (const auto& [oid, table] : catalog.list_tables()) {
+      if (!table->has_constraint(name) ||
+          catalog.find_schema(table->schema_oid)->name != schema_name) {
+        continue;
+      }
+      is_found = true;
+      const auto key = std::ranges::find(table->foreign_keys, name, &ForeignKey::name);
+      if (key != table->foreign_keys.end() && key->is_deferrable) {
+        key_oids.push_back(key->oid);
+      } else if (is_deferred) {
+        throw Error(sql_state::kWrongObjectType, "constraint \"{}\" is not deferrable", name);
+      }
+    }
+    if (is_found) {
+      return key_oids;
+    }
+  }
+  throw Error(sql_state::kUndefinedObject, "constraint \"{}\" does not exist", name);
+}
+
 }  // namespace
 
-void add_foreign_key(Oid table_oid, const Node& constraint,
-                     const std::vector<std::string>& column_names, Context& context) {
+std::string execute_set_constraints(const Node& statement, Context& context) {
+  ConstraintModes& modes = context.get_session().get_deferred_checks().modes;
+  const bool is_deferred = statement["deferred"].get_boolean();
+  if (!statement["constraints"]) {
+    modes = {is_deferred};
+  }
+  for (const Node& name : statement["constraints"]) {
+    for (const Oid oid : resolve_deferrable_keys(name, is_deferred, context)) {
+      modes.by_key_oid[oid] = is_deferred;
+    }
+  }
+  check_deferred_violations(context.get_session(), /*is_commit=*/false);
+  return "SET CONSTRAINTS";
+}
+
+void validate_key(const Table& child, const ForeignKey& key, Context& context) {
+  context.lock_relation(key.parent_oid, LockMode::kShareRowExclusive);
+  const Table& parent = *context.get_catalog().find_table(key.parent_oid);
+  for (size_t i = 0; i < key.columns.size(); ++i) {
+    check_key_types(key, child.get_column(key.columns[i]).type.oid,
+                    parent.get_column(key.parent_columns[i]).type.oid);
+  }
+  if (key.is_validated) {
+    validate_foreign_key(child, key, context.get_session());
+  }
+}
+
+void add_foreign_key(Oid table_oid, const ForeignKeyDefinition& definition, Context& context) {
+  const Node& constraint = *definition.constraint;
+  const std::vector<std::string>& column_names = definition.column_names;
   const Table& parent = context.open_table(constraint["pktable"], LockMode::kShareRowExclusive,
                                            privilege::kReferences);
   Table child = *context.get_catalog().find_table(table_oid);
@@ -104,7 +153,10 @@ void add_foreign_key(Oid table_oid, const Node& constraint,
       .is_match_full = constraint["fk_matchtype"].get_string() == "f",
       .update_action = read_action("fk_upd_action"),
       .delete_action = read_action("fk_del_action"),
-      .delete_set_columns = resolve_columns(child, constraint["fk_del_set_cols"].get_strings())};
+      .delete_set_columns = resolve_columns(child, constraint["fk_del_set_cols"].get_strings()),
+      .is_deferrable = definition.is_deferrable || definition.is_initially_deferred,
+      .is_initially_deferred = definition.is_initially_deferred,
+      .is_validated = definition.is_validated};
   if (key.columns.size() != key.parent_columns.size()) {
     throw Error(sql_state::kInvalidForeignKey,
                 "number of referencing and referenced columns for foreign key disagree");
@@ -132,7 +184,6 @@ void revalidate_foreign_keys(const Table& table, catalog::AttributeNumber column
                              Context& context) {
   for (const ForeignKey& key : table.foreign_keys) {
     if (absl::c_linear_search(key.columns, column)) {
-      context.lock_relation(key.parent_oid, LockMode::kShareRowExclusive);
       validate_key(table, key, context);
     }
   }

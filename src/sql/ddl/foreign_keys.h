@@ -5,9 +5,22 @@
 // Defines foreign keys and tracks what they depend on. The caller has locked the table it passes.
 namespace walshift::sql::ddl {
 
-// Adds the key that the Constraint node defines to a stored table, and checks the table's rows.
-void add_foreign_key(Oid table_oid, const Node& constraint,
-                     const std::vector<std::string>& column_names, Context& context);
+// In a column definition, the clauses about deferral are nodes that follow `constraint`.
+struct ForeignKeyDefinition {
+  const Node* constraint;
+  std::vector<std::string> column_names;
+  bool is_deferrable;
+  bool is_initially_deferred;
+  bool is_validated;
+};
+
+// Adds a key to a stored table, and checks the table's rows unless the key is NOT VALID.
+void add_foreign_key(Oid table_oid, const ForeignKeyDefinition& definition, Context& context);
+
+// Locks the parent against writers, and checks the key's types and, unless it is NOT VALID, rows.
+void validate_key(const catalog::Table& child, const catalog::ForeignKey& key, Context& context);
+
+std::string execute_set_constraints(const Node& statement, Context& context);
 
 // Checks the keys from and to a column again, after its type or values have changed.
 void revalidate_foreign_keys(const catalog::Table& table, catalog::AttributeNumber column,

@@ -15,7 +15,6 @@ std::string get_statement_name(const Node& statement) {
       {"AlterObjectSchemaStmt", "ALTER ... SET SCHEMA"},
       {"AlterRoleSetStmt", "ALTER ROLE ... SET"},
       {"CompositeTypeStmt", "CREATE TYPE of a composite type"},
-      {"ConstraintsSetStmt", "SET CONSTRAINTS"},
       {"CreateAmStmt", "CREATE ACCESS METHOD"},
       {"CreateEventTrigStmt", "CREATE EVENT TRIGGER"},
       {"CreateFdwStmt", "CREATE FOREIGN DATA WRAPPER"},

@@ -35,6 +35,8 @@ void apply_table_command(const Node& command, TableEditor& editor) {
     editor.drop_identity(name, is_conditional);
   } else if (type == "AT_AddConstraint") {
     editor.add_constraint(definition);
+  } else if (type == "AT_ValidateConstraint") {
+    editor.validate_constraint(name);
   } else if (type == "AT_DropConstraint") {
     editor.drop_constraint(name, is_conditional, has_cascade(command));
   } else if (type == "AT_ReplicaIdentity") {

@@ -1,5 +1,7 @@
 #include <absl/algorithm/container.h>
 
+#include <set>
+
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
@@ -74,6 +76,25 @@ Error make_duplicate_column_error(const catalog::Table& table, std::string_view 
           table.name};
 }
 
+// In a column definition, each clause about deferral is a node that follows its constraint.
+void check_deferral_clauses(const Node& constraints) {
+  std::set<std::string_view> types;  // Of the current constraint and its clauses.
+  for (const Node& constraint : constraints) {
+    const std::string& type = constraint["contype"].get_string();
+    if (!type.starts_with("CONSTR_ATTR")) {
+      types.clear();
+    }
+    types.insert(type);
+    if (type.starts_with("CONSTR_ATTR_DEFERR") && !types.contains("CONSTR_FOREIGN")) {
+      throw_unsupported("DEFERRABLE for a constraint other than a foreign key");
+    }
+    if (types.contains("CONSTR_ATTR_DEFERRED") && types.contains("CONSTR_ATTR_NOT_DEFERRABLE")) {
+      throw Error(sql_state::kSyntaxError,
+                  "constraint declared INITIALLY DEFERRED must be DEFERRABLE");
+    }
+  }
+}
+
 }  // namespace
 
 void check_column_type(std::string_view column_name, types::Type type) {
@@ -141,6 +162,7 @@ std::vector<const Node*> TableEditor::add_column(const Node& definition, bool is
 
   bool is_declared_nullable = false;
   std::vector<const Node*> table_constraints;
+  check_deferral_clauses(definition["constraints"]);
   for (const Node& constraint : definition["constraints"]) {
     const std::string& type = constraint["contype"].get_string();
     if (type == "CONSTR_NULL") {

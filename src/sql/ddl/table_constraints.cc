@@ -30,24 +30,30 @@ StandaloneExpression TableEditor::bind_check(const Node& expression) {
 
 void TableEditor::add_constraint(const Node& constraint, const std::string& column_name) {
   const std::string& type = constraint["contype"].get_string();
-  reject_fields(constraint, {{"deferrable", "DEFERRABLE"},
-                             {"skip_validation", "NOT VALID"},
-
-                             {"indexname", "USING INDEX"},
+  if (constraint["deferrable"] && type != "CONSTR_FOREIGN") {
+    throw_unsupported("DEFERRABLE for a constraint other than a foreign key");
+  }
+  reject_fields(constraint, {{"indexname", "USING INDEX"},
                              {"indexspace", "TABLESPACE"},
                              {"generated_when", "a generated column"}});
   check_storage_parameters(constraint["options"]);
   if (type == "CONSTR_CHECK") {
     add_check(constraint);
   } else if (type == "CONSTR_FOREIGN") {
-    new_foreign_keys_.emplace_back(&constraint, column_name.empty()
-                                                    ? constraint["fk_attrs"].get_strings()
-                                                    : std::vector{column_name});
+    new_foreign_keys_.push_back(
+        {&constraint,
+         column_name.empty() ? constraint["fk_attrs"].get_strings() : std::vector{column_name},
+         constraint["deferrable"].get_boolean(), constraint["initdeferred"].get_boolean(),
+         original_ == nullptr || !constraint["skip_validation"]});
+  } else if (type == "CONSTR_ATTR_DEFERRABLE") {
+    new_foreign_keys_.back().is_deferrable = true;
+  } else if (type == "CONSTR_ATTR_DEFERRED") {
+    new_foreign_keys_.back().is_initially_deferred = true;
   } else if (type == "CONSTR_PRIMARY" || type == "CONSTR_UNIQUE") {
     add_key(constraint,
             column_name.empty() ? constraint["keys"].get_strings() : std::vector{column_name});
   } else {
-    throw_unsupported(type.starts_with("CONSTR_ATTR") ? "DEFERRABLE" : describe_enumerator(type));
+    throw_unsupported(describe_enumerator(type));
   }
 }
 
@@ -58,17 +64,31 @@ void TableEditor::add_check(const Node& constraint) {
       context_.allocate_oid(), constraint["conname"].get_string(),
       resolve_time_literals(format_expression(expression, context_.make_bind_environment()),
                             bound.expression, context_.get_session()),
-      bound.columns};
+      bound.columns, original_ == nullptr || !constraint["skip_validation"]};
   if (check.name.empty()) {
     check.name = generate_name(
         table_.name, check.columns.size() == 1 ? table_.get_column(check.columns[0]).name : "",
         "check", [&](const std::string& name) { return !table_.has_constraint(name); });
   }
   check_constraint_name(table_, check.name);
+  needs_validation_ |= check.is_validated;
   table_.checks.push_back(std::move(check));
   // PostgreSQL evaluates checks in the order of their names.
   std::ranges::sort(table_.checks, {}, &catalog::CheckConstraint::name);
-  needs_validation_ = true;
+}
+
+void TableEditor::validate_constraint(const std::string& name) {
+  const auto key = std::ranges::find(table_.foreign_keys, name, &catalog::ForeignKey::name);
+  const auto check = std::ranges::find(table_.checks, name, &catalog::CheckConstraint::name);
+  if (key != table_.foreign_keys.end()) {
+    key->is_validated = true;
+  } else if (check != table_.checks.end()) {
+    needs_validation_ |= !std::exchange(check->is_validated, true);
+  } else {
+    throw Error(
+        table_.has_constraint(name) ? sql_state::kWrongObjectType : sql_state::kUndefinedObject,
+        R"(relation "{}" has no foreign key or check constraint "{}")", table_.name, name);
+  }
 }
 
 void TableEditor::assign_index_identifiers(catalog::Index& index, std::string_view label) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "sql/ddl/foreign_keys.h"
 #include "sql/executor/standalone_evaluator.h"
 #include "sql/parser/parser.h"
 #include "types/row_codec.h"
@@ -26,9 +25,16 @@ void TableEditor::apply_edits() {
         revalidate_foreign_keys(table_, column.number, context_);
       }
     }
+    for (const catalog::ForeignKey& key : table_.foreign_keys) {
+      if (key.is_validated &&
+          !std::ranges::find(original_->foreign_keys, key.oid, &catalog::ForeignKey::oid)
+               ->is_validated) {
+        validate_key(table_, key, context_);
+      }
+    }
   }
-  for (const auto& [constraint, column_names] : new_foreign_keys_) {
-    add_foreign_key(table_.oid, *constraint, column_names, context_);
+  for (const ForeignKeyDefinition& definition : new_foreign_keys_) {
+    add_foreign_key(table_.oid, definition, context_);
   }
 }
 
@@ -138,7 +144,8 @@ std::function<void(const types::Row&)> TableEditor::make_row_validator() {
       }
     }
     for (size_t index = 0; index < checks.size(); ++index) {
-      const types::Value result = checks[index]->evaluate_row(row);
+      const types::Value result =
+          table_.checks[index].is_validated ? checks[index]->evaluate_row(row) : types::Value();
       if (!result.is_null() && !result.get_bool()) {
         throw Error(sql_state::kCheckViolation,
                     "check constraint \"{}\" of relation \"{}\" is violated by some row",

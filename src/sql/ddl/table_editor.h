@@ -3,7 +3,7 @@
 #include <functional>
 #include <vector>
 
-#include "sql/ddl/context.h"
+#include "sql/ddl/foreign_keys.h"
 
 namespace walshift::sql::ddl {
 
@@ -34,6 +34,7 @@ class TableEditor {
   // table_constraints.cc
   // `column_name` is set for a constraint in a column definition.
   void add_constraint(const Node& constraint, const std::string& column_name = {});
+  void validate_constraint(const std::string& name);
   void drop_constraint(const std::string& name, bool is_missing_ok, bool is_cascade);
   void rename_constraint(const std::string& old_name, const std::string& new_name);
   void rename_index(const std::string& old_name, const std::string& new_name);
@@ -77,8 +78,8 @@ class TableEditor {
   const catalog::Table* original_;  // Null for a new table.
   catalog::Table table_;
   std::vector<Conversion> conversions_;
-  // Constraint nodes and their columns. They are added last, since they can reference new keys.
-  std::vector<std::pair<const Node*, std::vector<std::string>>> new_foreign_keys_;
+  // These are added last, since they can reference new keys.
+  std::vector<ForeignKeyDefinition> new_foreign_keys_;
   bool needs_rewrite_ = false;
   bool needs_validation_ = false;
 };

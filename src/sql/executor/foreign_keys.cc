@@ -9,6 +9,7 @@
 
 #include "runtime/task.h"
 #include "sql/access/privileges.h"
+#include "sql/access/statement_privileges.h"
 #include "sql/binder/binder.h"
 #include "sql/engine.h"
 #include "sql/executor/modify.h"
@@ -16,6 +17,7 @@
 #include "sql/parser/parser.h"
 #include "types/compare.h"
 #include "types/identifier.h"
+#include "types/row_codec.h"
 
 namespace walshift::sql {
 namespace {
@@ -168,6 +170,38 @@ BoundStatement bind_action(const Reference& reference, bool is_delete, SessionCo
       parameter_oids);
 }
 
+bool is_deferred(const ForeignKey& key, SessionContext& session) {
+  const auto& [for_all_keys, by_key_oid] = session.get_deferred_checks().modes;
+  const auto mode = by_key_oid.find(key.oid);
+  return key.is_deferrable &&
+         (mode != by_key_oid.end() ? mode->second
+                                   : for_all_keys.value_or(key.is_initially_deferred));
+}
+
+std::vector<Oid> list_key_types(const Reference& reference) {
+  std::vector<Oid> key_types;
+  for (const catalog::AttributeNumber number : reference.key->columns) {
+    key_types.push_back(reference.child->get_column(number).type.oid);
+  }
+  return key_types;
+}
+
+// Returns false if the violation must be reported now.
+bool defer_violation(const Reference& reference, const Row& child_row, SessionContext& session) {
+  if (!is_deferred(*reference.key, session)) {
+    return false;
+  }
+  DeferredViolation violation{reference.child->oid, reference.key->oid, list_key_types(reference)};
+  for (const catalog::AttributeNumber number : reference.key->columns) {
+    violation.key_values.push_back(child_row[number - 1]);
+  }
+  DeferredChecks& checks = session.get_deferred_checks();
+  checks.memory.add_bytes(2 * sizeof(violation) + types::encode_row(violation.key_values).size(),
+                          "deferred foreign key checks");
+  checks.violations.push_back(std::move(violation));
+  return true;
+}
+
 // The key changes of one table.
 using Batch = std::pair<catalog::TablePtr, SpillQueue>;
 
@@ -224,6 +258,28 @@ class Enforcer {
     for (; !batches_.empty(); batches_.pop_front()) {
       process_batch(batches_.front().first, batches_.front().second);
       queue_action_changes();
+    }
+  }
+
+  void check_violation(const DeferredViolation& violation, bool is_commit) {
+    const catalog::TablePtr child = open_table(violation.child_oid);
+    if (child == nullptr) {
+      return;
+    }
+    const auto key = std::ranges::find(child->foreign_keys, violation.key_oid, &ForeignKey::oid);
+    if (key == child->foreign_keys.end() || (!is_commit && is_deferred(*key, session_))) {
+      return;
+    }
+    const Reference reference{child, &*key, open_table(key->parent_oid)};
+    if (list_key_types(reference) != violation.key_types) {
+      return;  // The type change has validated the key.
+    }
+    Row row(child->columns.size());
+    for (size_t i = 0; i < key->columns.size(); ++i) {
+      row[key->columns[i] - 1] = violation.key_values[i];
+    }
+    if (!lock_parent(reference, row) && has_child(reference, row)) {
+      throw redact_row_values(make_child_error(reference, row, session_), child->oid, session_);
     }
   }
 
@@ -319,14 +375,18 @@ class Enforcer {
                           [](const auto&) { return false; });
   }
 
-  void check_child(const Reference& reference, const Row& row) {
-    const auto has_parent = [&](const Row& parent_row) {
+  // Returns whether the child `row` is valid.
+  bool lock_parent(const Reference& reference, const Row& row) {
+    return is_valid_child(reference, row, [&](const Row& parent_row) {
       return transaction_.lock_referenced_key(*reference.parent, reference.get_parent_index(),
                                               parent_row);
-    };
+    });
+  }
+
+  void check_child(const Reference& reference, const Row& row) {
     // An action can have updated or deleted the row since it was written.
-    if (!is_valid_child(reference, row, has_parent) &&
-        (writers_.empty() || has_child(reference, row))) {
+    if (!lock_parent(reference, row) && (writers_.empty() || has_child(reference, row)) &&
+        !defer_violation(reference, row, session_)) {
       throw make_child_error(reference, row, session_);
     }
   }
@@ -363,7 +423,9 @@ class Enforcer {
       }
     }
     if ((action == ReferentialAction::kRestrict || !is_key_reused) &&
-        has_child(reference, child_row)) {
+        has_child(reference, child_row) &&
+        !(action == ReferentialAction::kNoAction &&
+          defer_violation(reference, child_row, session_))) {
       throw make_parent_error(reference, action, change.old_row, session_);
     }
   }
@@ -412,6 +474,15 @@ std::optional<KeyChange> find_key_change(const Table& table, const Row& old_row,
 void enforce_foreign_keys(const catalog::TablePtr& table, SpillQueue changes,
                           SessionContext& session) {
   Enforcer(session).process_changes(table, std::move(changes));
+}
+
+void check_deferred_violations(SessionContext& session, bool is_commit) {
+  session.get_transaction().begin_statement(/*is_query=*/false);
+  Enforcer enforcer(session);
+  for (const DeferredViolation& violation : session.get_deferred_checks().violations) {
+    runtime::yield_if_due();
+    enforcer.check_violation(violation, is_commit);
+  }
 }
 
 void validate_foreign_key(const Table& child, const ForeignKey& key, SessionContext& session) {

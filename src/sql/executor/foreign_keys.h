@@ -26,6 +26,10 @@ std::optional<KeyChange> find_key_change(const catalog::Table& table, const type
 void enforce_foreign_keys(const catalog::TablePtr& table, SpillQueue changes,
                           SessionContext& session);
 
+// Throws 23503 if a deferred violation remains. Unless `is_commit`, it skips the keys that are
+// still deferred.
+void check_deferred_violations(SessionContext& session, bool is_commit);
+
 // Checks every row of `child`. The caller's locks exclude writers of both tables. Throws 23503.
 void validate_foreign_key(const catalog::Table& child, const catalog::ForeignKey& key,
                           SessionContext& session);

@@ -106,14 +106,16 @@ std::string format_foreign_key(const catalog::Table& table, const catalog::Forei
   const bool is_visible =
       catalog.resolve_relation("", parent.name, session.get_search_path()).table == &parent;
   return fmt::format(
-      "FOREIGN KEY ({}) REFERENCES {}({}){}{}{}{}", format_columns(table, key.columns),
+      "FOREIGN KEY ({}) REFERENCES {}({}){}{}{}{}{}{}{}", format_columns(table, key.columns),
       is_visible ? quote_identifier(parent.name)
                  : catalog.format_qualified_name(parent.schema_oid, parent.name),
       format_columns(parent, key.parent_columns), key.is_match_full ? " MATCH FULL" : "",
       format_action("UPDATE", key.update_action), format_action("DELETE", key.delete_action),
       key.delete_set_columns.empty()
           ? ""
-          : fmt::format(" ({})", format_columns(table, key.delete_set_columns)));
+          : fmt::format(" ({})", format_columns(table, key.delete_set_columns)),
+      key.is_deferrable ? " DEFERRABLE" : "",
+      key.is_initially_deferred ? " INITIALLY DEFERRED" : "", key.is_validated ? "" : " NOT VALID");
 }
 
 Value get_constraint_definition(const FunctionCall& call) {
@@ -135,7 +137,8 @@ Value get_constraint_definition(const FunctionCall& call) {
   }
   const auto check = std::ranges::find(table->checks, oid, &catalog::CheckConstraint::oid);
   return Value::from_text(
-      fmt::format("CHECK ({})", format_stored_expression(check->expression, call[1].get_bool())));
+      fmt::format("CHECK ({}){}", format_stored_expression(check->expression, call[1].get_bool()),
+                  check->is_validated ? "" : " NOT VALID"));
 }
 
 Value get_view_definition(const FunctionCall& call) {

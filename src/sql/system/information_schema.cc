@@ -90,7 +90,9 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
     }
     for (const catalog::ForeignKey& key : table->foreign_keys) {
       add_constraint_row(catalog, *table, key.name, rows);
-      rows.update_last_row({{"constraint_type", "FOREIGN KEY"}});
+      rows.update_last_row({{"constraint_type", "FOREIGN KEY"},
+                            {"is_deferrable", key.is_deferrable ? "YES" : "NO"},
+                            {"initially_deferred", key.is_initially_deferred ? "YES" : "NO"}});
     }
     for (const catalog::CheckConstraint& check : table->checks) {
       add_constraint_row(catalog, *table, check.name, rows);

@@ -173,6 +173,9 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
       add_constraint(*table, key.oid, key, 'f');
       rows.update_last_row({{"conindid", key.parent_index_oid},
                             {"confrelid", key.parent_oid},
+                            {"condeferrable", key.is_deferrable},
+                            {"condeferred", key.is_initially_deferred},
+                            {"convalidated", key.is_validated},
                             {"confkey", key.parent_columns},
                             {"confupdtype", key.update_action},
                             {"confdeltype", key.delete_action},
@@ -180,6 +183,7 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
     }
     for (const catalog::CheckConstraint& check : table->checks) {
       add_constraint(*table, check.oid, check, 'c');
+      rows.update_last_row({{"convalidated", check.is_validated}});
     }
   }
 }

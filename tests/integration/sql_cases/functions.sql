@@ -46,3 +46,6 @@ SELECT make_timestamptz(2024, 1, 1, 0, 0, 0, z) FROM unnest('{+03,-05:30,UTC+3,C
 SELECT u, d, date_trunc(u, d), date_part(u, d) FROM unnest('{decade,century,millennium}'::text[]) u, unnest('{2000-12-31,2001-01-01,0001-01-01 BC,0101-01-01 BC,infinity}'::timestamp[]) d
 SELECT id, percent_rank() OVER w, cume_dist() OVER w FROM numbers WINDOW w AS (ORDER BY id / 3)
 SELECT '044'::xid8, '044'::bigint
+SELECT '{1}'[1]
+SELECT 1; /* unterminated
+SELECT extract(1 FROM now())

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "common/memory_budget.h"
+#include "types/value.h"
+
+namespace walshift::sql {
+
+// The effect of SET CONSTRAINTS, which a rollback to a savepoint undoes. True means deferred.
+struct ConstraintModes {
+  std::optional<bool> for_all_keys;
+  std::map<Oid, bool> by_key_oid;
+};
+
+// A key value that some child row had, without a parent, at the end of a statement.
+struct DeferredViolation {
+  Oid child_oid = kInvalidOid;
+  Oid key_oid = kInvalidOid;
+  std::vector<Oid> key_types;
+  types::Row key_values;
+};
+
+// One transaction's state of deferrable foreign keys. Violations are checked again against the
+// current rows, so a rollback to a savepoint need not remove any. See journal/foreign-keys.md.
+struct DeferredChecks {
+  ConstraintModes modes;
+  std::vector<DeferredViolation> violations;
+  MemoryReservation memory;
+};
+
+}  // namespace walshift::sql
