@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 
-from bench.ceiling import measure_ceiling, start_ceiling_server
+from bench.ceiling import measure_ceiling
 from bench.cluster import start_walshift
 from bench.comparison import SPARE_CONNECTION_COUNT, add_comparison_options, start_peer
 from bench.criteria import CEILING, POSTGRES, WALSHIFT, Results, evaluate_criteria
@@ -22,6 +22,9 @@ from bench.report import Figures, Samples, format_figures, format_samples, print
 from bench.server import AttachedCluster, BaseCluster, Server
 from bench.system import run_command
 from bench.targets import TARGETS, Sessions, Target
+from bench.workload import extend_parcels
+
+LOAD_SESSION_COUNT = 8
 
 
 def parse_options() -> argparse.Namespace:
@@ -30,20 +33,17 @@ def parse_options() -> argparse.Namespace:
     parser.set_defaults(repeats=1)
     parser.add_argument("--targets", nargs="+", type=str.upper, metavar="TARGET",
                         choices=sorted({target.name for target in TARGETS}),
-                        help="T1 to T9 and COST (see docs/benchmarks.md), instead of all of them")
+                        help="some of T1 to T9, or COST; see docs/benchmarks.md")
     add_load_options(parser, seconds=15, warmup_seconds=4)
     add_count_option(parser, "--pooled-sessions", 64, "PostgreSQL's second session count")
     add_count_option(parser, "--equal-rate", Load.equal_rate, "transactions/s of T6 and T7")
     add_count_option(parser, "--consumers", Load.consumer_count, "consumers of T6")
     add_count_option(parser, "--max-sessions", Load.max_session_count, "sessions of T9")
-    for name in WALSHIFT.lower(), "postgres":
-        parser.add_argument(f"--{name}-dsn", nargs="+", metavar="DSN", help="the connection string "
-                            "of each node of a running cluster, the primary's first")
-    parser.add_argument("--ceiling-dsn", metavar="DSN", help="that of a running ceiling_server")
+    parser.add_argument("--postgres-dsn", nargs="+", metavar="DSN", help="like --walshift-dsn")
     options = parser.parse_args()
     available = {target.name for target in TARGETS
                  if not (options.walshift_dsn and target.needs_processes)}
-    options.targets = set(options.targets or available)
+    options.targets = set(options.targets or available - {"COST"})
     if unavailable := options.targets - available:
         parser.error(f"{min(unavailable)} needs local servers, and excludes --walshift-dsn")
     if options.walshift_dsn:
@@ -70,6 +70,14 @@ def open_cluster(server_name: str, target: Target, load: Load,
             yield peer
 
 
+class ParallelLoadExperiment(Experiment):
+    """Loads in a fraction of the time of the schema's single statement."""
+
+    def load_tables(self) -> None:
+        Experiment(self.cluster, 1).load_tables()
+        extend_parcels(self.cluster.get_primary(), self.parcel_count, LOAD_SESSION_COUNT)
+
+
 class Benchmark:
     def __init__(self, options: argparse.Namespace) -> None:
         self.results: Results = {}
@@ -81,8 +89,10 @@ class Benchmark:
         options = self._options
         self._add_figures(WALSHIFT, target,
                           self._measure_server(WALSHIFT, target, options.sessions, repetition))
-        if target.ceiling_weights and (options.ceiling_dsn or not options.walshift_dsn):
-            self._add_figures(CEILING, target, self._measure_ceiling(target))
+        if target.ceiling_weights:
+            rate = None if target.is_higher_better else options.rate
+            self._add_figures(CEILING, target, measure_ceiling(
+                options, create_load(options, CEILING), rate, target.ceiling_weights))
         if target.postgres_sessions and self._has_postgres(target.postgres_wal_level):
             counts = {Sessions.POOLED: options.pooled_sessions, Sessions.ALL: options.sessions}
             results = [self._measure_server(POSTGRES, target, count, repetition)
@@ -105,7 +115,7 @@ class Benchmark:
             consumer_count=options.consumers, max_session_count=options.max_sessions)
         print_progress(f"{target.name} {target.title}, {server_name}, {session_count} sessions")
         with (open_cluster(server_name, target, load, options) as cluster,
-              Experiment(cluster, load.parcel_count, load.clients) as experiment):
+              ParallelLoadExperiment(cluster, load.parcel_count, load.clients) as experiment):
             primary = cluster.get_primary()
             if server_name == POSTGRES:
                 primary.execute("VACUUM ANALYZE inventory, parcels")
@@ -120,16 +130,6 @@ class Benchmark:
             print_progress(f"  checked {experiment.check_results_in_bulk()}")
             if options.walshift_dsn:
                 experiment.drop_schema()
-        return figures
-
-    def _measure_ceiling(self, target: Target) -> Figures:
-        options = self._options
-        load = create_load(options, CEILING)
-        with (contextlib.nullcontext(Server(CEILING, options.ceiling_dsn)) if options.ceiling_dsn
-              else start_ceiling_server(options.binary)) as server:
-            rate = None if target.is_higher_better else load.target_rate
-            figures = measure_ceiling(server, load, rate, target.ceiling_weights)
-        print_progress(f"{target.name} {target.title}, {CEILING}: {format_figures(figures)}")
         return figures
 
     def _add_figures(self, server_name: str, target: Target, figures: Figures) -> None:

@@ -1,17 +1,19 @@
 """The workload on ceiling_server, which shows what the clients and the network allow."""
 
+import argparse
 import contextlib
 import subprocess
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from bench.load import Load
-from bench.report import Figures
+from bench.program import print_progress
+from bench.report import Figures, format_figures
 from bench.server import Server
 from bench.system import create_directory
-from bench.workload import PgbenchRun, compute_latency_ms, compute_throughput, exclude_warmup
+from bench.workload import PgbenchRun, compute_latency_ms, compute_throughput
 
-MAX_PEAK_SECONDS = 2
+PEAK_SECONDS = 3
 
 
 @contextlib.contextmanager
@@ -26,17 +28,29 @@ def start_ceiling_server(walshift_binary: Path) -> Iterator[Server]:
             process.kill()
 
 
-def measure_ceiling(server: Server, load: Load, rate: int | None,
+def measure_traffic(server: Server, load: Load, rate: int | None,
                     weights: Mapping[str, int]) -> Figures:
-    seconds = load.seconds if rate else min(load.seconds, MAX_PEAK_SECONDS)
+    seconds = load.seconds if rate else min(load.seconds, load.warmup_seconds + PEAK_SECONDS)
     with create_directory("walshift-clients-", load.clients.directory) as directory:
         traffic = PgbenchRun(server, directory / "pgbench", load.parcel_count, load.session_count,
                              seconds, rate, weights, load.clients.thread_count)
         try:
-            entries = exclude_warmup(traffic.wait_for_exit())
+            entries = load.wait_for_entries(traffic)
         finally:
             traffic.process.kill()
     latencies = {"p99.9, ms": compute_latency_ms(entries, 99.9),
                  "maximum, ms": compute_latency_ms(entries, 100),
                  "p50, ms": compute_latency_ms(entries, 50)} if rate else {}
     return {**latencies, "commits/s": compute_throughput(entries), **traffic.cpu_usage}
+
+
+def measure_ceiling(options: argparse.Namespace, load: Load, rate: int | None,
+                    weights: Mapping[str, int]) -> Figures:
+    """Returns no figures if `options` name a running cluster and no ceiling_server beside it."""
+    if options.walshift_dsn and not options.ceiling_dsn:
+        return {}
+    with (contextlib.nullcontext(Server("ceiling", options.ceiling_dsn)) if options.ceiling_dsn
+          else start_ceiling_server(options.binary)) as server:
+        figures = measure_traffic(server, load, rate, weights)
+    print_progress(f"ceiling: {format_figures(figures)}")
+    return figures

@@ -1,4 +1,4 @@
-"""Runs T1's traffic on a local Walshift cluster for a long time, and samples the nodes' resources.
+"""Runs T1's traffic on Walshift for a long time, and samples the nodes' resources.
 
 switches: a consumer attaches or detaches every second.
 rich: a slot always exists. In each cycle, one consumer drains the backlog of the previous cycle
@@ -6,12 +6,15 @@ while another copies all tables from its slot's snapshot.
 """
 
 import argparse
+import contextlib
 import os
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from pathlib import Path
 
-from bench.ceiling import measure_ceiling, start_ceiling_server
+from bench.ceiling import measure_ceiling
 from bench.checker.history import Interval
 from bench.cluster import start_walshift
 from bench.consumer import Consumer
@@ -22,6 +25,7 @@ from bench.load import Load, add_load_options, create_load
 from bench.program import add_count_option, create_parser, print_progress, run_program
 from bench.report import Figures, format_figures
 from bench.resources import record_resources, summarize_resources
+from bench.server import AttachedCluster, BaseCluster
 from bench.targets import measure_latency, summarize_latency
 from bench.workload import MIX_WEIGHTS
 
@@ -63,7 +67,23 @@ def parse_options() -> argparse.Namespace:
     add_load_options(parser, seconds=1800, warmup_seconds=15)
     add_count_option(parser, "--cycles", 6, "snapshots and backlog drains of the rich scenario")
     add_count_option(parser, "--memory-mb", 512, "memory_budget of each node")
-    return parser.parse_args()
+    parser.add_argument("--metrics-url", nargs="+", default=[], metavar="URL",
+                        help="the /metrics address of each of those nodes")
+    parser.add_argument("--ca-file", type=Path, help="that cluster's certificates/ca.crt")
+    options = parser.parse_args()
+    if len(options.walshift_dsn) != len(options.metrics_url):
+        parser.error("--walshift-dsn and --metrics-url need the same number of values")
+    return options
+
+
+@contextlib.contextmanager
+def open_cluster(options: argparse.Namespace) -> Iterator[tuple[BaseCluster, list[str]]]:
+    """Yields the cluster and the URLs of its metrics."""
+    if options.walshift_dsn:
+        yield AttachedCluster(options.walshift_dsn), options.metrics_url
+    else:
+        with start_walshift(options.binary, {"memory_budget": f"{options.memory_mb}MB"}) as cluster:
+            yield cluster, [f"http://{node.http_address}/metrics" for node in cluster.nodes]
 
 
 def main() -> None:
@@ -71,21 +91,19 @@ def main() -> None:
     name = f"endurance-{options.scenario}"
     load = create_load(options, name)
     resource_path = options.output_directory / f"{name}-resources.csv"
-    with start_ceiling_server(options.binary) as server:
-        ceiling_load = replace(load, seconds=min(load.seconds, MAX_CEILING_SECONDS))
-        figures = {CEILING: measure_ceiling(server, ceiling_load, load.target_rate, MIX_WEIGHTS)}
-    print_progress(f"{CEILING}: {format_figures(figures[CEILING])}")
-    with (start_walshift(options.binary, {"memory_budget": f"{options.memory_mb}MB"}) as cluster,
+    ceiling_load = replace(load, seconds=min(load.seconds, MAX_CEILING_SECONDS))
+    figures = {CEILING: measure_ceiling(options, ceiling_load, load.target_rate, MIX_WEIGHTS)}
+    with (open_cluster(options) as (cluster, metrics_urls),
           Experiment(cluster, load.parcel_count, load.clients) as experiment):
         print_progress(describe_machine(cluster.get_primary()))
         os.sync()
-        with record_resources(cluster.nodes, resource_path):
+        with record_resources(metrics_urls, options.ca_file, resource_path):
             figures[WALSHIFT] = (measure_latency(experiment, load) if options.scenario == "switches"
                                  else measure_rich_latency(experiment, load, options.cycles))
         figures[WALSHIFT] |= experiment.runs[-1].cpu_usage
         print_progress(f"{WALSHIFT}: {format_figures(figures[WALSHIFT])}")
-        for node_name, resources in summarize_resources(resource_path).items():
-            print_progress(f"{node_name}: {format_figures(resources)}")
+        for number, resources in enumerate(summarize_resources(resource_path), 1):
+            print_progress(f"node{number}: {format_figures(resources)}")
         print_progress(f"checked {experiment.check_results_in_bulk()}")
     print(*evaluate_criteria({(server_name, f"T1 {name}", label): [value] for server_name in figures
                               for label, value in figures[server_name].items()}), sep="\n")

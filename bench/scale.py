@@ -23,17 +23,11 @@ from bench.server import AttachedCluster, Server
 from bench.system import is_process_running, run_command, send_signal, wait_until
 from bench.targets import PEAK_CONSUMER_COUNT, measure_catch_up, switch_modes
 from bench.workload import (MIX_WEIGHTS, ORDER, SCAN, UNIFORM_SCAN, UNLIMITED_SECONDS,
-                            compute_latency_ms, compute_throughput, count_scripts)
+                            compute_latency_ms, compute_throughput, count_scripts, extend_parcels)
 
 UNIFORM_WEIGHTS = {UNIFORM_SCAN if name == SCAN else name: weight
                    for name, weight in MIX_WEIGHTS.items()}
-LOAD_BATCH_ROW_COUNT = 2000
 LOAD_SESSION_COUNT = 4
-INSERT_PARCELS = """
-    INSERT INTO parcels (parcel_id, depot_id, label)
-    SELECT i, i % 400, md5('a' || i) || md5('b' || i) || md5('c' || i) || md5('d' || i)
-        || md5('e' || i) || md5('f' || i)
-    FROM generate_series({}, {}) AS i"""
 SUM_SCAN_COUNTS = "SELECT sum(scan_count) FROM parcels"
 # Each query's result grows by 1 with each commit of its scripts.
 TOTAL_QUERIES = {
@@ -79,20 +73,8 @@ class ScaleExperiment(Experiment):
         primary = self.cluster.get_primary()
         if not primary.execute("SELECT 1 FROM pg_class WHERE relname = 'parcels'"):
             Experiment(self.cluster, 1).load_tables()
-        first_ids = range(primary.fetch_value("SELECT max(parcel_id) FROM parcels") + 1,
-                          self.parcel_count + 1, LOAD_BATCH_ROW_COUNT)
-        remaining_ids = iter(first_ids)
-
-        def insert_batches(_: int) -> None:
-            with primary.connect() as connection:
-                for first_id in remaining_ids:
-                    last_id = min(first_id + LOAD_BATCH_ROW_COUNT - 1, self.parcel_count)
-                    connection.execute(INSERT_PARCELS.format(first_id, last_id))
-
-        with ThreadPoolExecutor(LOAD_SESSION_COUNT) as executor:
-            list(executor.map(insert_batches, range(LOAD_SESSION_COUNT)))
-        print_progress(f"loaded {len(first_ids):,} batches of parcels")
-        if first_ids:
+        if extend_parcels(primary, self.parcel_count, LOAD_SESSION_COUNT):
+            print_progress(f"loaded {self.parcel_count:,} parcels")
             primary.execute("VACUUM ANALYZE")
             primary.execute("CHECKPOINT")
 

@@ -21,8 +21,8 @@ from bench.report import Figures
 from bench.server import BaseCluster
 from bench.system import wait_until
 from bench.timeline import find_scheduled_within, write_timeline
-from bench.workload import (MAX_WARMUP_SECONDS, MIX_WEIGHTS, SCAN_WEIGHTS, UNLIMITED_SECONDS,
-                            PgbenchRun, compute_latency_ms, compute_percentile, compute_throughput,
+from bench.workload import (MIX_WEIGHTS, SCAN_WEIGHTS, UNLIMITED_SECONDS, PgbenchRun,
+                            compute_latency_ms, compute_percentile, compute_throughput,
                             exclude_warmup)
 
 SWITCH_INTERVAL_SECONDS = 1
@@ -40,7 +40,7 @@ def can_switch_modes(cluster: BaseCluster) -> bool:
 def switch_modes(experiment: Experiment, traffic: PgbenchRun) -> list[Interval]:
     """Attaches and detaches a consumer on each node in turn. Returns each switch's interval."""
     cluster = experiment.cluster
-    intervals = []
+    intervals: list[Interval] = []
     nodes = itertools.cycle(cluster.nodes)
     switch_times = itertools.count(time.time() + SWITCH_INTERVAL_SECONDS, SWITCH_INTERVAL_SECONDS)
     with cluster.get_primary().connect() as connection:
@@ -61,7 +61,7 @@ def switch_modes(experiment: Experiment, traffic: PgbenchRun) -> list[Interval]:
 def summarize_latency(traffic: PgbenchRun, load: Load, windows: list[Interval],
                       window_label: str) -> Figures:
     """Also writes the timeline, with `windows` marked."""
-    entries = exclude_warmup(traffic.wait_for_exit(), load.warmup_seconds)
+    entries = load.wait_for_entries(traffic)
     is_in_window = find_scheduled_within(entries, windows)
     write_timeline(load.timeline_path, entries, is_in_window, window_label)
     figures = {"p99.9, ms": compute_latency_ms(entries, 99.9),
@@ -98,7 +98,7 @@ def measure_peak(weights: Mapping[str, int], experiment: Experiment, load: Load)
     consumers = [experiment.attach_consumer(primary) for _ in range(PEAK_CONSUMER_COUNT)]
     traffic = experiment.start_traffic(load.session_count, load.seconds, weights=weights)
     catch_up_seconds = measure_catch_up(experiment, traffic, consumers)
-    return {"commits/s": compute_throughput(exclude_warmup(traffic.wait_for_exit())),
+    return {"commits/s": compute_throughput(load.wait_for_entries(traffic)),
             "catch-up, s": catch_up_seconds}
 
 
@@ -109,7 +109,7 @@ def measure_slot_creation(weights: Mapping[str, int], experiment: Experiment,
     # On a standby, PostgreSQL waits for the primary's periodic record of running transactions.
     nodes = itertools.cycle(cluster.nodes[:None if can_switch_modes(cluster) else 1])
     traffic = experiment.start_traffic(load.session_count, load.seconds, weights=weights)
-    time.sleep(min(MAX_WARMUP_SECONDS, load.seconds / 4))
+    time.sleep(min(load.warmup_seconds, load.seconds / 2))
     durations_ms: list[float] = []
     while not durations_ms or traffic.process.poll() is None:
         consumer = experiment.attach_consumer(next(nodes))
@@ -119,7 +119,7 @@ def measure_slot_creation(weights: Mapping[str, int], experiment: Experiment,
         time.sleep(CREATION_INTERVAL_SECONDS)
     return {"p99, ms": compute_percentile(durations_ms, 99),
             "p50, ms": compute_percentile(durations_ms, 50),
-            "commit p99, ms": compute_latency_ms(exclude_warmup(traffic.wait_for_exit()), 99)}
+            "commit p99, ms": compute_latency_ms(load.wait_for_entries(traffic), 99)}
 
 
 def measure_backlog_drain(experiment: Experiment, load: Load) -> Figures:
@@ -162,7 +162,7 @@ def measure_fan_out(is_counting: bool, experiment: Experiment, load: Load) -> Fi
     # A counting client can stop inside the marker's transaction.
     if any(len(row_counts) - count.result() not in (0, 1) for count in counts):
         raise Violation(f"a counting client did not receive {len(row_counts)} transactions")
-    entries = exclude_warmup(traffic.wait_for_exit())
+    entries = load.wait_for_entries(traffic)
     return {"server CPU/row, us": cpu_seconds * 1e6 / (sum(row_counts) * (load.consumer_count + 1)),
             "delivery p99, ms": compute_percentile(delays_ms.result()[-len(entries):], 99),
             "commit p99, ms": compute_latency_ms(entries, 99),
@@ -189,7 +189,7 @@ def measure_mode_cost(is_rich: bool, experiment: Experiment, load: Load) -> Figu
     cluster.wait_for_replay(timeout=600)
     cpu_seconds = cluster.measure_cpu_seconds() - initial_cpu_seconds
     entries = traffic.wait_for_exit()
-    return {"commits/s": compute_throughput(exclude_warmup(entries)),
+    return {"commits/s": compute_throughput(exclude_warmup(entries, load.warmup_seconds)),
             "CPU/transaction, us": cpu_seconds * 1e6 / (entries["end_time"] > start_time).sum(),
             "bytes/transaction": (cluster.get_wal_lsn() - start_lsn) / len(entries)}
 
@@ -230,8 +230,8 @@ def measure_many_sessions(experiment: Experiment, load: Load) -> Figures:
             stack.enter_context(closing(primary.connect())).pgconn.exec_(b"SELECT 1")
         session_kib = (cluster.measure_memory_kib() - initial_kib) / load.max_session_count
     base_rate, rate = (
-        compute_throughput(exclude_warmup(
-            experiment.start_traffic(session_count, load.seconds).wait_for_exit()))
+        compute_throughput(load.wait_for_entries(
+            experiment.start_traffic(session_count, load.seconds)))
         for session_count in (load.session_count, load.max_session_count))
     return {"KiB/idle session": session_kib, f"commits/s at {load.session_count}": base_rate,
             f"commits/s at {load.max_session_count}": rate, "share of throughput": rate / base_rate}
@@ -258,7 +258,7 @@ class Target(NamedTuple):
 
 
 TARGETS = [
-    Target("T1", "fixed rate", measure_latency, Sessions.BOTH, ceiling_weights=MIX_WEIGHTS),
+    Target("T1", "fixed rate", measure_latency, Sessions.POOLED, ceiling_weights=MIX_WEIGHTS),
     Target("T2", "peak mix", partial(measure_peak, MIX_WEIGHTS), Sessions.BOTH,
            is_higher_better=True, ceiling_weights=MIX_WEIGHTS),
     Target("T3", "peak scan", partial(measure_peak, SCAN_WEIGHTS), Sessions.BOTH,

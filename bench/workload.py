@@ -5,6 +5,7 @@ import secrets
 import subprocess
 import time
 from collections.abc import Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -33,6 +34,12 @@ CONNECTIONS_PER_SECOND = 250
 # pgbench prepares each session's statements synchronously during its first transactions.
 MAX_WARMUP_SECONDS = 2
 LOG_CHUNK_SIZE = 8 << 20
+LOAD_BATCH_ROW_COUNT = 2000
+INSERT_PARCELS = """
+    INSERT INTO parcels (parcel_id, depot_id, label)
+    SELECT i, i % 400, md5('a' || i) || md5('b' || i) || md5('c' || i) || md5('d' || i)
+        || md5('e' || i) || md5('f' || i)
+    FROM generate_series({}, {}) AS i"""
 
 # A finished transaction. Times are in seconds since the epoch.
 LOG_ENTRY = np.dtype([
@@ -60,10 +67,27 @@ def load_schema(server: Server, parcel_count: int) -> None:
     run_psql(server, "-v", f"parcel_count={parcel_count}", "-f", SQL_DIRECTORY / "schema.sql")
 
 
+def extend_parcels(server: Server, parcel_count: int, session_count: int) -> bool:
+    """Inserts parcels up to `parcel_count` in parallel. Returns False if none was missing."""
+    first_ids = range(server.fetch_value("SELECT max(parcel_id) FROM parcels") + 1,
+                      parcel_count + 1, LOAD_BATCH_ROW_COUNT)
+    remaining_ids = iter(first_ids)
+
+    def insert_batches(_: int) -> None:
+        with server.connect() as connection:
+            for first_id in remaining_ids:
+                last_id = min(first_id + LOAD_BATCH_ROW_COUNT - 1, parcel_count)
+                connection.execute(INSERT_PARCELS.format(first_id, last_id))
+
+    with ThreadPoolExecutor(session_count) as executor:
+        list(executor.map(insert_batches, range(session_count)))
+    return bool(first_ids)
+
+
 def exclude_warmup(entries: Entries, seconds: float = MAX_WARMUP_SECONDS) -> Entries:
-    """Excludes the first `seconds`, or the first quarter if that is shorter."""
+    """Excludes the first `seconds`, or the first half if that is shorter."""
     first, last = entries["end_time"].min(), entries["start_time"].max()
-    warmup_end = min(last, first + min(seconds, (last - first) / 4))
+    warmup_end = min(last, first + min(seconds, (last - first) / 2))
     return entries.compress(entries["start_time"] >= warmup_end)
 
 
