@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg2
@@ -147,6 +148,25 @@ def test_slot_keeps_the_chunks_before_its_position(cluster, scope):
     assert lsns == sorted(set(lsns))
     for node in cluster.nodes:
         assert read_changes(node, "second") == changes
+
+
+def test_node_that_is_reseeded_inside_a_transaction_has_its_chunks(cluster):
+    primary, standby = cluster.get_primary(), cluster.get_cascading_standby()
+    create_slot(primary, "first")
+    fill_segment(primary)
+    with hold_commits(primary, [format_insert(1)]):
+        fill_segment(primary)
+        primary.execute("SELECT pg_drop_replication_slot('first')")
+        primary.execute("INSERT INTO items VALUES (2, 0)")
+        cluster.wait_for_replay()
+        remove_unneeded_wal(cluster.nodes)
+        standby.kill()
+        shutil.rmtree(standby.directory)
+        standby.start()
+        create_slot(standby, "orders")
+    cluster.wait_for_replay()
+    assert list_batches(read_changes(standby)) == [1]
+    assert "installed the seed" in standby.read_log()
 
 
 def test_failover_aborts_the_open_transaction_and_releases_its_chunks(cluster):

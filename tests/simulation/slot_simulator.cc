@@ -477,7 +477,7 @@ void SlotSimulator::run_until_quiescent() {
         cluster_.get_committed_membership().is_joint();
     for (Node& node : nodes_) {
       report_leadership(node);
-      if (!node.chunked_commits.empty()) {
+      while (!node.chunked_commits.empty()) {
         end_chunked_transaction(node);
       }
       apply_records(node, node.member->committed_count);
