@@ -15,7 +15,7 @@ epoll threads as from a thread per connection, so sessions must share threads.
 | Boost.Fiber | Has mutexes and condition variables | Its Asio integration is example code, and its waits cannot be interrupted |
 | Boost.Context fibers on Asio (chosen) | Plain blocking code | We own the scheduling glue |
 
-Only the chosen option was built. All waits reduce to `Task::park` and `Task::unpark`, which a plain
+Only the chosen option was built; [a scheduler of our own](session-scheduling.md) later replaced Asio. All waits reduce to `Task::park` and `Task::unpark`, which a plain
 thread implements too. Cancel requests, `statement_timeout` and shutdown are therefore written once, in
 `Task::wait_until`, and unit tests drive the lock table from ordinary threads.
 
@@ -36,5 +36,5 @@ so the tests would have run another context switch than production. `Fiber` anno
 
 ## Timers
 
-Rearming an Asio timer can cost a system call, and each lock wait has a deadline for the deadlock check.
+Rearming a timer can cost a system call, and each lock wait has a deadline for the deadlock check.
 A coroutine therefore leaves an earlier timer armed and accepts one spurious wakeup. Not measured alone.

@@ -44,7 +44,14 @@ isolation tests noticed (fixed in 15c1194).
 **Two event loops instead of eight**, to cut the time that they wait for a core. One run each at a target
 of 20,000/s on the saturated VM: 14,200/s against 16,800/s. Not kept, and not conclusive.
 
-## Not tried
+**One job queue for all session threads, with priority for the lock's holder** removed the real cause, which
+was the time that a loop waited for a core. See [session-scheduling.md](session-scheduling.md).
 
-A smaller memtable; larger commit groups at moderate load; running a lock's new holder before the other
-ready coroutines; and a deadlock check that does not lock every shard, which each waiter does once a second.
+## 5,000 sessions
+
+With that queue, nearly all of 5,000 sessions wait for the row, and the handoff is as slow as one pass of a
+pgbench thread over its sockets. With 16 threads on 32 cores, three runs gave 71,000-75,000/s at 5,000
+sessions (312 per thread) and 97,000-121,000/s at 800 (50 per thread); 800 sessions on 4 threads (200 per
+thread) gave 90,000-95,000/s. The benchmark therefore gives each thread 200 sessions at both sizes.
+
+Not tried: a deadlock check that does not lock every shard, which each waiter does once a second.
