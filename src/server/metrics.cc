@@ -79,6 +79,8 @@ void collect_wal_metrics(node::Node& node, const SampleWriter& writer) {
                    "Size of the local WAL.");
   writer.add_counter("walshift_checkpoints_total", node.get_checkpoint_count(),
                      "Checkpoints that advanced the redo LSN.");
+  writer.add_counter("walshift_compactions_total", node.get_store().get_compaction_count(),
+                     "Compactions of the row store.");
   for (const bool is_rich : {false, true}) {
     const SampleWriter level = writer.extend_labels({{"level", is_rich ? "logical" : "replica"}});
     level.add_gauge("walshift_effective_wal_level", node.get_slot_service().is_rich() == is_rich,

@@ -174,12 +174,23 @@ std::string get_prefix_end(std::string_view prefix) {
   return end;
 }
 
-Store::Store(const StoreOptions& options) {
+class Store::CompactionCounter final : public rocksdb::EventListener {
+ public:
+  void OnCompactionCompleted(rocksdb::DB*, const rocksdb::CompactionJobInfo& job) override {
+    count += job.status.ok() ? 1 : 0;
+  }
+
+  std::atomic<uint64_t> count = 0;
+};
+
+Store::Store(const StoreOptions& options)
+    : compaction_counter_(std::make_shared<CompactionCounter>()) {
+  rocksdb::Options rocksdb_options = make_rocksdb_options(options);
+  rocksdb_options.listeners.push_back(compaction_counter_);
   std::filesystem::create_directory(options.directory);  // Otherwise RocksDB logs an error.
   set_waiting_for_space(false);                          // Opening on a full disk fails with 53100.
   rocksdb::DB* database = nullptr;
-  check_status(rocksdb::DB::Open(make_rocksdb_options(options), options.directory, &database),
-               "open");
+  check_status(rocksdb::DB::Open(rocksdb_options, options.directory, &database), "open");
   database_.reset(database);
   set_waiting_for_space(true);
   range_cache_ = std::make_unique<RangeCache>(get_store_memory_limit() / 4,
@@ -188,6 +199,8 @@ Store::Store(const StoreOptions& options) {
 }
 
 Store::~Store() = default;
+
+uint64_t Store::get_compaction_count() const { return compaction_counter_->count; }
 
 void Store::write_batch(Batch& batch, Lsn applied_lsn) {
   writer_->write_batch(batch, applied_lsn);

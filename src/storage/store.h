@@ -94,6 +94,9 @@ class Store {
   // Returns the approximate bytes of `range` in files and memtables.
   uint64_t estimate_size(const KeyRange& range) const;
 
+  // Returns the number of compactions since the store was opened.
+  uint64_t get_compaction_count() const;
+
   // Blocks the thread until all batches written so far are durable.
   void flush();
 
@@ -101,10 +104,12 @@ class Store {
   void export_checkpoint(const Path& output_directory);
 
  private:
+  class CompactionCounter;
   class Writer;
 
   Lsn read_persisted_lsn() const;
 
+  const std::shared_ptr<CompactionCounter> compaction_counter_;
   std::unique_ptr<rocksdb::DB> database_;
   std::unique_ptr<RangeCache> range_cache_;
   std::unique_ptr<Writer> writer_;
