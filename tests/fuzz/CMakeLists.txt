@@ -1,13 +1,14 @@
 set(WALSHIFT_FUZZ_OPTIONS -runs=1000 -seed=1 CACHE STRING "libFuzzer options for each target")
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
+# Without sanitizers, the target only gives clang-tidy its compile commands.
 add_executable(fuzzer EXCLUDE_FROM_ALL ${sources})
 target_include_directories(fuzzer PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(fuzzer PRIVATE server)
-target_compile_options(fuzzer PRIVATE -fsanitize=fuzzer)
-target_link_options(fuzzer PRIVATE -fsanitize=fuzzer)
 
 if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  target_compile_options(fuzzer PRIVATE -fsanitize=fuzzer)
+  target_link_options(fuzzer PRIVATE -fsanitize=fuzzer)
   add_dependencies(unit_tests fuzzer)
   foreach(target binary_value client_handshake client_session copy peer_handshake peer_message
                  replication_command sql_statement sql_text text_value wal_record)

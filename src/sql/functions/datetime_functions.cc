@@ -178,6 +178,9 @@ Value compute_age(const FunctionCall& call) {
 }
 
 Value compute_bin_start(const FunctionCall& call) {
+  if (!is_finite_timestamp(call[1].get_integer())) {
+    return call[1];
+  }
   const Interval stride = Interval::from_value(call[0]);
   if (stride.months != 0) {
     throw_unsupported("date_bin with a stride of months or years");
@@ -186,7 +189,7 @@ Value compute_bin_start(const FunctionCall& call) {
   if (length <= 0) {
     throw Error(sql_state::kDatetimeFieldOverflow, "stride must be greater than zero");
   }
-  const __int128 time = get_finite_timestamp(call[1]);
+  const __int128 time = call[1].get_integer();
   const __int128 remainder = (time - get_finite_timestamp(call[2])) % length;
   return Value::from_integer(check_timestamp_range(time - (remainder + length) % length));
 }

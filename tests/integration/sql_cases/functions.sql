@@ -49,3 +49,4 @@ SELECT '044'::xid8, '044'::bigint
 SELECT '{1}'[1]
 SELECT 1; /* unterminated
 SELECT extract(1 FROM now())
+SELECT date_bin('0', timestamp 'infinity', '2001-01-01')
