@@ -13,6 +13,7 @@ using storage::MutationType;
 
 constexpr size_t kMaxSliceKeyCount = 320;
 constexpr size_t kMaxSliceSize = size_t{256} << 10;
+static_assert(2 * kMaxSliceKeyCount > kMaxChunkEntryCount, "Database drains two slices per chunk");
 
 void write_storage_ids(ByteWriter& writer, const std::vector<StorageId>& storage_ids) {
   writer.write_varint(storage_ids.size());
@@ -168,13 +169,16 @@ void ChunkStager::drain_staged_key(std::string_view key) {
 void ChunkStager::drain_slice(const catalog::Catalog& catalog) {
   Overlay& overlay = overlays_.front();
   const std::string prefix = make_staging_prefix(overlay.begin_lsn);
-  // A storage that has been dropped must stay empty.
-  if (const StorageId storage_id = overlay.storage_ids.back();
-      catalog.find_storage_owner(storage_id)) {
+  for (size_t count = 0, size = 0; !overlay.storage_ids.empty();
+       overlay.storage_ids.pop_back(), overlay.drain_key.clear()) {
+    const StorageId storage_id = overlay.storage_ids.back();
+    if (!catalog.find_storage_owner(storage_id)) {
+      continue;  // A storage that has been dropped must stay empty.
+    }
     const storage::KeyRange range = storage::make_prefix_range(make_storage_prefix(storage_id));
     const auto staged = store_.create_iterator(
         nullptr, {prefix + std::max(range.begin, overlay.drain_key), prefix + range.end});
-    for (size_t count = 0, size = 0; staged->is_valid(); staged->advance(), ++count) {
+    for (; staged->is_valid(); staged->advance(), ++count) {
       const std::string_view key = staged->get_key().substr(prefix.size());
       if (count == kMaxSliceKeyCount || size >= kMaxSliceSize) {
         overlay.drain_key = key;
@@ -185,12 +189,6 @@ void ChunkStager::drain_slice(const catalog::Catalog& catalog) {
       batch_.add_mutation(decode_staged_value(overlay, key, value));
       size += key.size() + value.size();
     }
-  }
-  overlay.storage_ids.pop_back();
-  overlay.drain_key.clear();
-  if (!overlay.storage_ids.empty()) {
-    save_overlay(overlay);
-    return;
   }
   batch_.erase_range(storage::make_prefix_range(prefix));
   batch_.add_mutation({MutationType::kErase, overlay.commit_lsn,

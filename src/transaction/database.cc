@@ -39,6 +39,13 @@ void Database::apply_record(const wal::Record& record) {
   if (record.type == wal::RecordType::kCommit) {
     publish(record.end_lsn);  // Later records look for its staged mutations in the store.
   }
+  if (record.type == wal::RecordType::kChunk &&
+      applier_->get_overlays().size() > kMaxOverlayCount &&
+      !injection::is_held("overlay_before_drain")) {
+    publish(record.end_lsn);
+    applier_->drain_overlay_slice();
+    applier_->drain_overlay_slice();
+  }
 }
 
 TimePoint Database::drain_overlays() {

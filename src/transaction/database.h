@@ -30,6 +30,10 @@ struct ExportedSnapshot {
 // Thread-safe. `wal` and `store` must outlive it, and it must outlive its transactions.
 class Database {
  public:
+  // Each overlay costs every read and every applied mutation of its tables a lookup. Above this
+  // count, applying a chunk also drains more keys than it stages.
+  static constexpr size_t kMaxOverlayCount = 4;
+
   // Loads the catalog history from `store`, which must come from open_store. All durable state is
   // in the store, so Store::flush is all that a checkpoint needs.
   Database(wal::Wal& wal, storage::Store& store, SpillOptions spill_options);

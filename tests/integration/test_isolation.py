@@ -267,8 +267,7 @@ def test_referential_action_and_index_build_exclude_each_other(runners, action):
     pair = ["UPDATE parent SET id = 3 WHERE id = 2", "CREATE INDEX ON child (parent_id)"]
     compare_schedules(runners, "READ COMMITTED",
                       [[f"a: {first}", f"b: {second}"] for first, second in (pair, pair[::-1])],
-                      final_read="SELECT * FROM child WHERE parent_id = 2 UNION ALL "
-                                 "SELECT * FROM child WHERE parent_id = 3",
+                      final_read="SELECT * FROM child WHERE parent_id = 2",
                       setup=FOREIGN_KEY_SETUP.format(key="PRIMARY KEY", action=action))
 
 

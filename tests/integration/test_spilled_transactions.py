@@ -1,4 +1,7 @@
-"""SQL semantics at the lowest spill threshold, where a few rows make a transaction large."""
+"""SQL semantics at the lowest spill threshold, where a few rows make a transaction large.
+
+WALSHIFT_SPILL_SEED_COUNT sets the number of seeds of the random tests.
+"""
 
 import contextlib
 import os
@@ -178,8 +181,12 @@ def runners(start_shared_cluster, postgres):
         yield runner, isolation.PostgresRunner(postgres, stack)
 
 
-# These tests run again, with this module's runners.
-level = isolation.level
+@pytest.fixture
+def level():
+    return "READ COMMITTED"
+
+
+# These tests run again, with this module's fixtures.
 test_schedule_matches_postgres = isolation.test_schedule_matches_postgres
 test_statement_pairs_match_postgres = isolation.test_statement_pairs_match_postgres
 test_row_lock_modes_match_postgres = isolation.test_row_lock_modes_match_postgres

@@ -132,6 +132,19 @@ TEST_F(LargeTransactionTest, EveryDrainStepKeepsSnapshotsAndSurvivesRestart) {
   }
 }
 
+// A standby that is catching up has no idle time in which to drain.
+TEST_F(LargeTransactionTest, ContinuousReplayAccumulatesNoOverlays) {
+  is_drain_paused = true;
+  for (size_t count = 0; count < 3 * Database::kMaxOverlayCount; ++count) {
+    auto large = begin_transaction();
+    update_even_rows(*large);
+    large->commit();
+  }
+  EXPECT_LE(database->get_snapshot()->overlays.size(), Database::kMaxOverlayCount + 1);
+  EXPECT_THAT(scan_committed_items(),
+              testing::Contains(Item{2, 2, 3 * Database::kMaxOverlayCount}));
+}
+
 TEST_F(LargeTransactionTest, ConcurrentWritersOfAllSizesLoseNoUpdate) {
   std::vector<std::atomic<int64_t>> amounts(kRowCount);
   std::atomic<int> large_writer_count = 2;
