@@ -14,15 +14,15 @@ larger batches reduce the sends, and they delay delivery.
 | Option | Commit | Outcome |
 |---|---|---|
 | Each stream decodes and sends every batch | ca75046 | The baseline. |
-| Coalescing: `recv` only when readable, and one send per 25 us times the number of streams (2 ms for 80, at most 10 ms) | 14d3880 | Kept. Up to 400 streams, it limits a node to about 40,000 sends/s. |
-| Sharing: the first stream of an event loop decodes, and those with the same format copy its framed bytes | 2ad680f | Kept. |
-| One cache or one decoder task per node | | Not built. All loops wake together, so they would wait for the decoding thread or repeat its work. A cache per loop needs no lock, and on 8 cores already avoids 72 of 80 decodes. |
+| Coalescing: `recv` only when readable, and one send per 25 us times the number of streams (2 ms for 80, at most 10 ms) | 14d3880 | Kept, with 50 us (199ac91). |
+| Sharing: the first stream of an event loop decodes, and those with the same format copy its framed bytes | 2ad680f | Replaced when sessions began to move between threads. |
+| One cache per node, in blocks that streams read without a lock | dc2c918 | Kept. Streams that miss together each decode, instead of waiting for one of them. |
 
 pgoutput has state: a stream that attached later may not have sent a table's Relation message. An
 entry therefore lists its catalog and tables, and a stream without them decodes the transaction
 itself. Output with a Relation message, a warning, DDL or an intermediate flush is not cached.
 
-## Measurements
+## Measurements on a busy machine
 
 Four nodes, 20,000 parcels, 64 sessions, 5 s at an offered 2,000/s, and 80 connections of a C client
 that counts rows. The 8 cores also ran other builds and tests (load average 25 to 49).
@@ -38,32 +38,87 @@ per row. The table has four rounds in which the three variants ran at the same t
 | Coalescing and sharing | 4.94, 3.83, 4.52, 4.54 | 6,229, 9,064, 9,223, 8,952 | 45, 35, 36, 34 |
 
 Sharing saves 5% to 18% by itself. Coalescing saves only 1% to 6% here, because scheduling delays of
-over 10 ms already exceed its interval. It is kept on an inference, not on a measured gain: the
-baseline cost six times as much per row on the quiet machine, where nothing delays a wakeup. The
-25 us are an estimate. `./run bench --targets T6` on a quiet machine shows what they gain, and
-whether delivery p99 stays within twice the commit p99.
+over 10 ms already exceed its interval.
+
+## Measurements on a quiet machine
+
+One 8-core AMD EPYC VM ran four nodes and all clients, with CPU steal mostly under 4% (6% at most).
+The mix ran at 7,000/s from 200 sessions, with 80 counting clients, in three alternating rounds. Each
+row differs from the first in one respect.
+
+| Variant | CPU of four nodes per row, us | Delivery p99, ms | Commit p99, ms |
+|---|---|---|---|
+| Shared, 25 us per stream | 3.66, 3.51, 3.52 | 13, 11, 9 | 71, 32, 30 |
+| Per-consumer decoding | 3.84, 3.90, 3.82 | 18, 12, 20 | 70, 26, 77 |
+| No send interval | 3.50, 3.29, 3.54 | 11, 16, 15 | 31, 169, 143 |
+| 50 us per stream | 3.59, 3.48, 3.49 | 8, 9, 13 | 13, 19, 33 |
+| 100 us per stream | 3.66, 3.55, 3.68 | 10, 16, 14 | 6, 23, 16 |
+| A stream that woke late does not wait for the interval | 3.65, 3.49, 3.43 | 7, 17, 12 | 23, 426, 41 |
+
+- Sharing saves 5% to 10% of all server CPU. At an offered 20,000/s, which saturates the machine, it
+  gave 2.69, 2.76 and 1.75 us against 4.03, 2.38 and 3.03, and a delivery p99 of 20-27 ms against
+  45-259 ms.
+- The guess that the interval saves server CPU was wrong at this rate. At 2,000/s, 25, 50 and 100 us
+  gave 11.6, 11.0 and 10.5 us per row, and no interval 10.3 to 11.8. What it does lower is commit
+  p99. 50 us was chosen, because with 100 us delivery p99 reached 1.8 times commit p99.
+- Making late streams wait too (1ba8672) showed no consistent gain and was removed.
+
+Beside PostgreSQL 18.6 (64 sessions), one run on each of three such VMs, with `--seconds 10`:
+
+| Clients, offered rate | Walshift | CPU per row, us | PostgreSQL | Delivery p99, ms | Commit p99, ms |
+|---|---|---|---|---|---|
+| pg_recvlogical, 2,000/s | 1ba8672, 800 sessions | 17.5, 17.9, 15.8 | 30.7, 34.9, 26.5 | 18, 8, 6 | 52, 13, 10 |
+| pg_recvlogical, 2,000/s | 199ac91, 200 sessions | 13.5, 14.6, 14.2 | 30.5, 25.3, 29.2 | 11, 12, 18 | 11, 11, 25 |
+| Counting, 20,000/s | 1ba8672, 800 sessions | 3.8, 5.1, 3.1 | 34.1, 37.9, 31.6 | 26, 36, 25 | 4,816-6,698 |
+| Counting, 10,000/s | 199ac91, 200 sessions | 3.4, 3.5, 3.1 | 29.6, 32.6, 31.4 | 21, 21, 20 | 668-877 |
+
+PostgreSQL reached 1,300 to 1,900 commits/s in every run. Walshift reached 8,300 to 13,500 of 20,000,
+so the last two rows' commit latency is queueing. In a profile of that load, the counting clients took
+38% of the machine and the session threads 28%; the largest server cost was a kernel spinlock release
+(7.6%), and no decoding function exceeded 0.3%. Clients on other machines were not tried.
+
+**A fifth of PostgreSQL's CPU is missed at 2,000/s**, because the figure includes the commits. With two
+streams instead of 81, the nodes used 87% as much CPU: 11.0 of 12.8 us per row. At that rate, commit
+groups are small, and each costs wakeups and an fsync on four nodes.
 
 ## Backlog drain (T5)
 
-The client is the limit. One run on the busy machine, with backlogs of 16,000 to 21,000
-transactions:
+The client is the limit. One run on each of the three quiet VMs (1ba8672), in transactions/s:
 
-| Client | Walshift, 1/s | PostgreSQL 18.6, 1/s |
+| Client | Walshift | PostgreSQL 18.6 |
 |---|---|---|
-| pg_recvlogical | 68,859 | 33,460 |
-| Counting only | 417,776 | 36,068 |
+| pg_recvlogical | 121,121; 158,736; 150,862 | 28,655; 35,888; 34,045 |
+| Counting only | 843,243; 854,653; 832,880 | 29,366; 27,254; 27,633 |
 
-The profile had 18% in timestamp formatting, 17% in row decoding, 12% in `send` and 4% to 5% in
+Waiting for a full socket to become writable, instead of polling it every millisecond, took
+pg_recvlogical from 138, 146 and 135 thousand transactions/s to 167, 159 and 168 thousand. The counting
+client gained nothing: 820, 813 and 732 thousand against 711, 809 and 729.
+
+An early profile had 18% in timestamp formatting, 17% in row decoding, 12% in `send` and 4% to 5% in
 message framing. Writing timestamp digits directly and each XLogData header with one append took the
 CPU time per transaction from 2.10, 2.03 and 1.74 us to 1.70, 1.60 and 1.58 us in alternating runs.
 By the profiles, the gain is that of the timestamps (18% to 9%; fc6dedb has an equivalent change).
 The header change (774e7b6) showed none by itself. Formatting straight from the encoded row, without
 `Value`s, was not tried.
 
+## Plugins and SQL functions
+
+Wall time per row relative to PostgreSQL 18.6 (15 for wal2json), from the medians of three runs of
+`bench.interfaces --groups decoding` on a quiet VM (199ac91):
+
+| Plugin | Stream, 1-row commits | Stream, 200,000 rows | Function, 1-row commits | Function, 200,000 rows |
+|---|---|---|---|---|
+| pgoutput | 0.24 | 0.30 | 0.47 | 0.25 |
+| test_decoding | 0.26 | 0.28 | 0.42 | 0.20 |
+| wal2json | 0.21 | 0.26 | 0.53 | 0.31 |
+
+The first function call after the large commit seemed to cost up to 5.8 times PostgreSQL's CPU. That
+was the insert's background work on four nodes. The benchmark now waits for it, and the ratio is 0.35.
+
 ## Two ways to end inside a transaction
 
 - Output was buffered only if the stream had a row filter at the transaction's start, so a
-  transaction that added a failing filter sent some messages first. pgoutput now scans each record
-  for such a change, which costs about 3% of a drain.
+  transaction that added a failing filter sent some messages first. A dry run now finds the error
+  first ([chunked-decoding.md](chunked-decoding.md)).
 - A termination interrupted the wait for a slow consumer's socket. Waiting on would have kept the
   slot acquired, which defeats `pg_terminate_backend`, so the rest of the transaction is buffered.

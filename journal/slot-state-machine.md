@@ -13,7 +13,7 @@ The rejected options were compared on paper, not built.
 |---|---|---|
 | How does a standby learn a result? | The primary validates and replies. It must then track appended but unapplied state, and a reply can be lost with the primary. | The primary appends without validating. Applying is deterministic, so the standby computes the result at replay. A refused command costs a WAL record. |
 | How is forwarding idempotent? | A table of request ids. It needs expiry, and lets a cancellation overtake its creation. | One sequence number per node in the replicated state. Order then also fences confirmations, so slots need no id beside their name. A lost message delays that node's later commands by up to two 100 ms timer periods. |
-| What starts an activation? | A request that waits in the primary's memory. It is a second kind of presence, which a standby must cancel remotely. | The create record, whose slot has no position until the on record. Presence is one predicate, and a duplicate name never switches the mode. Creation takes three quorum round trips in lean mode and two in rich mode. |
+| What starts an activation? | A request that waits in the primary's memory. It is a second kind of presence, which a standby must cancel remotely. | The create record, whose slot has no position until the on record. Presence is one predicate, and a duplicate name never switches the mode. Creation takes two quorum round trips. |
 | Do local slots have their own logic? | A second implementation. | The same `SlotSet`, applied at once instead of through the log. |
 | Does a reader hold WAL? | A hold per stream, with which a stalled consumer outlives its slot's invalidation. | Only the slot holds WAL, and the reader checks it after each read. |
 
@@ -30,6 +30,30 @@ The rejected options were compared on paper, not built.
 The simulator found no bug in the state machine in 1,000,000 seeds. It models neither the threads of
 `SlotService` nor the sender, where all the product bugs were.
 
+## Creation time at peak load (T4)
+
+The first benchmark ran at 2,000 commits/s and gave 3 times PostgreSQL's speed. It now runs
+unthrottled, as the target requires. At the scan's peak with 800 sessions, on a quiet 8-core VM, in
+three alternating pairs:
+
+| Change | Median before, ms | After | p99 before, ms | After |
+|---|---|---|---|---|
+| Append the on record with the create record: two round trips instead of three (dc2c918) | 20, 21, 25 | 19, 12, 13 | 39, 37, 54 | 46, 39, 36 |
+| On the shared scheduler, wake replication sessions before the others (1ba8672) | 7.3, 11.1, 10.6 | 5.8, 8.0, 6.4 | 19, 30, 24 | 15, 22, 14 |
+
+One 10 s run on each of three such VMs (1ba8672), in ms. Each Walshift creation includes a mode switch,
+on each node in turn; PostgreSQL 18.6 creates on its primary. CPU steal was at most 4%, except for 6%
+and 18% in two PostgreSQL runs with 800 sessions.
+
+| Load, sessions | Median | PostgreSQL | p99 | PostgreSQL | Commit p99 |
+|---|---|---|---|---|---|
+| Mix, 800 | 8.4, 7.6, 8.5 | 8,918; 6,108; 8,847 | 26, 23, 40 | one creation per run | 535, 631, 491 |
+| Scan, 800 | 12.2, 6.8, 6.8 | 465, 364, 290 | 23, 21, 29 | 771, 594, 448 | 36, 31, 34 |
+| Mix, 64 | 6.2, 7.0, 6.2 | 519, 980, 443 | 15, 30, 19 | 1,201; 1,114; 830 | 13, 16, 15 |
+| Scan, 64 | 5.9, 6.8, 5.6 | 23, 23, 19 | 22, 20, 15 | 130, 119, 165 | 15, 16, 10 |
+
+The last row misses the factor of 20: that would be 1 ms for two commits on a saturated machine.
+
 ## Simulation
 
 The first simulator modelled the replicated log: 1.8 ms of CPU per seed, and 100,000 seeds passed.
@@ -43,9 +67,9 @@ With equal fault and request rates in all seeds, 2,000 seeds reached an advance 
 | Scopes on node 1 and node 2 | States in the exhaustive search |
 |---|---|
 | local, local | 14,476 |
-| cluster, local | 180,118 |
-| local, cluster | 188,695 |
-| cluster, cluster | 3,570,555 |
+| cluster, local | 146,984 |
+| local, cluster | 169,310 |
+| cluster, cluster | 2,750,322 |
 
 Each of these temporary mutations of `state_machine.cc` failed the random simulation:
 
