@@ -76,8 +76,40 @@ COPY parses a SELECT and an INSERT of its own. Taking their parse trees from the
 The benchmark first reported -37 KiB per idle session, because the nodes were still freeing memory
 after the load. It now measures sessions first.
 
+## Elapsed time on an idle machine
+
+The remaining sections give elapsed time with four nodes on an idle 8-core VM, as the median and range
+of three runs. The binaries ran one after the other, and that VM's speed varies by up to 1.6x. Scans are
+in [range-cache.md](range-cache.md), sorts and joins in [query-memory.md](query-memory.md).
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| `numeric` of up to 18 characters in `__int128`, with a sum that formats only its result | Arithmetic on 100,000 rows, ms | 138 (94-186) | 55 (30-61) |
+| Hash keys in an arena, rows in blocks | Hash join of 100,000 rows, ms | 198 (107-211) | 131 (86-149) |
+| A hash join omits columns that only its key reads | The same | 111 (102-118) | 96 (94-100) |
+| No store lookup for an insert into a known gap between keys | COPY in without its commit, us per row | 4.39 (4.21-4.74) | 3.77 (3.59-3.86) |
+| Long scans read one chunk ahead on the I/O pool | COPY out of 1,100,000 rows, CSV, us per row | 1.09 (1.01-1.39) | 0.77 (0.72-0.79) |
+| The same | Join of 1,300,000 rows, ms | 1,684 (1,682-1,740) | 1,168 (1,099-1,179) |
+| The same | `count(*)` of 1,300,000 rows, ms | 645 (641-689) | 756 (756-809) |
+
+Reading ahead loses where the executor has nothing to overlap with RocksDB. It stays, because snapshots
+for consumers are COPY out.
+
+These gained nothing that could be measured:
+
+- A spill threshold of 1 MB, so that the lock table fits the CPU's cache: COPY in took 4.72 us per row.
+- Reading the rows of a secondary index scan as point reads do, newest version first: 1.2 ms (1.2-1.7)
+  before and 2.0 ms (1.0-2.3) after. It remains as the one code path of both.
+
+Two changes followed profiles and were not timed alone. COPY's search for the line end stopped at the
+first tab and went on byte by byte, a quarter of its parsing. `BEGIN` and `COMMIT` were parsed each time.
+
 ## What remains slower than PostgreSQL
 
-RocksDB's `Next` is 53% of `count(*)`, which alone exceeds PostgreSQL's whole scan, and PostgreSQL
-also scans in parallel. A large COPY in pays for a lock table entry on the primary and a memtable
-insertion on each node, per row. Closing either gap needs a change in storage.
+A large COPY in is serial. Per row, it spends about 0.8 us parsing, 0.9 on the row lock, 0.8 on the
+write set, 1.2 waiting for the spill and 1.1 committing. Spilling in the background would save the most,
+but was not built: a failed spill would have to be undone across savepoints.
+
+A scan that misses the range cache pays RocksDB's 0.5 us per row on one thread. In sysbench, the client
+and the kernel's wakeups for 20 round trips take about half of the CPU time, which limits the ratio
+while they share the servers' cores.
