@@ -15,7 +15,7 @@ from bench.cluster import start_walshift
 from bench.comparison import SPARE_CONNECTION_COUNT, add_comparison_options, start_peer
 from bench.criteria import CEILING, POSTGRES, WALSHIFT, Results, evaluate_criteria
 from bench.experiment import Experiment
-from bench.hardware import describe_machine
+from bench.hardware import describe_machine, describe_round_trip
 from bench.load import Load, add_load_options, create_load
 from bench.program import add_count_option, create_parser, print_progress, run_program
 from bench.report import Figures, Samples, format_figures, format_samples, print_summary
@@ -81,7 +81,7 @@ class ParallelLoadExperiment(Experiment):
 class Benchmark:
     def __init__(self, options: argparse.Namespace) -> None:
         self.results: Results = {}
-        self.machine_description = ""
+        self.round_trip = ""
         self.steal_percents: list[float] = []
         self._options = options
 
@@ -121,7 +121,7 @@ class Benchmark:
                 primary.execute("VACUUM ANALYZE inventory, parcels")
             # Writeback of the loaded data would otherwise delay the first WAL flushes.
             os.sync()
-            self.machine_description = self.machine_description or describe_machine(primary)
+            self.round_trip = self.round_trip or describe_round_trip(primary)
             print_progress("  loaded")
             figures = target.measure(experiment, load)
             cpu_usage = experiment.runs[-1].cpu_usage
@@ -154,13 +154,14 @@ def main() -> None:
     if not options.no_postgres and not options.postgres_dsn:
         version = run_command(options.postgres_binary_directory / "postgres", "--version").stdout
         postgres_name += " " + version.split()[2]
+    machine = describe_machine()
     benchmark = Benchmark(options)
     for repetition in range(1, options.repeats + 1):
         for target in TARGETS:
             if target.name in options.targets:
                 benchmark.measure_target(target, repetition)
     print_table(benchmark.results, postgres_name)
-    print(f"\n{benchmark.machine_description}, steal {format_samples(benchmark.steal_percents)}%")
+    print(f"\n{machine}, {benchmark.round_trip}, steal {format_samples(benchmark.steal_percents)}%")
     print(*evaluate_criteria(benchmark.results), sep="\n")
 
 

@@ -20,7 +20,7 @@ from bench.cluster import start_walshift
 from bench.consumer import Consumer
 from bench.criteria import CEILING, WALSHIFT, evaluate_criteria
 from bench.experiment import Experiment
-from bench.hardware import describe_machine
+from bench.hardware import describe_machine, describe_round_trip
 from bench.load import Load, add_load_options, create_load
 from bench.program import add_count_option, create_parser, print_progress, run_program
 from bench.report import Figures, format_figures
@@ -91,11 +91,12 @@ def main() -> None:
     name = f"endurance-{options.scenario}"
     load = create_load(options, name)
     resource_path = options.output_directory / f"{name}-resources.csv"
+    print_progress(describe_machine())
     ceiling_load = replace(load, seconds=min(load.seconds, MAX_CEILING_SECONDS))
     figures = {CEILING: measure_ceiling(options, ceiling_load, load.target_rate, MIX_WEIGHTS)}
     with (open_cluster(options) as (cluster, metrics_urls),
           Experiment(cluster, load.parcel_count, load.clients) as experiment):
-        print_progress(describe_machine(cluster.get_primary()))
+        print_progress(describe_round_trip(cluster.get_primary()))
         os.sync()
         with record_resources(metrics_urls, options.ca_file, resource_path):
             figures[WALSHIFT] = (measure_latency(experiment, load) if options.scenario == "switches"

@@ -26,9 +26,13 @@ def measure_fdatasync_ms() -> float:
         return measure_median_ms(write_page)
 
 
-def describe_machine(server: Server) -> str:
-    """The round trip is that of a trivial query to `server`."""
-    with server.connect() as connection:
-        round_trip_ms = measure_median_ms(lambda: connection.pgconn.exec_(b"SELECT 1"))
+def describe_machine() -> str:
+    """Call it before any load, after which a disk can be throttled."""
     return (f"This machine: {len(os.sched_getaffinity(0))} cores, "
-            f"fdatasync {measure_fdatasync_ms():.2f} ms, round trip {round_trip_ms:.2f} ms")
+            f"fdatasync {measure_fdatasync_ms():.2f} ms")
+
+
+def describe_round_trip(server: Server) -> str:
+    with server.connect() as connection:
+        duration_ms = measure_median_ms(lambda: connection.pgconn.exec_(b"SELECT 1"))
+    return f"round trip {duration_ms:.2f} ms"

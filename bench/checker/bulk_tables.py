@@ -157,7 +157,8 @@ def check_holds(rows: Records, holds: Records, releases: Records, interval: Inte
 
 
 def check_dump(dump: Dump, requests: Records, parcel_count: int) -> TableArrays:
-    """Returns the dump's rows. Raises Violation."""
+    """Returns the dump's rows. `requests` is sorted by start time. Raises Violation."""
+    requests = requests[:np.count_nonzero(requests["start"] <= dump.interval[1])]
     try:
         tables = read_dump(dump.directory)
         check_keys(tables, parcel_count)
