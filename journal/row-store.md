@@ -37,6 +37,8 @@ first pair. Neither change moves the scan, whose limit near 100,000/s is elsewhe
 
 A standby applies an update as a merge operand, without a read. So that a busy row does not collect
 thousands of operands, an approximate counter rewrites a row whole after 8. That number is not tuned.
+Flushes and compactions combine a row's operands. [Later measurements](store-write-path.md) compare
+this with read-modify-write, and replace the row cache.
 
 ## A full disk
 

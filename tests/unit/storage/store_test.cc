@@ -309,12 +309,18 @@ TEST_F(StoreTest, ReaderSeesWholeSnapshotDuringInserts) {
     while (!stop.stop_requested()) {
       for (const Direction direction : {Direction::kForward, Direction::kBackward}) {
         const size_t minimum_count = written_count;
-        ASSERT_GE(scan_values(make_prefix_range("k"), direction).size(), minimum_count);
+        std::vector<std::string> keys = scan_values(make_prefix_range("k"), direction);
+        if (direction == Direction::kBackward) {
+          std::ranges::reverse(keys);
+        }
+        ASSERT_GE(keys.size(), minimum_count);
+        ASSERT_EQ(std::ranges::adjacent_find(keys, std::greater_equal()), keys.end());
       }
     }
   });
   for (uint32_t index = 0; index < 20000; ++index) {
-    write_key(MutationType::kPut, fmt::format("k{}", index * 2654435761U));
+    const std::string key = fmt::format("k{}", index * 2654435761U);
+    write_key(MutationType::kPut, key, key);
     ++written_count;
   }
 }
