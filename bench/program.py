@@ -32,6 +32,15 @@ def add_count_option(parser: argparse.ArgumentParser, name: str, default: int | 
     parser.add_argument(name, type=parse_count, default=default, help=description, metavar="N")
 
 
+def add_subcommand(commands: "argparse._SubParsersAction[argparse.ArgumentParser]", name: str,
+                   function: Callable[..., object]) -> argparse.ArgumentParser:
+    """Adds a command that is described by the docstring of `function`, and sets that option."""
+    command = commands.add_parser(name, help=function.__doc__ or "", description=function.__doc__,
+                                  formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    command.set_defaults(function=function)
+    return command
+
+
 def create_parser(module: str, description: str,
                   parcel_count: int | None = None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(f"python3 -m {module}", description=description,

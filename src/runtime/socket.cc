@@ -21,10 +21,15 @@ constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 [[gnu::noinline]] int get_errno() { return errno; }
 
 [[noreturn]] void throw_socket_error(int code, std::string_view operation, const Address& address) {
-  throw Error(code == EADDRINUSE ? sql_state::kObjectInUse : sql_state::kConnectionFailure,
+  Error error(code == EADDRINUSE ? sql_state::kObjectInUse : sql_state::kConnectionFailure,
               "cannot {} {}: {}", operation, format_address(address),
-              std::generic_category().message(code))
-      .mark_fatal();
+              std::generic_category().message(code));
+  if (code == EADDRINUSE) {
+    throw std::move(error)
+        .with_hint("Stop the program that uses the port, or configure another port.")
+        .mark_fatal();
+  }
+  throw std::move(error).mark_fatal();
 }
 
 int check_result(int result, std::string_view operation, const Address& address) {

@@ -1,12 +1,13 @@
 """Fault tests. docs/guarantees.md describes them."""
 
 import argparse
+import functools
 import os
 from pathlib import Path
 
 from bench.cluster import RELEASE_BINARY
 from bench.postgres import DEBIAN_BINARY_DIRECTORY
-from bench.program import add_count_option, run_program
+from bench.program import add_count_option, add_subcommand, run_program
 from tests.fault import maintenance, scenarios
 from tests.fault.faults import FAULT_NAMES
 from tests.fault.network import enter_private_namespaces
@@ -15,12 +16,7 @@ from tests.fault.network import enter_private_namespaces
 def parse_options():
     parser = argparse.ArgumentParser("python3 -m tests.fault", description=__doc__)
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
-
-    def add_command(name, function):
-        command = commands.add_parser(name, help=function.__doc__, description=function.__doc__,
-                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-        command.set_defaults(function=function)
-        return command
+    add_command = functools.partial(add_subcommand, commands)
 
     def add_load_options(command, session_count=16, rate=2000):
         add_count_option(command, "--sessions", session_count, "sessions of the order mix", 0)

@@ -61,13 +61,17 @@ class OrderLoad:
         wait_until(lambda: sum(path.stat().st_size > 0 for path in self._directory.glob("log.*"))
                    >= len(self._threads), "pgbench's first commits", 180)
 
-    def read_commits(self):
-        """Returns the (end time, scheduled time) of each acknowledged transaction, in order."""
+    def read_commits(self, includes_queueing=True):
+        """Returns the (end time, scheduled time) of each acknowledged transaction, in order.
+
+        Without `includes_queueing`, the second time is when the client began the transaction.
+        """
         commits = []
         for path in self._directory.glob("log.*"):
             for line in path.read_text().splitlines():
                 with contextlib.suppress(ValueError):  # The latency of a failure is "failed".
-                    _, _, latency, _, seconds, microseconds, *_ = map(int, line.split())
+                    _, _, latency, _, seconds, microseconds, *lag = map(int, line.split())
+                    latency -= 0 if includes_queueing else sum(lag)
                     end_time = seconds + microseconds / 1e6 + self._clock_offset
                     commits.append((end_time, end_time - latency / 1e6))
         return sorted(commits)

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from bench.cluster import RELEASE_BINARY
 from bench.postgres import DEBIAN_BINARY_DIRECTORY
-from bench.program import add_count_option, run_program
+from bench.program import add_count_option, add_subcommand, run_program
 from bench.system import wait_until
 from tests.fleet import scenarios
 from tests.fleet.clusters import list_clusters
@@ -24,9 +24,7 @@ def parse_options():
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
 
     def add_command(name, function):
-        command = commands.add_parser(name, help=function.__doc__, description=function.__doc__,
-                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-        command.set_defaults(function=function)
+        command = add_subcommand(commands, name, function)
         command.add_argument("--binary", type=Path, default=RELEASE_BINARY, help="walshift")
         command.add_argument("--data-directory", type=Path, required=True,
                              help="a copy of the fleet's configuration")

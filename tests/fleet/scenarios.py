@@ -23,6 +23,9 @@ from tests.fault.workload import Workload
 from tests.fleet import races
 from tests.fleet.report import RESULT_FILE_NAME
 
+# Seconds after which a cluster with a majority of its nodes counts as stopped.
+MAX_WRITE_GAP = 20
+
 
 def load_tables(cluster, directory, options):
     """Creates the tables of the order mix."""
@@ -70,6 +73,7 @@ class Drill:
         self._workload = workload
         self.phases = []
         self.unplanned_elections = {}
+        self.quorum_phases = []
 
     @contextlib.contextmanager
     def record_phase(self, name, promotion_count=0):
@@ -84,9 +88,11 @@ class Drill:
         if phase.nodes:
             role = "primary included" if primary.node in phase.nodes else "standbys only"
             phase.name = f"{len(phase.nodes)} down, {role}"
-        has_quorum = 2 * len(phase.nodes) < len(self._cluster.nodes)
-        if has_quorum and primary.node not in phase.nodes:
-            self.unplanned_elections[name] = self._cluster.get_term() - term - promotion_count
+        if 2 * len(phase.nodes) >= len(self._cluster.nodes):
+            return
+        self.quorum_phases.append(phase)
+        if primary.node not in phase.nodes:
+            self.unplanned_elections[phase.name] = self._cluster.get_term() - term - promotion_count
 
     def run_phases(self, options):
         with self.record_phase("no switches"):
@@ -153,10 +159,12 @@ def run_drill(cluster, directory, options):
         # The checks would take processor time from the clients of the slower clusters.
         options.wait_for_other_clusters()
         workload.finish()
-    history, order_commits = load_history(directory), order_load.read_commits()
+    history = load_history(directory)
+    order_commits = order_load.read_commits(includes_queueing=False)
     commit_times = sorted([end for end, _ in order_commits]
                           + [each.end_time for each in history.select(Transfer, SUCCESS)])
     figures = count_operations(history)
+    figures["offered orders/s"] = rate
     figures.update(f"Creation error {each.sqlstate}" for each in history.select(Creation)
                    if each.sqlstate)
     for phase in drill.phases:
@@ -165,6 +173,9 @@ def run_drill(cluster, directory, options):
         check_history(history)
         if any(drill.unplanned_elections.values()):
             raise Violation(f"unplanned elections by phase: {drill.unplanned_elections}")
+        for phase in drill.quorum_phases:
+            if (gap := compute_write_gap(commit_times, phase)) > MAX_WRITE_GAP:
+                raise Violation(f"no commit for {gap:.1f} s in phase {phase.name!r}")
     except Violation as violation:
         return {**figures, "failure": str(violation)}
     with workload.connect_to_primary() as primary:  # The test can then run again.

@@ -78,7 +78,7 @@ def test_reports_missing_cluster(run_cluster_command, arguments):
 def test_up_reports_port_in_use(run_cluster_command, base_port):
     with socket.create_server(("127.0.0.1", base_port)):
         result = run_cluster_command("up", "--nodes=1", "--base-port", base_port)
-    assert_failure(result, "Address already in use")
+    assert_failure(result, "Address already in use\nStop the program that uses the port")
 
 
 def test_up_starts_independent_clusters(run_cluster_command, base_port):
