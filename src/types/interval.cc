@@ -45,7 +45,7 @@ double round_to_six_digits(double value) { return std::rint(value * 1e6) / 1e6; 
 // Returns (`count` + `fraction`) * `unit`.
 Interval make_quantity(int64_t count, double fraction, TimeUnit unit) {
   const Interval length = get_unit_length(unit);
-  if (count == INT64_MAX || (unit >= TimeUnit::kDay && count > INT32_MAX)) {
+  if (std::abs(count) == INT64_MAX || (unit >= TimeUnit::kDay && !std::in_range<int32_t>(count))) {
     throw_interval_overflow();
   }
   return add_intervals(make_interval(count * length.months, count * length.days,
@@ -80,9 +80,7 @@ class IntervalParser {
         check_syntax(word == "ago" && scanner_.is_at_end());
         total = negate_interval(total);
       } else {
-        const int sign = scanner_.read_sign();
-        const Interval field = read_field();
-        total = add_intervals(total, sign < 0 ? negate_interval(field) : field);
+        total = add_intervals(total, read_field());
       }
     }
     check_syntax(used_unit_mask_ != 0);
@@ -104,28 +102,34 @@ class IntervalParser {
     }
   }
 
+  // The sign applies before the range check, so that each field can have its lowest value.
   Interval read_field() {
+    const int sign = scanner_.read_sign();
     const std::string_view digits = scanner_.read_digits();
     const int64_t count = parse_digits(digits);
     if (scanner_.consume(':')) {
       mark_units_used({TimeUnit::kHour, TimeUnit::kMinute, TimeUnit::kSecond});
-      const auto microseconds = read_clock_time(scanner_, count);
+      // read_clock_time has a lower limit for the hours.
+      const int64_t extra_hours = std::max<int64_t>(count - 60, 0);
+      const auto microseconds = read_clock_time(scanner_, count - extra_hours);
       check_syntax(microseconds && !digits.empty());
-      return {.microseconds = *microseconds};
+      return make_interval(0, 0,
+                           sign * (__int128{extra_hours} * kMicrosecondsPerHour + *microseconds));
     }
     if (scanner_.consume('-')) {
       mark_units_used({TimeUnit::kYear, TimeUnit::kMonth});
       const std::string_view months = scanner_.read_digits();
       check_syntax(!digits.empty() && !months.empty() && parse_digits(months) < 12 &&
                    scanner_.peek_character() != '-');
-      return add_intervals(make_quantity(count, 0, TimeUnit::kYear),
-                           make_interval(parse_digits(months), 0, 0));
+      return add_intervals(make_quantity(sign * count, 0, TimeUnit::kYear),
+                           make_interval(sign * parse_digits(months), 0, 0));
     }
     const std::string_view fraction = scanner_.consume('.') ? scanner_.read_digits() : "";
     const std::optional<TimeUnit> unit = read_unit();
     check_syntax(unit && unit != TimeUnit::kQuarter && !(digits.empty() && fraction.empty()));
     mark_units_used({*unit});
-    return make_quantity(count, std::atof(fmt::format("0.{}", fraction).c_str()), *unit);
+    return make_quantity(sign * count, sign * std::atof(fmt::format("0.{}", fraction).c_str()),
+                         *unit);
   }
 
   std::optional<TimeUnit> read_unit() {

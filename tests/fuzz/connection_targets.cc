@@ -31,13 +31,16 @@ void serve_input(std::string_view input, const std::function<void(runtime::Socke
   std::future<void> result = task->get_future();
   const int client = socket(AF_INET, SOCK_STREAM, 0);
   const sockaddr_in address{AF_INET, htons(listener.get_port()), {htonl(INADDR_LOOPBACK)}};
-  WALSHIFT_CHECK(connect(client, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) ==
-                 0);
-  send(client, input.data(), input.size(), MSG_NOSIGNAL);
+  // libFuzzer's timer interrupts system calls. An interrupted connect continues by itself.
+  if (connect(client, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 &&
+      errno != EINTR) {
+    log_fatal("connect failed with errno {}", errno);
+  }
+  TEMP_FAILURE_RETRY(send(client, input.data(), input.size(), MSG_NOSIGNAL));
   shutdown(client, SHUT_WR);
   loop.spawn([task] { (*task)(); });
   std::array<char, 4096> output;
-  while (read(client, output.data(), output.size()) > 0) {
+  while (TEMP_FAILURE_RETRY(read(client, output.data(), output.size())) > 0) {
   }
   close(client);
   result.get();
