@@ -26,6 +26,11 @@ class CountingConsumer:
         self._slot_name = slot_name
         server.execute("SELECT pg_create_logical_replication_slot(%s, 'pgoutput')", [slot_name])
 
+    def is_encrypted(self) -> bool:
+        """This client reads the socket directly, so it cannot stream over TLS."""
+        with self._server.connect() as connection:
+            return connection.pgconn.ssl_in_use
+
     def drop_slot(self) -> None:
         drop_slot(self._server, self._slot_name)
 

@@ -131,7 +131,9 @@ def measure_backlog_drain(experiment: Experiment, load: Load) -> Figures:
     consumer.start()
     experiment.drain_consumers(consumer)
     drain_rate = len(entries) / (time.monotonic() - start_time)
-    figures = {"transactions/s": drain_rate, "counted only, 1/s": counter.measure_drain_rate()}
+    figures = {"transactions/s": drain_rate}
+    if not counter.is_encrypted():
+        figures["counted only, 1/s"] = counter.measure_drain_rate()
     counter.drop_slot()
     return figures
 

@@ -96,7 +96,8 @@ def count_scripts(entries: Entries, *scripts: str) -> int:
 
 
 def compute_throughput(entries: Entries) -> float:
-    return float(len(entries) / (entries["end_time"].max() - entries["start_time"].min()))
+    """Counts starts, so as to exclude the final seconds in which only a lock queue empties."""
+    return float(len(entries) / np.ptp(entries["start_time"]))
 
 
 def compute_percentile(values: ArrayLike, percent: float) -> float:

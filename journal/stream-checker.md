@@ -33,3 +33,29 @@ the logged time minus the latency, but pgbench reads the clock separately for th
 machine it had lost up to 4 ms in between. A fixed tolerance would be both unsound and lax. The start is
 now the later of two provable bounds: the client's previous log line, and the computed start minus the
 time since its thread's previous line.
+
+## Tens of millions of commits
+
+The checker above keeps Python objects for every request and runs on one core. A 30-minute run has 36
+million commits and an 11 GB stream.
+
+| Option | Outcome |
+|---|---|
+| Compare totals, as the check of large tables does | Not used here: it misses order, duplicates that offset losses, and wrong values. |
+| Shard the existing checker by key | Not built: real-time order spans keys, and the cost per transaction would stay. |
+| Check during the run | Not built: the checker would compete with the servers for the cores. |
+| Parse in chunks on all cores, and check NumPy arrays | Chosen. It shares the parser and the interpretation of a transaction with the first checker. |
+
+Matching equal requests is sequential in the first checker. The bulk form assigns every transaction its
+earliest request, computes the running maximum of the start times, advances those that contradict it,
+and repeats. Each step only raises indexes, so it reaches the same assignment.
+
+xoroshiro128\*\* is linear, so 2,048 outputs are the XOR of 16 precomputed blocks, one for each byte of the
+state. That makes the Zipfian sampler's rejected draws cheap.
+
+Whole checks on 8 cores, one run each: 99 s for 21.6 million commits in 900 streams; 327 s for 35.9 million
+with six snapshots, much of it on one core for the snapshots. Memory still grows with the commits. That
+run fitted in 32 GiB, together with its files and the four nodes.
+
+The plots use gnuplot. Debian 12's python3-matplotlib needs libboost1.74-dev, which conflicts with the
+Boost 1.81 that the build uses.
