@@ -15,6 +15,7 @@ namespace walshift::cli {
 namespace {
 
 constexpr int kUsageExitCode = 2;
+constexpr int kUnhealthyExitCode = 3;
 
 struct Arguments {
   std::string path;
@@ -26,6 +27,7 @@ struct Arguments {
   NodeAddition addition;
   bool as_json = false;
   bool repeats = false;
+  bool checks_health = false;
   bool accepts_data_loss = false;
 };
 
@@ -103,9 +105,17 @@ void add_cluster_commands(CLI::App& app, Arguments& arguments) {
   CLI::App* status =
       add_command("status", "Show each node's role, upstream, WAL level, lag and slots");
   status->add_flag("--json", arguments.as_json, "Print JSON");
-  status->add_flag("--watch", arguments.repeats, "Repeat every 2 s");
-  status->callback(
-      [&] { print_cluster_status(arguments.path, arguments.as_json, arguments.repeats); });
+  CLI::Option* watch = status->add_flag("--watch", arguments.repeats, "Repeat every 2 s");
+  status
+      ->add_flag("--check", arguments.checks_health, "Exit with 3 unless every cluster is healthy")
+      ->excludes(watch);
+  status->callback([&] {
+    const bool is_healthy =
+        print_cluster_status(arguments.path, arguments.as_json, arguments.repeats);
+    if (arguments.checks_health && !is_healthy) {
+      throw CLI::RuntimeError(kUnhealthyExitCode);
+    }
+  });
 
   CLI::App* switchover = add_command("switchover", "Make a standby the primary");
   switchover->add_option("--to", arguments.node_name, "The new primary")
@@ -216,6 +226,12 @@ int run_command(int argument_count, char** argument_values) {
   try {
     app.parse(argument_count, argument_values);
     return EXIT_SUCCESS;
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::RequiredError& error) {
+    // Also for a misspelled subcommand, so the help lists the valid ones.
+    fmt::print(stderr, "walshift: error: {}\n\n{}", error.what(), app.help());
+    return kUsageExitCode;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitCode;
   } catch (const Error& error) {
@@ -224,7 +240,10 @@ int run_command(int argument_count, char** argument_values) {
       fmt::print(stderr, "{}\n", text);
     }
   } catch (const std::filesystem::filesystem_error& error) {
-    fmt::print(stderr, "walshift: {}\n", error.what());
+    fmt::print(stderr, "walshift: error: {}\n", error.what());
+    if (error.code() == std::errc::permission_denied) {
+      fmt::print(stderr, "Run the command as the owner of the directory.\n");
+    }
   }
   return EXIT_FAILURE;
 }

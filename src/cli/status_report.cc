@@ -71,12 +71,13 @@ void print_status_table(const Json& status) {
   }
 }
 
-void print_cluster_status(const Path& data_directory, bool as_json, bool repeats) {
+bool print_cluster_status(const Path& data_directory, bool as_json, bool repeats) {
   TimePoint refresh_time;
+  Json status;
   do {
     std::this_thread::sleep_until(refresh_time);
     refresh_time = make_deadline(kRefreshInterval);
-    Json status = fetch_status(load_nodes(data_directory));
+    status = fetch_status(load_nodes(data_directory));
     sort_by_health(status);
     if (as_json) {
       fmt::print("{}\n", status.dump(repeats ? -1 : 2, ' ', /*ensure_ascii=*/false,
@@ -90,6 +91,7 @@ void print_cluster_status(const Path& data_directory, bool as_json, bool repeats
     }
     std::fflush(stdout);
   } while (repeats);
+  return status["clusters"][0]["health"] == "healthy";
 }
 
 }  // namespace walshift::cli

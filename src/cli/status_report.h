@@ -8,6 +8,7 @@ namespace walshift::cli {
 void print_status_table(const Json& status);
 
 // `walshift cluster status`: unhealthy clusters come first. With `repeats`, it never returns.
-void print_cluster_status(const Path& data_directory, bool as_json, bool repeats);
+// Returns whether every cluster is healthy.
+bool print_cluster_status(const Path& data_directory, bool as_json, bool repeats);
 
 }  // namespace walshift::cli

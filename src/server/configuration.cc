@@ -181,7 +181,8 @@ auto parse_file(const Path& path, const Parser& parse_table) {
   } catch (const std::exception& error) {
     cause = error.what();
   }
-  throw Error(kConfigFileError, "invalid configuration file \"{}\": {}", path.string(), cause);
+  throw Error(kConfigFileError, "invalid configuration file \"{}\": {}", path.string(), cause)
+      .with_hint("docs/configuration.md lists the keys and settings, with their values.");
 }
 
 toml::table make_setting_table(const SettingTexts& settings) {

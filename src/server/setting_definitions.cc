@@ -198,7 +198,8 @@ Setting resolve_setting(std::string_view name) {
   if (const std::optional<Setting> setting = find_setting(name)) {
     return *setting;
   }
-  throw Error(sql_state::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
+  throw Error(sql_state::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name)
+      .with_hint("SHOW ALL and docs/configuration.md list the settings.");
 }
 
 std::vector<std::string> parse_search_path(std::string_view text) {

@@ -66,6 +66,26 @@ bool have_equal_keys(const catalog::Table& table, const RowValues& left, const R
   });
 }
 
+// Returns nullopt if `index` is invalid and `values` makes its expressions fail. The build has not
+// passed such a row, so the row has no entry. Errors that a retry could avoid are rethrown.
+std::optional<IndexEntry> try_make_index_entry(const catalog::Table& table,
+                                               const catalog::Index& index, const RowValues& values,
+                                               std::string_view row_key,
+                                               IndexEvaluator* evaluator) {
+  try {
+    return make_index_entry(table, index, values, row_key, evaluator);
+  } catch (const Error& error) {
+    const SqlState state = error.get_state();
+    const bool is_caused_by_values = state.starts_with(sql_state::kDataException.substr(0, 2)) ||
+                                     state == sql_state::kProgramLimitExceeded ||
+                                     state == sql_state::kFeatureNotSupported;
+    if (index.is_valid || !is_caused_by_values) {
+      throw;
+    }
+    return std::nullopt;
+  }
+}
+
 std::string_view encode_row(Workspace& workspace, const RowValues& values) {
   std::string& buffer = workspace.get_value_buffer();
   buffer.clear();
@@ -398,18 +418,22 @@ void Transaction::update_row(const catalog::Table& table, const LockedRow& row,
     write_set.add_write({EntryType::kKeyUpdate, table.oid, locked.key, new_row, old.value});
   }
   for (const catalog::Index& index : table.indexes) {
-    const IndexEntry old_entry =
-        make_index_entry(table, index, row.values, row.key, options_.index_evaluator);
-    const IndexEntry new_entry =
-        make_index_entry(table, index, new_values, new_key, options_.index_evaluator);
-    if (old_entry == new_entry) {
+    IndexEvaluator* evaluator = options_.index_evaluator;
+    const auto old_entry = try_make_index_entry(table, index, row.values, row.key, evaluator);
+    // A row may remain without an entry only under its old key, which the build has yet to reach.
+    const auto new_entry = !old_entry && new_key == row.key
+                               ? try_make_index_entry(table, index, new_values, new_key, evaluator)
+                               : make_index_entry(table, index, new_values, new_key, evaluator);
+    if (!new_entry || old_entry == new_entry) {
       continue;
     }
     if (is_referenceable(index)) {
       upgrade_row_lock(row.key);
     }
-    remove_index_entry(old_entry);
-    if (!add_index_entry(new_entry)) {
+    if (old_entry) {
+      remove_index_entry(*old_entry);
+    }
+    if (!add_index_entry(*new_entry)) {
       throw_unique_violation(*this, table, index, new_values);
     }
   }
@@ -420,8 +444,10 @@ void Transaction::delete_row(const catalog::Table& table, const LockedRow& row) 
   workspace_->get_write_set().add_write(
       {EntryType::kDelete, table.oid, old.key, std::nullopt, old.value});
   for (const catalog::Index& index : table.indexes) {
-    remove_index_entry(
-        make_index_entry(table, index, row.values, row.key, options_.index_evaluator));
+    if (const auto entry =
+            try_make_index_entry(table, index, row.values, row.key, options_.index_evaluator)) {
+      remove_index_entry(*entry);
+    }
   }
 }
 

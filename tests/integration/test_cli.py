@@ -50,6 +50,7 @@ def test_prints_version(run_walshift):
 
 @pytest.mark.parametrize("arguments, message", [
     ([], "subcommand"),
+    (["cluster", "stat"], "switchover"),
     (["serve"], "--config"),
     (["cluster", "up"], "--data-directory"),
     (["wal", "verify", "/nonexistent"], "/nonexistent"),
@@ -61,7 +62,7 @@ def test_reports_usage_error(run_walshift, arguments, message):
 @pytest.mark.parametrize("argument, message, status", [
     ("--nodes=0", "--nodes", 2),
     ("--set=max_connections", "NAME=VALUE", 2),
-    ("--set=no_such_setting=1", "no_such_setting", 1),
+    ("--set=no_such_setting=1", '"no_such_setting"\nSHOW ALL', 1),
     ("--set=max_connections=many", "max_connections", 1),
 ])
 def test_up_creates_nothing_on_invalid_option(run_cluster_command, tmp_path, base_port, argument,
@@ -117,7 +118,9 @@ def test_up_starts_only_stopped_nodes(cluster):
     status = standby.get_status()
     assert (status["role"], status["pid"]) == ("down", None)
     assert_failure(cluster.run_command("switchover", "--to", standby.name, check=False), "down")
+    assert cluster.run_command("status", "--check", check=False).returncode == 3
     cluster.start()
+    wait_until(lambda: cluster.run_command("status", "--check", check=False).returncode == 0)
     assert set(cluster.get_pids()) == other_pids | {standby.pid}
     assert standby.get_status()["role"] == "standby"
 

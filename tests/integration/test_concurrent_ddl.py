@@ -73,6 +73,33 @@ def test_duplicate_written_during_the_build_leaves_an_unused_index(node):
     node.execute("DROP INDEX CONCURRENTLY items_code")
 
 
+@pytest.mark.parametrize("definition", ["((1 / code))", "(code) WHERE 1 / code = 0"])
+def test_rows_that_fail_the_build_remain_writable(node, definition):
+    node.execute("UPDATE items SET code = 0 WHERE id >= 4000")
+    assert capture_sql_state(node, f"CREATE INDEX CONCURRENTLY ON items {definition}") == "22012"
+    node.execute("UPDATE items SET code = code WHERE id = 4000;"
+                 "UPDATE items SET code = 1 WHERE id = 4001;"
+                 "UPDATE items SET code = 2, id = 9000 WHERE id = 4002;"
+                 "DELETE FROM items WHERE id > 4000 AND code = 0")
+    assert node.execute("SELECT * FROM items WHERE id >= 4000 ORDER BY id") == [
+        (4000, 0), (4001, 1), (9000, 2)]
+
+
+def test_build_succeeds_if_failing_rows_are_corrected_first(node):
+    node.execute("UPDATE items SET code = 0 WHERE id IN (2, 3)")
+    with ThreadPoolExecutor(1) as executor:
+        with hold_injection_point(node, "index_build_before_step") as wait_for_hits:
+            build = executor.submit(capture_sql_state, node,
+                                    "CREATE INDEX CONCURRENTLY ON items ((1 / code))")
+            wait_for_hits()
+            # Either row could be behind the position of the build.
+            assert capture_sql_state(node, "UPDATE items SET id = -2 WHERE id = 2") == "22012"
+            assert capture_sql_state(node, "UPDATE items SET code = 0 WHERE id = 1") == "22012"
+            node.execute("UPDATE items SET code = 1 WHERE id = 2; DELETE FROM items WHERE id = 3")
+        assert build.result() == SUCCESS
+    assert sorted(node.execute("SELECT id FROM items WHERE 1 / code = 1")) == [(1,), (2,)]
+
+
 def test_concurrently_is_refused_in_a_block(node):
     assert capture_sql_state(node, f"BEGIN; {CREATE_INDEX}") == "25001"
     assert capture_sql_state(node, "SELECT 1; DROP INDEX CONCURRENTLY items_code") == "25001"
