@@ -246,7 +246,7 @@ def main() -> None:
                         choices=["slot-before-commit", "slot-during-commit", "failover"])
     add_count_option(parser, "--rows", 10_000_000, "rows to update, delete or index", ID_STRIDE)
     add_count_option(parser, "--copy-megabytes", 5000, "size of the COPY")
-    add_count_option(parser, "--rate", 5000, "order transactions per second")
+    add_count_option(parser, "--rate", 1000, "order transactions per second")
     add_count_option(parser, "--consumer-rate", 50, "megabytes per second that the consumer reads")
     arguments = parser.parse_args()
     with contextlib.ExitStack() as stack:
