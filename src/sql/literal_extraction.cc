@@ -77,6 +77,7 @@ class LiteralExtractor {
 
  private:
   void advance() {
+    is_previous_qualified_ = previous_.text == ".";
     previous_ = std::exchange(token_, lexer_.read_token());
     // A trailing comment stays in the template, because it can be malformed.
     if (token_.text == ";" &&
@@ -114,7 +115,7 @@ class LiteralExtractor {
   }
 
   bool extract_number() {
-    if (can_end_type_name(previous_)) {
+    if (is_previous_qualified_ || can_end_type_name(previous_)) {
       return false;
     }
     const bool is_first_argument = previous_.text == "(";
@@ -150,6 +151,7 @@ class LiteralExtractor {
   Lexer lexer_;
   std::string_view uncopied_text_;
   Token previous_;
+  bool is_previous_qualified_ = false;  // After a dot, a keyword is a name.
   Token token_;
   bool follows_key_list_ = false;
   StatementTemplate result_;

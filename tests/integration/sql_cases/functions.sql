@@ -51,3 +51,4 @@ SELECT 1; /* unterminated
 SELECT extract(1 FROM now())
 SELECT date_bin('0', timestamp 'infinity', '2001-01-01')
 SELECT interval '-2147483648 days +2562047788:00:54.775807', interval '-1.5 years -1.5 weeks -1:30.5', interval '-1-6'
+SELECT pg_catalog.limit 0
