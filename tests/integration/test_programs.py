@@ -1,5 +1,6 @@
 """The demonstration, the acceptance run and the benchmark, at small sizes."""
 
+import json
 import os
 import re
 import signal
@@ -32,10 +33,11 @@ def test_interrupted_demo_leaves_no_process_or_file(walshift_binary, tmp_path):
     with subprocess.Popen([sys.executable, "-m", "bench.demo", "--binary", walshift_binary,
                            "--parcels=2000"], cwd=REPOSITORY, stdout=subprocess.PIPE, text=True,
                           env={**os.environ, "TMPDIR": str(tmp_path)}) as demo:
-        pids = []
-        while (line := demo.stdout.readline()) and "Running order traffic" not in line:
-            if line.startswith("cluster1"):
-                pids.append(int(line.split()[-2]))
+        assert any("Running order traffic" in line for line in demo.stdout)
+        [cluster_directory] = tmp_path.glob("*/cluster1")
+        status = json.loads(run_command(walshift_binary, "cluster", "status", "--json",
+                                        "--data-directory", cluster_directory.parent).stdout)
+        pids = [node["pid"] for node in status["clusters"][0]["nodes"]]
         demo.send_signal(signal.SIGINT)
         demo.communicate()
     assert demo.returncode == 128 + signal.SIGINT
