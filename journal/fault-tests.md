@@ -77,4 +77,17 @@ switchover and 777 ms for a kill. On 32 cores all gaps met their limits.
 
 `tests/run_switch_races latency` passed on a2b3446 (maximum 91 ms with cluster slots, 143 ms with local
 ones) and failed on 3a3c9cd (181 and 249 ms). The runs were on different 8-core VMs, so a regression
-and machine noise are both possible. It was not rerun, and the cause is unknown.
+and machine noise are both possible. The test now prints a session's first transaction apart, because
+pgbench's startup was the suspect. That guess was wrong, or at least not needed: 48440ce, on a VM with no CPU
+steal, gave 97 ms in first transactions and 103 ms later, so the failure did not recur and its cause was never
+observed. What was observed is that the same VM type loses up to 30% of its CPU time to the host for minutes,
+and that a session then stalled whenever its one thread did. [The shared job queue](session-scheduling.md)
+removed that dependence: b8a9d7f gave 81 and 69 ms on the same VM, with 27% more commits.
+
+## A deposed primary that said it was the primary
+
+Seed 201 on 18b0c83 reported a local slot, created "on the primary", that delivered commits older than its
+creation. The slot was right; the node was no longer the primary. A replication session had waited for the
+lease, was woken by the demotion, and evaluated `pg_is_in_recovery()` from the node's role before the node had
+been notified. The race came with replacing a polling loop, which read the node's role, by a wait on the
+replicator. The function now uses the session's own term, and a local creation waits for the lease too.

@@ -336,6 +336,7 @@ class Replicator::Implementation final : private consensus::Environment {
       log_info("term {}: primary is {}", leadership.term,
                leadership.primary_id == kNoNode ? "unknown"
                                                 : get_member(options_, leadership.primary_id).name);
+      runtime::pause_at_injection_point("leadership_before_notification");
       listener_.on_leadership_changed(leadership);
     }
   }

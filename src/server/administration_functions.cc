@@ -20,6 +20,11 @@ constexpr auto kVolatile = sql::Volatility::kVolatile;
 
 node::Node& get_node(const FunctionCall& call) { return get_session(call.session).get_node(); }
 
+// A session that has waited for the lease learns of a demotion before its node does.
+bool is_in_recovery(const FunctionCall& call) {
+  return get_session(call.session).get_status().primary_term == 0;
+}
+
 Lsn get_applied_lsn(node::Node& node) {
   return node.get_database().get_applied_watermark().get_lsn();
 }
@@ -30,7 +35,7 @@ void register_wal_functions(sql::FunctionRegistry& functions) {
   const auto add_primary_function = [&functions](const std::string& name,
                                                  Lsn (*get_lsn)(node::Node&)) {
     const auto evaluate = [name, get_lsn](const FunctionCall& call) {
-      if (get_node(call).get_writable_term() == 0) {
+      if (is_in_recovery(call)) {
         throw Error(sql_state::kObjectNotInPrerequisiteState, "recovery is in progress")
             .with_hint(name + "() cannot be executed on a standby.");
       }
@@ -167,10 +172,7 @@ void register_administration_functions(sql::FunctionRegistry& functions) {
       kVolatile);
   functions.add_scalar(
       "pg_is_in_recovery", {}, types::kBool,
-      [](const FunctionCall& call) {
-        return Value::from_bool(get_node(call).get_writable_term() == 0);
-      },
-      kVolatile);
+      [](const FunctionCall& call) { return Value::from_bool(is_in_recovery(call)); }, kVolatile);
   functions.add_scalar(
       "pg_backend_pid", {}, types::kInt4,
       [](const FunctionCall& call) { return Value::from_integer(call.session.get_process_id()); },

@@ -245,6 +245,17 @@ def test_primary_without_quorum_answers_no_reads(cluster):
             wait_until(lambda: connection.execute("TABLE items").fetchall(), "the lease to expire")
 
 
+def test_replication_session_that_waited_for_the_lease_reports_recovery(cluster):
+    point = "leadership_before_notification"
+    with cluster.get_primary().connect(replication="database") as connection:
+        connection.execute(f"SELECT injection_points_attach('{point}', 'hold')")
+        for standby in cluster.get_standbys():
+            standby.pause()
+        query = f"SELECT injection_points_hit_count('{point}')"
+        wait_until(lambda: connection.execute(query).fetchone()[0], "the demotion")
+        assert connection.execute("SELECT pg_is_in_recovery()").fetchone() == (True,)
+
+
 def test_commit_on_isolated_primary_ends_with_unknown_outcome(cluster):
     with cluster.get_primary().connect() as connection:
         connection.execute("BEGIN; CREATE TABLE items (id integer)")
