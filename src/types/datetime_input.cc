@@ -97,10 +97,19 @@ class DatetimeParser {
     return *seconds;
   }
 
+  // Strict, because a stray separator would shift the fields and turn the day into a zone offset.
   void skip_date_separator() {
     const char character = scanner_.peek_character();
-    if (!has_complete_date() && (character == '-' || character == '/' || character == '.')) {
-      scanner_.read_character();
+    if (has_complete_date()) {
+      check_syntax(character != '-');
+      return;
+    }
+    const bool is_punctuation = character == '-' || character == '/' || character == '.';
+    const char separator = is_punctuation ? scanner_.read_character() : ' ';
+    if (named_month_ == 0) {
+      check_syntax(date_separator_.value_or(separator) == separator &&
+                   (!is_punctuation || absl::ascii_isalnum(scanner_.peek_character())));
+      date_separator_ = separator;
     }
   }
 
@@ -191,6 +200,7 @@ class DatetimeParser {
   Oid type_;
   Scanner scanner_;
   absl::InlinedVector<std::string_view, 3> date_fields_;
+  std::optional<char> date_separator_;
   int named_month_ = 0;
   bool is_bc_ = false;
   std::optional<int64_t> time_;

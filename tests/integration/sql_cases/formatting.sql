@@ -20,3 +20,8 @@ SELECT make_time(24, 0, 1)
 SELECT make_timestamp(300000, 1, 1, 0, 0, 0)
 SELECT date_bin('0', now(), now())
 SELECT t, extract(timezone FROM t) FROM times
+SELECT '2024-1 1-03 01:30'::timestamptz
+SELECT '2024-1-1-03 01:30'::timestamptz
+SELECT '2024-11.03'::date
+SELECT '11/03/ 024'::date
+SELECT '2024-11-03 -05'::date, '2024.11.03'::date, '3-Nov-2024'::date, '11 3 2024'::date
