@@ -17,8 +17,8 @@ from typing import Any, TypeVar
 T = TypeVar("T")
 
 PORT_BLOCK_SIZE = 64
-# Below Linux's ephemeral range, so that no outgoing connection takes a stopped node's port.
-PORT_BLOCKS = range(10000, 32000, PORT_BLOCK_SIZE)
+PORT_BLOCKS = range(10000, 65536 - PORT_BLOCK_SIZE, PORT_BLOCK_SIZE)
+EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 
 
 class CommandError(Exception):
@@ -90,9 +90,13 @@ def send_signal(pid: int, signal_number: int) -> None:
 def reserve_ports() -> Iterator[int]:
     """Yields the first of PORT_BLOCK_SIZE - 1 free loopback ports.
 
-    A listener on the block's remaining port keeps other processes from reserving the block.
+    A listener on the block's remaining port keeps other processes from reserving the block. It is
+    outside the ephemeral range, so that no outgoing connection takes a stopped node's port.
     """
-    for block_start in random.SystemRandom().sample(PORT_BLOCKS, len(PORT_BLOCKS)):
+    first_port, last_port = map(int, EPHEMERAL_RANGE_PATH.read_text().split())
+    block_starts = [start for start in PORT_BLOCKS
+                    if start + PORT_BLOCK_SIZE <= first_port or start > last_port]
+    for block_start in random.SystemRandom().sample(block_starts, len(block_starts)):
         with contextlib.ExitStack() as stack:
             try:
                 stack.enter_context(socket.create_server(("127.0.0.1", block_start)))
@@ -102,7 +106,8 @@ def reserve_ports() -> Iterator[int]:
                 continue
             yield block_start + 1
             return
-    raise OSError(f"no free block of {PORT_BLOCK_SIZE} ports in {PORT_BLOCKS}")
+    raise OSError(f"no free block of {PORT_BLOCK_SIZE} ports from {PORT_BLOCKS.start} on is "
+                  f"outside {EPHEMERAL_RANGE_PATH} ({first_port}-{last_port})")
 
 
 @contextlib.contextmanager

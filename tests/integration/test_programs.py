@@ -10,7 +10,7 @@ import sys
 import pytest
 
 from bench.cluster import REPOSITORY
-from bench.system import is_process_running, run_command
+from bench.system import PORT_BLOCK_SIZE, is_process_running, reserve_ports, run_command
 
 
 @pytest.fixture
@@ -70,3 +70,15 @@ def test_benchmark_rejects_invalid_option(run_module, argument, message):
     assert result.returncode != 0
     assert message in result.stderr
     assert "Traceback" not in result.stderr
+
+
+def test_port_blocks_are_outside_the_ephemeral_range(monkeypatch, tmp_path):
+    range_path = tmp_path / "ip_local_port_range"
+    monkeypatch.setattr("bench.system.EPHEMERAL_RANGE_PATH", range_path)
+    range_path.write_text("14000\t62000\n")
+    for _ in range(20):
+        with reserve_ports() as port:
+            assert port + PORT_BLOCK_SIZE - 2 < 14000 or port - 1 > 62000
+    range_path.write_text("1024\t65535\n")
+    with pytest.raises(OSError, match="1024-65535"), reserve_ports():
+        pass
