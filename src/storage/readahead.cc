@@ -1,0 +1,144 @@
+#include "storage/readahead.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <atomic>
+#include <thread>
+
+#include "common/memory_budget.h"
+#include "runtime/background_job.h"
+#include "storage/rocksdb_adapter.h"
+
+namespace walshift::storage {
+namespace {
+
+constexpr size_t kTargetChunkSize = size_t{512} << 10;
+constexpr size_t kMaxChunkSize = kTargetChunkSize * 3 / 2;
+constexpr size_t kChunkCapacity = kMaxChunkSize + (size_t{32} << 10);  // With the last entry.
+constexpr size_t kMaxSegmentCount = 8;
+
+std::atomic<size_t> running_job_count = 0;  // Of all scans.
+
+// Returns true if a scan that has `segment_count` segments may start another.
+bool can_add_segment(size_t segment_count, bool has_concurrent_writes) {
+  static const size_t core_count = std::thread::hardware_concurrency();
+  // Commits keep most of the cores, and operators that cannot spill keep most of the work memory.
+  const size_t max_job_count = core_count * (has_concurrent_writes ? 1 : 3) / 4;
+  const size_t memory_limit = get_work_memory_limit();
+  return segment_count == 0 ||
+         (segment_count < std::min(kMaxSegmentCount, memory_limit / 16 / kChunkCapacity) &&
+          running_job_count < max_job_count && get_reserved_work_memory() < memory_limit / 2);
+}
+
+// Returns zero if `chunk` is too small to predict anything.
+KeyDistance predict_segment_width(const Chunk& chunk) {
+  if (chunk.entries.size() < kTargetChunkSize / 4) {
+    return {};
+  }
+  return KeyDistance::measure_keys(chunk.get_first_key(), chunk.get_last_key(),
+                                   kTargetChunkSize / static_cast<double>(chunk.entries.size()));
+}
+
+}  // namespace
+
+KeyDistance KeyDistance::measure_keys(std::string_view first_key, std::string_view last_key,
+                                      double factor) {
+  constexpr size_t kSignificantByteCount = 7;
+  const size_t prefix_size = std::ranges::mismatch(first_key, last_key).in1 - first_key.begin();
+  const size_t key_size = prefix_size + kSignificantByteCount;
+  const auto read_number = [&](std::string_view key) {
+    uint64_t number = 0;
+    for (size_t index = prefix_size; index < key_size; ++index) {
+      number = number << 8 | (index < key.size() ? static_cast<uint8_t>(key[index]) : 0U);
+    }
+    return number;
+  };
+  const auto difference = static_cast<double>(read_number(last_key) - read_number(first_key));
+  return {static_cast<uint64_t>(difference * factor), key_size};
+}
+
+std::optional<std::string> KeyDistance::add_to_key(std::string key) const {
+  key.resize(key_size);
+  uint64_t carry = value;
+  for (auto byte = key.rbegin(); byte != key.rend(); ++byte, carry >>= 8) {
+    carry += static_cast<uint8_t>(*byte);
+    *byte = static_cast<char>(carry);
+  }
+  return value != 0 && carry == 0 ? std::optional(std::move(key)) : std::nullopt;
+}
+
+struct Readahead::Segment {
+  KeyRange range;
+  MemoryReservation reservation;
+  Chunk chunk;               // The first entries of `range`.
+  bool is_complete = false;  // True if `range` has no others.
+  // Uses the other members, so it is the last and ends first.
+  std::optional<runtime::BackgroundJob> job;
+};
+
+Readahead::Readahead(rocksdb::DB& database, SnapshotPtr snapshot, KeyRange range,
+                     Direction direction)
+    : database_(database),
+      snapshot_(std::move(snapshot)),
+      direction_(direction),
+      unassigned_range_(std::move(range)) {
+  start_segments({});
+}
+
+Readahead::~Readahead() = default;
+
+void Readahead::read_chunk(Chunk& chunk) {
+  Segment& segment = segments_.front();
+  segment.job->finish();
+  spare_chunk_ = std::exchange(chunk, std::move(segment.chunk));
+  if (segment.is_complete) {
+    segments_.pop_front();
+  } else if (segments_.size() > 1) {
+    exclude_read_keys(segment.range, chunk.get_last_key(), direction_);
+    start_job(segment);
+  } else {
+    // The rest of the last segment is divided again.
+    unassigned_range_.begin = std::move(segment.range.begin);
+    exclude_read_keys(unassigned_range_, chunk.get_last_key(), direction_);
+    segments_.clear();
+  }
+  start_segments(direction_ == Direction::kForward ? predict_segment_width(chunk) : KeyDistance{});
+}
+
+// With a `segment_width` of zero, one segment takes all of unassigned_range_.
+void Readahead::start_segments(KeyDistance segment_width) {
+  const bool has_concurrent_writes = database_.GetLatestSequenceNumber() > snapshot_->GetSequenceNumber();
+  auto& [begin, end] = unassigned_range_;
+  while (begin < end && can_add_segment(segments_.size(), has_concurrent_writes)) {
+    Segment& segment = segments_.emplace_back();
+    segment.range = {begin, std::min(end, segment_width.add_to_key(begin).value_or(end))};
+    segment.reservation.force_add_bytes(kChunkCapacity);
+    begin = segment.range.end;
+    start_job(segment);
+  }
+}
+
+void Readahead::start_job(Segment& segment) {
+  segment.chunk = std::exchange(spare_chunk_, {});
+  segment.chunk.entries.reserve(kChunkCapacity);
+  ++running_job_count;
+  segment.job.emplace([this, &segment] {
+    const absl::Cleanup job_counter = [] { --running_job_count; };
+    read_segment(segment);
+  });
+}
+
+void Readahead::read_segment(Segment& segment) const {
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot_.get();
+  ChunkSource source(database_, options, segment.range, direction_);
+  // A local variable, which shares no cache line with another segment.
+  Chunk chunk = std::move(segment.chunk);
+  source.read_chunk(SIZE_MAX, kMaxChunkSize, chunk);
+  check_status(source.get_status(), "scan");
+  segment.chunk = std::move(chunk);
+  segment.is_complete = source.is_exhausted();
+}
+
+}  // namespace walshift::storage
