@@ -21,10 +21,10 @@ constexpr size_t kMaxSegmentCount = 8;
 std::atomic<size_t> running_job_count = 0;  // Of all scans.
 
 // Returns true if a scan that has `segment_count` segments may start another.
-bool can_add_segment(size_t segment_count, bool has_concurrent_writes) {
+bool can_add_segment(size_t segment_count, bool is_write_rate_high) {
   static const size_t core_count = std::thread::hardware_concurrency();
   // Commits keep most of the cores, and operators that cannot spill keep most of the work memory.
-  const size_t max_job_count = core_count * (has_concurrent_writes ? 1 : 3) / 4;
+  const size_t max_job_count = is_write_rate_high ? core_count / 8 : core_count * 3 / 4;
   const size_t memory_limit = get_work_memory_limit();
   return segment_count == 0 ||
          (segment_count < std::min(kMaxSegmentCount, memory_limit / 16 / kChunkCapacity) &&
@@ -106,11 +106,23 @@ void Readahead::read_chunk(Chunk& chunk) {
   start_segments(direction_ == Direction::kForward ? predict_segment_width(chunk) : KeyDistance{});
 }
 
+void Readahead::sample_write_rate() {
+  constexpr Duration kSampleInterval = 5ms;
+  constexpr Duration kHighRateKeyInterval = 500us;  // 2,000 written keys per second.
+  const Duration elapsed_time = get_monotonic_time() - sample_time_;
+  if (elapsed_time >= kSampleInterval) {
+    const uint64_t key_count = database_.GetLatestSequenceNumber() - sample_sequence_;
+    is_write_rate_high_ = std::cmp_greater(key_count, elapsed_time / kHighRateKeyInterval);
+    sample_sequence_ += key_count;
+    sample_time_ += elapsed_time;
+  }
+}
+
 // With a `segment_width` of zero, one segment takes all of unassigned_range_.
 void Readahead::start_segments(KeyDistance segment_width) {
-  const bool has_concurrent_writes = database_.GetLatestSequenceNumber() > snapshot_->GetSequenceNumber();
+  sample_write_rate();
   auto& [begin, end] = unassigned_range_;
-  while (begin < end && can_add_segment(segments_.size(), has_concurrent_writes)) {
+  while (begin < end && can_add_segment(segments_.size(), is_write_rate_high_)) {
     Segment& segment = segments_.emplace_back();
     segment.range = {begin, std::min(end, segment_width.add_to_key(begin).value_or(end))};
     segment.reservation.force_add_bytes(kChunkCapacity);

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "common/clock.h"
 #include "storage/chunk_source.h"
 
 namespace walshift::storage {
@@ -38,6 +39,7 @@ class Readahead {
  private:
   struct Segment;
 
+  void sample_write_rate();
   void start_segments(KeyDistance segment_width);
   void start_job(Segment& segment);
   void read_segment(Segment& segment) const;
@@ -45,6 +47,9 @@ class Readahead {
   rocksdb::DB& database_;
   const SnapshotPtr snapshot_;
   const Direction direction_;
+  TimePoint sample_time_ = get_monotonic_time();
+  uint64_t sample_sequence_ = database_.GetLatestSequenceNumber();
+  bool is_write_rate_high_ = sample_sequence_ > snapshot_->GetSequenceNumber();
   KeyRange unassigned_range_;  // What follows the last segment.
   Chunk spare_chunk_;          // Keeps its memory for the next job.
   // In scan order, each with a started job. It is the last member, so that the jobs end first.
