@@ -7,7 +7,8 @@ from reasoning and from the schedules in `tests/unit/transaction/concurrency_tes
 
 **Gain.** 551d1cb holds the locks until the commit is visible. Three interleaved 4 s runs of the peak mix
 on one 32-core VM gave 32,200, 29,700 and 30,600 commits/s that way, and 92,600, 94,800 and 90,100 with
-early release.
+early release. With each node on its own machine, a round trip of 2-3 ms and disks capped at 600 IOPS, three
+alternating runs made about 55,000 commits each with late release, and 191,000 to 220,000 with early release.
 
 | Question | Rejected | Chosen |
 |---|---|---|

@@ -82,7 +82,8 @@ pgbench's startup was the suspect. That guess was wrong, or at least not needed:
 steal, gave 97 ms in first transactions and 103 ms later, so the failure did not recur and its cause was never
 observed. What was observed is that the same VM type loses up to 30% of its CPU time to the host for minutes,
 and that a session then stalled whenever its one thread did. [The shared job queue](session-scheduling.md)
-removed that dependence: b8a9d7f gave 81 and 69 ms on the same VM, with 27% more commits.
+removed that dependence: b8a9d7f gave 81 and 69 ms on the same VM, with 27% more commits. Both full runs
+of 4401be0 passed, with the limit and the load unchanged.
 
 ## A deposed primary that said it was the primary
 
