@@ -110,6 +110,6 @@ A large COPY in is serial. Per row, it spends about 0.8 us parsing, 0.9 on the r
 write set, 1.2 waiting for the spill and 1.1 committing. Spilling in the background would save the most,
 but was not built: a failed spill would have to be undone across savepoints.
 
-A scan that misses the range cache pays RocksDB's 0.5 us per row on one thread. In sysbench, the client
+Scans that miss the range cache are in [parallel-readahead.md](parallel-readahead.md). In sysbench, the client
 and the kernel's wakeups for 20 round trips take about half of the CPU time, which limits the ratio
 while they share the servers' cores.
