@@ -2,18 +2,29 @@
 
 #include <cxxabi.h>
 #include <sanitizer/asan_interface.h>
+#include <sanitizer/tsan_interface.h>
 
 #include <boost/context/protected_fixedsize_stack.hpp>
 
 namespace walshift::runtime {
 
 constexpr bool kHasAddressSanitizer = __has_feature(address_sanitizer);
+// ThreadSanitizer keeps a call stack per fiber. To keep both balanced, the function that switches
+// to tsan_fiber_ also switches back, without a helper function.
+constexpr bool kHasThreadSanitizer = __has_feature(thread_sanitizer);
 
 Fiber::Fiber(size_t stack_size, std::function<void()> function) {
   boost::context::protected_fixedsize_stack allocator(stack_size);
   const boost::context::stack_context stack = allocator.allocate();
   callee_stack_ = {static_cast<char*>(stack.sp) - stack.size, stack.size};
   ASAN_UNPOISON_MEMORY_REGION(callee_stack_.bottom, callee_stack_.size);
+  // Boost.Context enters the new stack once during construction.
+  void* tsan_caller = nullptr;
+  if constexpr (kHasThreadSanitizer) {
+    tsan_caller = __tsan_get_current_fiber();
+    tsan_fiber_ = __tsan_create_fiber(0);
+    __tsan_switch_to_fiber(tsan_fiber_, 0);
+  }
   callee_ = boost::context::fiber(
       std::allocator_arg, boost::context::preallocated(stack.sp, stack.size, stack), allocator,
       [this, function = std::move(function)](boost::context::fiber&& caller) mutable {
@@ -24,13 +35,27 @@ Fiber::Fiber(size_t stack_size, std::function<void()> function) {
         begin_switch(caller_stack_);
         return std::move(caller_);
       });
+  if constexpr (kHasThreadSanitizer) {
+    __tsan_switch_to_fiber(tsan_caller, 0);
+  }
 }
 
 bool Fiber::resume() {
   auto& thread_state = *reinterpret_cast<ExceptionState*>(abi::__cxa_get_globals());
   std::swap(thread_state, exception_state_);
   begin_switch(callee_stack_);
+  void* tsan_caller = nullptr;
+  if constexpr (kHasThreadSanitizer) {
+    tsan_caller = __tsan_get_current_fiber();
+    __tsan_switch_to_fiber(tsan_fiber_, 0);
+  }
   callee_ = std::move(callee_).resume();
+  if constexpr (kHasThreadSanitizer) {
+    __tsan_switch_to_fiber(tsan_caller, 0);
+    if (!callee_) {
+      __tsan_destroy_fiber(tsan_fiber_);
+    }
+  }
   finish_switch();
   std::swap(thread_state, exception_state_);
   return static_cast<bool>(callee_);

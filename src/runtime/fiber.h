@@ -6,7 +6,7 @@
 namespace walshift::runtime {
 
 // A function with its own stack. Adds to Boost.Context what a stack switch must also carry: the
-// C++ runtime's exceptions in flight, and AddressSanitizer's view of the stack.
+// C++ runtime's exceptions in flight, and the sanitizers' view of the stack.
 class Fiber {
  public:
   // `function` must not throw, and must have returned before the fiber is destroyed.
@@ -38,6 +38,7 @@ class Fiber {
   ExceptionState exception_state_;
   StackBounds callee_stack_;
   StackBounds caller_stack_;
+  void* tsan_fiber_ = nullptr;
 };
 
 }  // namespace walshift::runtime

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
 #include <random>
 #include <thread>
 
@@ -43,19 +44,27 @@ TEST(MemtableTreeTest, ScanDuringSplitsReturnsNoEntryTwice) {
   std::ranges::shuffle(entries, std::minstd_rand(1));
 
   const BytewiseComparator comparator;
-  std::atomic<std::shared_ptr<const MemtableTree>> shared_tree(
-      std::make_shared<MemtableTree>(comparator));
+  // Not std::atomic<std::shared_ptr>: in libstdc++ 12, its load races with a later store.
+  std::mutex mutex;
+  auto shared_tree = std::make_shared<const MemtableTree>(comparator);
+  const auto load_tree = [&] {
+    const std::lock_guard lock(mutex);
+    return shared_tree;
+  };
   std::atomic<size_t> unordered_scan_count = 0;
   {
     const auto scan_trees = [&](const std::stop_token& stop) {
       while (!stop.stop_requested()) {
-        unordered_scan_count += is_scan_ascending(*shared_tree.load()) ? 0 : 1;
+        unordered_scan_count += is_scan_ascending(*load_tree()) ? 0 : 1;
       }
     };
     const std::array readers{std::jthread(scan_trees), std::jthread(scan_trees)};
     for (size_t count = 0; count < kTreeCount; ++count) {
       const auto tree = std::make_shared<MemtableTree>(comparator);
-      shared_tree = tree;
+      {
+        const std::lock_guard lock(mutex);
+        shared_tree = tree;
+      }
       for (const std::string& entry : entries) {
         tree->insert_entry(entry.data());
       }

@@ -1,0 +1,36 @@
+# ThreadSanitizer with coroutines and an uninstrumented RocksDB
+
+## Problem
+
+Sessions had moved to a multi-threaded scheduler, and the caches, the memtable, spills, settings reload
+and membership changes were new. None of this had run under ThreadSanitizer (TSan).
+
+## Decisions
+
+- **`Fiber::resume` makes both TSan switches.** The AddressSanitizer hooks are helper functions on both
+  sides of a switch. TSan keeps a call stack per fiber, so such a helper would push its frame on one
+  stack and pop it from the other. The constructor also switches, because Boost.Context enters the new
+  stack once. As a control, 20 coroutines incremented a plain `int`, and TSan reported it.
+- **`-O0`, as in `sanitize`,** for a short build; `-O1` was not measured. The cost: the order mix reaches
+  191 commits/s on three shared cores, `LargeRecordKeepsThePrimary` (100 MiB) times out, and
+  `consensus_test` and `sql_test` (in `MemoryTest`) were stopped after 7 and 10 minutes.
+  `tests/run_sanitizer` excludes these three.
+- **Suppressions name RocksDB's functions.** A single `race:rocksdb::` would also hide our merge operator,
+  file system and listeners, which RocksDB calls. The first runs had no suppressions, and the list comes
+  from their reports. It still hides a race of a memtable insertion, which `storage_test` checks without
+  RocksDB. An instrumented RocksDB would need no list, and was not tried.
+
+## Results at 37755b0
+
+| Workload | TSan | ASan and UBSan |
+|---|---|---|
+| 273 integration tests | passed | passed |
+| The order mix with 24 sessions and three streams, beside monitoring queries, reloads and checkpoints | passed its checker | passed its checker |
+| About 85 s of writes, spills, DDL, cancellations, slot commands, consumers and two switchovers | no abort | no abort |
+
+ASan and UBSan reported nothing. Each TSan report in the server was about memory that RocksDB hands
+between threads: through its write queue, its range tombstones or its reference counts.
+
+The one real race was in `MemtableTreeTest`. In libstdc++ 12, `std::atomic<std::shared_ptr>::load`
+releases its internal lock with relaxed order, so its read of the pointer races with the next store. The
+test now uses a mutex. The server does not use this type.
