@@ -34,3 +34,10 @@ between threads: through its write queue, its range tombstones or its reference 
 The one real race was in `MemtableTreeTest`. In libstdc++ 12, `std::atomic<std::shared_ptr>::load`
 releases its internal lock with relaxed order, so its read of the pointer races with the next store. The
 test now uses a mutex. The server does not use this type.
+
+## Open report
+
+At 883cf37, `test_corrupt_wal_of_a_slot_is_repaired` once had two reports in `pthread_mutex_lock`, while
+a restarted node was in `open_store`. The fixture keeps only 40 log lines, so the stacks of the accesses
+were lost. Twelve repetitions with `log_path` in `TSAN_OPTIONS` did not reproduce them. They did report
+a set of strings five times, which matches RocksDB's static `kBuiltinNameAndAliases` and is suppressed.
