@@ -41,3 +41,60 @@ maximum of 242 ms, above the 200 ms limit.
 
 T9's memory per idle session came out negative in those runs, presumably because the nodes were still
 releasing the schema load's memory. The benchmark now restarts them first.
+
+## c42a233 against the baseline
+
+**Method.** The same kind of VM, with fdatasync at 0.11-0.18 ms. The benchmark of c42a233 measured both
+binaries (`--binary`, `--seconds 10 --client-directory /dev/shm`), alternately and the baseline first.
+Every run passed the checker. Runs are listed in order.
+
+| Measure | Baseline | c42a233 | PostgreSQL, 64 | PostgreSQL, 800 |
+|---|---|---|---|---|
+| T1 commits/s | 20,022; 19,942; 20,035 | 20,061; 20,044 | 17,131; 15,304 | |
+| T1 p50, ms | 1.59; 1.59; 1.57 | 1.63; 1.64 | 984; 1,278 | |
+| T1 p99.9, ms | 38.1; 39.9; 37.2 | 48.8; 48.9 | 1,601; 2,369 | |
+| T1 maximum, ms | 71.8; 79.2; 73.1 | 58.4; 58.1 | 1,857; 2,552 | |
+| T1 p99.9 in switches, ms | 58.4; 65.1; 3.79 | 6.08; 6.88 | | |
+| T1 p99.9 between switches, ms | 4.38; 6.97; 39.5 | 49.7; 49.9 | | |
+| T1 CPU steal, % | 0.10; 0.06; 0.05 | 0.10; 0.11 | 0.39; 1.1 | |
+| T2 commits/s | 64,921; 82,985; 65,010 | 100,363; 95,007 | 16,748; 16,554 | 11,296; 13,441 |
+| T2 CPU steal, % | 3.6; 0.19; 4.3 | 1.4; 2.4 | 1.1; 0.99 | 7.3; 0.38 |
+| T3 commits/s | 105,939; 115,914; 113,691 | 128,682; 149,615 | 25,530; 27,676 | 23,359; 23,719 |
+| T3 CPU steal, % | 3.2; 0.71; 0.27 | 6.3; 0.10 | 0.54; 0.31 | 1.2; 0.64 |
+
+By the medians, T2 is 1.5x the baseline and T3 1.2x. The baseline's two slow T2 runs had the most steal, so
+1.5x may overstate the gain: the worst run of c42a233 over the baseline's best is 1.14x in T2 and 1.11x in T3.
+T1's maximum fell, but its p99.9 rose from 38 to 49 ms. The tail lies between the switches and was nearly
+equal in both runs, with almost no steal, which suggests a cause other than the host. It has not been profiled.
+
+**What failed.** Three runs of c42a233 were planned. The benchmark looks for `ceiling_server` beside
+`--binary`, and the baseline has none, so each baseline invocation exited with status 1 after it had measured
+and checked Walshift. The driver script then also ran the baseline's own benchmark, and reached its time limit
+before the third run of T1-T3, T7-T9 and COST. For lack of time PostgreSQL ran T4, T6 and T7 once. To avoid
+this, copy `ceiling_server` beside the baseline's binary.
+
+Those additional runs show that the two benchmark versions are not comparable. The baseline's own excludes no
+warmup and keeps the clients' files on the servers' disk, and rates the same binary lower:
+
+| Baseline under its own benchmark | Runs |
+|---|---|
+| T1 commits/s | 19,882; 19,846; 19,808 |
+| T1 p99.9, ms | 58.0; 45.3; 62.0 |
+| T1 maximum, ms | 106; 124; 143 |
+| T2 commits/s | 56,276; 57,367; 51,456 |
+| T3 commits/s | 93,354; 97,515; 100,465 |
+
+**CPU steal in the other runs** of `docs/benchmarks.md`, in percent:
+
+| Measure | c42a233 | PostgreSQL |
+|---|---|---|
+| T4 mix | 0.16; 0.16; 3.0 | 0.38 |
+| T4 scan | 0.25; 0.50; 0.83 | 0.05 |
+| T5 | 0.54; 0.11; 1.3 | 0.14; 2.3; 0.35 |
+| T6 pg_recvlogical | 0.04; 0.07; 0.08 | 4.3 |
+| T6 counting clients | 0.18; 0.15; 1.4 | 0.11 |
+| T7 | at most 0.01 | at most 0.02 |
+| T8, SIGSTOP | 0.58; 2.9 | |
+| T9, 5,000 sessions | 1.8; 0.32 | |
+| COST lean | 3.5; 0.30 | |
+| COST rich | 1.5; 0.55 | |
