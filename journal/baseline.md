@@ -73,8 +73,8 @@ and checked Walshift. The driver script then also ran the baseline's own benchma
 before the third run of T1-T3, T7-T9 and COST. For lack of time PostgreSQL ran T4, T6 and T7 once. To avoid
 this, copy `ceiling_server` beside the baseline's binary.
 
-Those additional runs show that the two benchmark versions are not comparable. The baseline's own excludes no
-warmup and keeps the clients' files on the servers' disk, and rates the same binary lower:
+Those additional runs show that the two benchmark versions are not comparable. The baseline's own excludes 2 s of
+warmup instead of 4 s, keeps the clients' files on the servers' disk, and rates the same binary lower:
 
 | Baseline under its own benchmark | Runs |
 |---|---|
