@@ -49,9 +49,12 @@ was the time that a loop waited for a core. See [session-scheduling.md](session-
 
 ## 5,000 sessions
 
-With that queue, nearly all of 5,000 sessions wait for the row, and the handoff is as slow as one pass of a
+With that queue, nearly all of 5,000 sessions wait for the row, and the handoff seemed as slow as one pass of a
 pgbench thread over its sockets. With 16 threads on 32 cores, three runs gave 71,000-75,000/s at 5,000
 sessions (312 per thread) and 97,000-121,000/s at 800 (50 per thread); 800 sessions on 4 threads (200 per
 thread) gave 90,000-95,000/s. The benchmark therefore gives each thread 200 sessions at both sizes.
+
+That explanation was wrong, or incomplete. With 25 threads, two runs of c42a233 reached only 49% and 57% of
+the rate at 800 sessions. Waits then last seconds, so the next suspect is the deadlock check.
 
 Not tried: a deadlock check that does not lock every shard, which each waiter does once a second.
