@@ -13,7 +13,7 @@ class EventLoop::Coroutine final : public Task {
   Coroutine(EventLoop& loop, std::function<void()> function)
       : loop_(loop),
         scheduler_(loop.scheduler_),
-        fiber_(kStackSize, [function = std::move(function)] { run_to_completion(function); }) {}
+        fiber_([function = std::move(function)] { run_to_completion(function); }) {}
 
   void park(TimePoint deadline) override {
     if (status_ == Status::kRunning) {

@@ -4,7 +4,7 @@
 #include <sanitizer/asan_interface.h>
 #include <sanitizer/tsan_interface.h>
 
-#include <boost/context/protected_fixedsize_stack.hpp>
+#include "runtime/stack_allocator.h"
 
 namespace walshift::runtime {
 
@@ -13,9 +13,8 @@ constexpr bool kHasAddressSanitizer = __has_feature(address_sanitizer);
 // to tsan_fiber_ also switches back, without a helper function.
 constexpr bool kHasThreadSanitizer = __has_feature(thread_sanitizer);
 
-Fiber::Fiber(size_t stack_size, std::function<void()> function) {
-  boost::context::protected_fixedsize_stack allocator(stack_size);
-  const boost::context::stack_context stack = allocator.allocate();
+Fiber::Fiber(std::function<void()> function) {
+  const boost::context::stack_context stack = StackAllocator::allocate();
   callee_stack_ = {static_cast<char*>(stack.sp) - stack.size, stack.size};
   ASAN_UNPOISON_MEMORY_REGION(callee_stack_.bottom, callee_stack_.size);
   // Boost.Context enters the new stack once during construction.
@@ -26,7 +25,8 @@ Fiber::Fiber(size_t stack_size, std::function<void()> function) {
     __tsan_switch_to_fiber(tsan_fiber_, 0);
   }
   callee_ = boost::context::fiber(
-      std::allocator_arg, boost::context::preallocated(stack.sp, stack.size, stack), allocator,
+      std::allocator_arg, boost::context::preallocated(stack.sp, stack.size, stack),
+      StackAllocator(),
       [this, function = std::move(function)](boost::context::fiber&& caller) mutable {
         caller_stack_ = finish_switch();
         caller_ = std::move(caller);

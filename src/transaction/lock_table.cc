@@ -35,12 +35,23 @@ bool is_conflict(const LockRequest& left, const LockRequest& right) {
   return left.owner != right.owner && (get_conflict_mask(left) & get_mode_bit(right)) != 0;
 }
 
+void begin_wait(const LockRequest& request, std::atomic<bool>* is_waiting) {
+  LockOwner& owner = *request.owner;
+  owner.waiting_request = &request;
+  owner.waiting_task = runtime::Task::get_current().shared_from_this();
+  owner.is_waiting = is_waiting;
+  if (is_waiting != nullptr) {
+    is_waiting->store(true, std::memory_order_relaxed);
+  }
+}
+
 // Returns the task that was waiting.
 std::shared_ptr<runtime::Task> end_wait(LockOwner& owner) {
   if (owner.is_waiting != nullptr) {
     owner.is_waiting->store(false, std::memory_order_relaxed);
   }
-  return std::exchange(owner, {}).waiting_task;
+  owner.waiting_request = nullptr;
+  return std::move(owner.waiting_task);
 }
 
 struct KeyHash {
@@ -151,6 +162,17 @@ struct alignas(64) LockShard {
 
 namespace {
 
+// Returns true if holders block `request` and none of them waits. A holder that starts to wait
+// later looks for a cycle itself.
+bool is_blocked_by_running_holders(const LockRequest& request) {
+  const LockEntry& entry = *request.entry;
+  const std::lock_guard guard(entry.shard.mutex);
+  return entry.is_blocked_by_holder(request) &&
+         std::ranges::none_of(entry.granted, [](const LockRequest* holder) {
+           return holder->owner->waiting_request != nullptr;
+         });
+}
+
 // Returns true if `start` transitively waits for its own owner. Needs the mutexes of all shards.
 bool has_cycle(const LockRequest& start, bool includes_queue_order) {
   absl::flat_hash_set<const LockOwner*> blockers;
@@ -221,10 +243,7 @@ LockTable::AcquireResult LockTable::acquire_lock(std::string_view key, LockReque
     entry.add_holder(request);
     return {Outcome::kAcquired, entry.copy_pending_version(options.value_buffer)};
   }
-  *request.owner = {&request, runtime::Task::get_current().shared_from_this(), options.is_waiting};
-  if (options.is_waiting != nullptr) {
-    options.is_waiting->store(true, std::memory_order_relaxed);
-  }
+  begin_wait(request, options.is_waiting);
   entry.add_waiter(request, is_upgrade);
   guard.unlock();
   // The lock is contended, so others will queue behind this task until its transaction ends.
@@ -288,6 +307,10 @@ void LockTable::wait_intermittently(LockRequest& request, TimePoint deadline) {
 }
 
 void LockTable::resolve_deadlock(LockRequest& request) {
+  // Thousands of sessions can queue for one row, and each search for a cycle stops all shards.
+  if (is_blocked_by_running_holders(request)) {
+    return;
+  }
   std::vector<std::unique_lock<AdaptiveMutex>> guards;
   for (LockShard& shard : shards_) {
     guards.emplace_back(shard.mutex);

@@ -23,7 +23,7 @@ struct PendingVersion {
 
 // One session, as a node of the wait-for graph. Its fields belong to LockTable.
 struct LockOwner {
-  const LockRequest* waiting_request = nullptr;
+  std::atomic<const LockRequest*> waiting_request = nullptr;
   std::shared_ptr<runtime::Task> waiting_task;
   std::atomic<bool>* is_waiting = nullptr;
 };

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "runtime/event_loop.h"
 #include "runtime/fiber.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
@@ -27,9 +26,7 @@ class BinderTest : public testing::Test {
 
   SqlState bind_on_session_stack(const std::string& text) const {
     SqlState state;
-    runtime::Fiber(runtime::EventLoop::kStackSize, [&] {
-      state = capture_sql_state([&] { bind_text(text); });
-    }).resume();
+    runtime::Fiber([&] { state = capture_sql_state([&] { bind_text(text); }); }).resume();
     return state;
   }
 

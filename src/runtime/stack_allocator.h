@@ -1,0 +1,18 @@
+#pragma once
+
+#include <boost/context/stack_context.hpp>
+
+namespace walshift::runtime {
+
+// Allocates stacks of EventLoop::kStackSize with a guard page, as a StackAllocator of
+// Boost.Context. Thread-safe.
+//
+// munmap interrupts every core that runs the process, and calls are serialized. Hundreds of
+// sessions that end together would occupy all threads of their event loop, so released stacks are
+// unmapped gradually in the background, unless they are reused first.
+struct StackAllocator {
+  static boost::context::stack_context allocate();
+  static void deallocate(const boost::context::stack_context& stack);
+};
+
+}  // namespace walshift::runtime
