@@ -4,11 +4,10 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <array>
 #include <csignal>
-#include <thread>
 
+#include "common/core_count.h"
 #include "protocol/backend_messages.h"
 #include "protocol/handshake.h"
 
@@ -95,7 +94,7 @@ int main(int argument_count, char** arguments) try {
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
 
   walshift::runtime::EventLoop loop("session");
-  loop.set_max_thread_count(std::max(1U, std::thread::hardware_concurrency()));
+  loop.set_max_thread_count(walshift::get_core_count());
   walshift::runtime::Listener listener(
       loop, walshift::runtime::parse_address(argument_count > 1 ? arguments[1] : "127.0.0.1:0"));
   loop.spawn([&] { walshift::accept_clients(loop, listener); });

@@ -2,9 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <algorithm>
-#include <thread>
-
+#include "common/core_count.h"
 #include "server/client.h"
 #include "server/session.h"
 
@@ -13,7 +11,7 @@ namespace {
 
 size_t get_max_worker_count(const Settings& settings) {
   const int64_t count = settings.get_number(Setting::kWorkerThreads);
-  return count != 0 ? count : std::max(1U, std::thread::hardware_concurrency());
+  return count != 0 ? count : get_core_count();
 }
 
 }  // namespace
