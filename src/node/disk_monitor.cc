@@ -58,7 +58,7 @@ void DiskMonitor::check_corruption() {
     log_warning("stored data is corrupt; the node will replace it with a copy from a peer");
     node_.get_replicator().request_reseed();
   }
-  if (replayer_.has_failed() && options_.replication.members.size() == 1) {
+  if (replayer_.has_failed() && node_.get_replicator().get_status().peers.empty()) {
     log_fatal("cannot replay WAL: stored data is corrupt");
   }
 }

@@ -13,9 +13,14 @@ std::string_view describe_invalidation(slot::Invalidation invalidation) {
       return "its WAL exceeded max_slot_wal_keep_size or the disk space of a node";
     case slot::Invalidation::kIdleTimeout:
       return "it was inactive for longer than idle_replication_slot_timeout";
-    default:
+    case slot::Invalidation::kWalLevelInsufficient:
       return "the primary ended rich mode, which a standby's local slot does not keep on";
+    case slot::Invalidation::kRestored:
+      return "the cluster was restored from a backup";
+    case slot::Invalidation::kNone:
+      break;
   }
+  return {};
 }
 
 }  // namespace

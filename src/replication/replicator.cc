@@ -369,7 +369,7 @@ class Replicator::Implementation final : private consensus::Environment {
     const std::lock_guard lock(mutex_);
     status_.membership = consensus_.get_membership();
     status_.peers.clear();
-    for (const Member& member : options_.members) {
+    for (const Member& member : status_.membership.members) {
       if (member.id != options_.node_id) {
         status_.peers.push_back(make_peer_status(member.id));
       }

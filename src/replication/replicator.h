@@ -66,7 +66,7 @@ struct Status {
   NodeId upstream_id = kNoNode;  // The node that this one receives WAL from.
   bool is_voter = false;         // False until peers have confirmed that the local disk is current.
   consensus::Membership membership;
-  std::vector<PeerStatus> peers;  // The other members.
+  std::vector<PeerStatus> peers;  // Exactly the other members of `membership`.
 };
 
 // Callbacks run one at a time on the replication thread, with no lock held. They may call the

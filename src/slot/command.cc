@@ -1,5 +1,7 @@
 #include "slot/command.h"
 
+#include <absl/strings/escaping.h>
+
 #include <array>
 
 #include "slot/field_codec.h"
@@ -61,7 +63,8 @@ Command decode_command(std::string_view payload) {
 std::string describe_command(const Command& command) {
   std::string text = kOperationNames[static_cast<size_t>(command.operation)];
   if (!command.name.empty()) {
-    text += " slot=" + command.name;
+    // Only a creation validates the name, so it can contain a line break.
+    text += " slot=" + absl::CEscape(command.name);
   }
   if (command.session.is_set()) {
     text += fmt::format(" node={} pid={}", command.session.node_id, command.session.process_id);

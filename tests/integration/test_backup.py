@@ -81,6 +81,8 @@ def test_backup_under_load_restores_to_a_transaction_boundary(cluster, tmp_path,
             with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
                 connection.execute("SELECT pg_logical_slot_get_changes('search', NULL, NULL)")
             connection.execute("INSERT INTO items DEFAULT VALUES")
+        wait_until(lambda: "restored from a backup" in restored.get_primary().read_log(),
+                   "the log line of the invalidation")
         assert not restored.find_aborts()
     restored.verify_wal()
 

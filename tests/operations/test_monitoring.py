@@ -205,3 +205,13 @@ def test_haproxy_follows_failover_and_switchover(cluster, base_port, tmp_path):
     assert set(re.findall(r"elected primary in term \d+: (.*)", logs)) == {
         "no primary was found after startup", "no heartbeat from the previous primary",
         "the previous primary transferred leadership"}
+
+
+def test_standby_metrics_and_view_follow_the_membership(start_cluster):
+    cluster = start_cluster(3)
+    primary = cluster.get_primary()
+    cluster.remove_node(cluster.get_standbys()[0])
+    assert len(read_metric(primary, "walshift_standby_reachable")) == 1
+    assert primary.fetch_value("SELECT count(*) FROM pg_stat_replication") == 1
+    learner = cluster.add_node("--host", "127.0.0.2")
+    assert read_metric(primary, "walshift_standby_reachable", f'standby="{learner.name}"') == [0]

@@ -119,5 +119,9 @@ TEST(SlotName, FollowsPostgresRules) {
   EXPECT_EQ(validate_name("pg_conflict_detection"), sql_state::kReservedName);
 }
 
+TEST(Command, DescriptionIsOneLine) {
+  EXPECT_EQ(describe_command({.operation = Operation::kDrop, .name = "a\nb"}), R"(drop slot=a\nb)");
+}
+
 }  // namespace
 }  // namespace walshift::slot
