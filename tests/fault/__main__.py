@@ -21,6 +21,8 @@ def parse_options():
     def add_load_options(command, session_count=16, rate=2000):
         add_count_option(command, "--sessions", session_count, "sessions of the order mix", 0)
         add_count_option(command, "--rate", rate, "their transactions/s, or 0 for no limit", 0)
+        command.add_argument("--extended", action="store_true",
+                             help="add DDL, large transactions, foreign keys and member lists")
 
     def add_local_command(name, function, count=None, **load):
         command = add_command(name, function)
@@ -51,8 +53,11 @@ def parse_options():
         "--max-write-gap", 200, "the limit in milliseconds, or 0 for none", 0)
     record = add_command("record", scenarios.record_history)
     record.add_argument("dsn", nargs="+", help="a connection string with host and port per node")
-    record.add_argument("--replaced-node", type=int, action="append", default=[], metavar="INDEX",
-                        help="a node, from 0, that loses its disk and local slots (repeatable)")
+    for name, meaning in [("replaced", "loses its disk and local slots"),
+                          ("added", "is not a member at the start"),
+                          ("removed", "is not a member at the end")]:
+        record.add_argument(f"--{name}-node", type=int, action="append", default=[],
+                            metavar="INDEX", help=f"a node, from 0, that {meaning} (repeatable)")
     add_load_options(record)
     add_count_option(record, "--seconds", 60, "the duration")
     add_count_option(record, "--consumers", 0, "permanent consumers, or 0 to switch modes", 0)

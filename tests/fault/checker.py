@@ -4,21 +4,17 @@ import bisect
 import collections
 import itertools
 import math
-from typing import NamedTuple
 
 from bench.server import format_lsn
+from tests.fault.datasets.checker import check_datasets
 from tests.fault.history import (ACCOUNT_COUNT, ERROR, SUCCESS, Creation, Drop, Fault, FinalState,
-                                 LevelCheck, Listing, Read, Stream, Transfer)
+                                 LevelCheck, Listing, Read, Stream, Transfer, Violation)
+from tests.fault.member_lists import check_member_lists
 
 # Connection, read-only, rollback, no such slot, slot state and operator intervention.
 EXPECTED_SQLSTATE_PREFIXES = ("08", "25006", "40001", "42704", "55000", "55006", "57")
 # How long after its client gave up a creation may still reach the primary.
 LATE_CREATION_SECONDS = 30
-
-
-class Violation(NamedTuple):
-    guarantee: str
-    description: str
 
 
 def find_violations(history):
@@ -29,12 +25,16 @@ def find_violations(history):
         checker.check_final_states(), checker.check_commits(), checker.check_row_versions(),
         checker.check_snapshots(), checker.check_primary_reads(), checker.check_deliveries(),
         checker.check_streams(), checker.check_slot_contents(), checker.check_stream_errors(),
-        checker.check_listings(), checker.check_levels(), checker.check_sqlstates()))
+        checker.check_listings(), checker.check_levels(), checker.check_sqlstates(),
+        check_datasets(history), check_member_lists(history)))
 
 
 def count_operations(history):
-    counts = collections.Counter(f"{type(each).__name__} {each.outcome}"
-                                 for each in history.operations if type(each) is not Fault)
+    counts = collections.Counter(
+        " ".join(filter(None, [type(each).__name__, vars(each).get("dataset"), each.outcome]))
+        for each in history.operations if type(each) is not Fault)
+    counts.update("DatasetDelivery" for stream in history.select(Stream)
+                  for _ in stream.dataset_deliveries)
     counts["Delivery"] = sum(len(stream.deliveries) for stream in history.select(Stream))
     return counts
 

@@ -4,6 +4,8 @@ Times are seconds on the monotonic clock of the one machine that runs all client
 identified by its index in the list of addresses.
 """
 
+import bisect
+import itertools
 import json
 import os
 import threading
@@ -12,6 +14,11 @@ from typing import NamedTuple
 
 ACCOUNT_COUNT = 16
 SUCCESS, ERROR, UNKNOWN = "success", "error", "unknown"
+
+
+class Violation(NamedTuple):
+    guarantee: str
+    description: str
 
 
 class Account(NamedTuple):
@@ -35,6 +42,15 @@ class Delivery(NamedTuple):
     @property
     def transfer_id(self):
         return self.transfers[0][0] if self.transfers else None
+
+
+class DatasetDelivery(NamedTuple):
+    """A streamed transaction of a dataset, with the digest of its changes."""
+
+    time: float
+    end_lsn: int
+    change_id: int
+    digest: str
 
 
 @dataclass(kw_only=True)
@@ -94,9 +110,12 @@ class Stream(Operation):
     # The highest position that the consumer had confirmed or requested at start_time.
     confirmed_lsn: int = 0
     is_inside_transaction: bool = False
+    publication_names: str = "history"
     deliveries: list = field(default_factory=list, repr=False)
+    dataset_deliveries: list = field(default_factory=list, repr=False)
 
     def __post_init__(self):
+        self.dataset_deliveries = [DatasetDelivery(*each) for each in self.dataset_deliveries]
         self.deliveries = [Delivery(time, lsn, [Account(*row) for row in accounts], transfers)
                            for time, lsn, accounts, transfers in self.deliveries]
 
@@ -135,6 +154,57 @@ class FinalState(Operation):
 
 
 @dataclass(kw_only=True)
+class DatasetChange(Operation):
+    """A transaction that makes `version` of a dataset."""
+
+    dataset: str
+    id: int
+    version: int | None = None
+    sequence_value: int | None = None
+    xid: int | None = None
+    # When COMMIT was sent, or None if it was not.
+    commit_time: float | None = None
+
+
+@dataclass(kw_only=True)
+class DatasetRead(Operation):
+    """One snapshot, with a digest for each of the dataset's queries."""
+
+    dataset: str
+    version: int = 0
+    digests: list = field(default_factory=list)
+    # The slot that exported the snapshot.
+    slot: str | None = None
+    is_final: bool = False
+
+
+@dataclass(kw_only=True)
+class DatasetCommits(Operation):
+    """A node's (id, dataset, version) rows after all clients have stopped, in version order."""
+
+    rows: list = field(default_factory=list, repr=False)
+
+
+@dataclass(kw_only=True)
+class IndexBuild(Operation):
+    """DROP INDEX CONCURRENTLY and CREATE INDEX CONCURRENTLY."""
+
+
+@dataclass(kw_only=True)
+class RacingInsert(Operation):
+    """An insert of a child row whose parent may be missing or about to be deleted."""
+
+
+@dataclass(kw_only=True)
+class MemberList(Operation):
+    """The (id, name, state) rows of walshift_members."""
+
+    members: list = field(default_factory=list)
+    next_id: int = 0
+    is_final: bool = False
+
+
+@dataclass(kw_only=True)
 class Fault(Operation):
     """Lasts until the cluster has recovered from it."""
 
@@ -168,6 +238,18 @@ class History:
         """Returns the matching operations in the order of their start."""
         return [each for each in self.operations
                 if type(each) is operation_type and outcome in (None, each.outcome)]
+
+
+class RunningMaximum:
+    """The greatest value up to each time, of (time, value) pairs."""
+
+    def __init__(self, pairs):
+        pairs = sorted(pairs)
+        self._times = [time for time, _ in pairs]
+        self._maximums = list(itertools.accumulate((value for _, value in pairs), max, initial=0))
+
+    def get_before(self, time):
+        return self._maximums[bisect.bisect_left(self._times, time)]
 
 
 def load_history(directory):

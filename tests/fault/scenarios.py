@@ -114,7 +114,8 @@ def record_history(options):
     directory.mkdir(parents=True)
     if options.sessions:
         load_schema(Server("primary", format_multi_host_dsn(options.dsn)), PARCEL_COUNT)
-    with Workload(options.dsn, directory, options.consumers) as workload:
+    with Workload(options.dsn, directory, options.consumers, is_extended=options.extended,
+                  added_nodes=options.added_node, removed_nodes=options.removed_node) as workload:
         workload.history.append(Fault(name="replacement", nodes=options.replaced_node,
                                       end_time=math.inf, is_disk_replaced=True))
         with OrderLoad(options.dsn, directory, options.sessions, options.rate) as order_load:

@@ -1,6 +1,7 @@
 """Client sessions that record each operation with its outcome."""
 
 import contextlib
+import random
 import time
 
 import psycopg2
@@ -46,6 +47,15 @@ class Session:
         self._is_on_primary = self._is_on_primary or not self.fetch_value(
             "SELECT pg_is_in_recovery()")
         return self._is_on_primary
+
+    def end_transaction(self, operation):
+        """Commits, or one time in ten rolls back, and notes that in `operation`."""
+        if random.random() < 0.1:
+            operation.outcome = ERROR
+            self.execute("ROLLBACK")
+        else:
+            operation.commit_time = time.monotonic()
+            self.execute("COMMIT")
 
     @contextlib.contextmanager
     def record(self, operation):

@@ -27,6 +27,8 @@ slot_names = map(str, itertools.count())
 class Consumer:
     """The life of one slot, which is created on the node with index `node`."""
 
+    publication_names = "history"
+
     def __init__(self, workload, node, name, is_local=False):
         self._workload = workload
         self._creation = Creation(node=node, slot=SLOT_PREFIX + name, is_local=is_local)
@@ -92,19 +94,22 @@ class Consumer:
         with ignore_database_errors(), Session(self._workload, self._creation.node) as session:
             session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
             session.execute("SET TRANSACTION SNAPSHOT %s", snapshot_name)
-            self._creation.accounts = session.execute("SELECT * FROM accounts")
+            self._read_snapshot_tables(session)
+
+    def _read_snapshot_tables(self, session):
+        self._creation.accounts = session.execute("SELECT * FROM accounts")
 
     def _stream_changes(self, node, is_finished):
         requested_lsn = random.choice([0, self._processed_lsn])
         self._confirmed_lsn = max(self._confirmed_lsn, requested_lsn)
         stream = Stream(slot=self._creation.slot, requested_lsn=requested_lsn,
-                        confirmed_lsn=self._confirmed_lsn)
+                        confirmed_lsn=self._confirmed_lsn, publication_names=self.publication_names)
         with ignore_database_errors(), Session(self._workload, node, True) as session:
             session.is_on_primary()
             with session.record(stream):
                 session.cursor.start_replication(
                     stream.slot, start_lsn=requested_lsn, status_interval=1,
-                    options={"proto_version": "1", "publication_names": "history"})
+                    options={"proto_version": "1", "publication_names": self.publication_names})
                 self._receive_messages(session.cursor, stream, is_finished)
         if stream.is_slot_invalidated() or (
                 stream.sqlstate == "42704" and (stream.is_on_primary or self._creation.is_local)):
@@ -116,6 +121,8 @@ class Consumer:
         while not is_finished(stream):
             if not (message := cursor.read_message()):
                 select.select([cursor], [], [], 0.05)
+                continue
+            if stream.is_inside_transaction and self._consume_message(message.payload):
                 continue
             kind = chr(message.payload[0])
             if kind not in ("RIUC" if stream.is_inside_transaction else "B"):
@@ -132,6 +139,10 @@ class Consumer:
             else:
                 (table, _, values), _ = parse_change(message.payload, 0, tables)
                 rows[table].append(tuple(map(int, values)))
+
+    def _consume_message(self, payload):
+        """Returns whether the message was about a table that a subclass has subscribed to."""
+        return False
 
     def _process_delivery(self, cursor, stream, delivery):
         stream.deliveries.append(delivery)
@@ -205,11 +216,12 @@ def switch_modes(workload, end_time=math.inf):
         while pending or is_running():
             if is_running() and len(pending) < MAX_CONSUMER_COUNT / 2:
                 variants = [(node, False, False) for node in nodes]
-                variants.append((random.choice(nodes), True, False))
+                variants.append((random.choice(workload.final_nodes), True, False))
                 if random.random() < 0.5:
                     variants += [(random.choice(nodes), False, True) for _ in range(3)]
                 for node, is_local, is_cancelled in random.sample(variants, len(variants)):
-                    consumer = Consumer(workload, node, next(slot_names), is_local)
+                    consumer = random.choice(workload.consumer_types)(
+                        workload, node, next(slot_names), is_local)
                     pending.add(executor.submit(consumer.run_briefly, is_cancelled))
             # A consumer that waits for a paused node must not end the switching.
             finished, pending = futures.wait(pending, timeout=2)

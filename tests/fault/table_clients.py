@@ -59,12 +59,7 @@ def run_interactive_transfer(session, transfer):
         transfer.accounts += session.execute(
             UPDATE_ACCOUNT.format(*operands, change, transfer.id, account_id) + " RETURNING *")
     session.execute(format_insert(transfer))
-    if random.random() < 0.1:
-        transfer.outcome = ERROR
-        session.execute("ROLLBACK")
-    else:
-        transfer.commit_time = time.monotonic()
-        session.execute("COMMIT")
+    session.end_transaction(transfer)
 
 
 def write_transfer(workload, session, writer_index):

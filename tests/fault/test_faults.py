@@ -30,6 +30,12 @@ def test_history_survives_faults(walshift_binary, group):
                  *(f"--fault={name}" for name in FAULT_GROUPS[group].split()), "--max-seconds=3")
 
 
+def test_ddl_large_transactions_and_foreign_keys_survive_faults(walshift_binary):
+    names = "kill:primary switchover:cascading kill:all wipe:upstream rejoin:primary".split()
+    run_scenario(walshift_binary, "random", "--extended", "--max-seconds=3",
+                 *(f"--fault={name}" for name in names))
+
+
 def test_drills_keep_slots_and_connections(walshift_binary):
     run_scenario(walshift_binary, "drills", "--count=4")
 

@@ -95,7 +95,7 @@ def run_trial(options, seed, consumer_count=0, check_results=None, **node_option
         dsns = [node.dsn for node in nodes]
         if options.sessions:
             load_schema(wait_for_roles(nodes)[0], PARCEL_COUNT)
-        with Workload(dsns, directory, consumer_count) as workload:
+        with Workload(dsns, directory, consumer_count, is_extended=options.extended) as workload:
             with OrderLoad(dsns, directory, options.sessions, options.rate) as order_load:
                 trial = Trial(nodes, workload, seed, options.recovery_timeout)
                 trial.wait_for_clients(120)

@@ -9,7 +9,9 @@ from concurrent import futures
 from bench.checker import Violation
 from bench.server import parse_lsn
 from bench.system import wait_until
-from tests.fault import slot_clients, table_clients
+from tests.fault import member_lists, slot_clients, table_clients
+from tests.fault.datasets import clients as dataset_clients
+from tests.fault.datasets.consumer import DatasetConsumer
 from tests.fault.history import HistoryWriter
 from tests.fault.session import RETRY_INTERVAL, Session, ignore_database_errors
 
@@ -23,14 +25,21 @@ class Workload:
 
     With `consumer_count` 0, short-lived consumers keep switching the mode. Otherwise that many
     consumers keep their slots from start to end. With None, the caller runs its own consumers.
-    `slowdown` multiplies the pauses between requests.
+    `slowdown` multiplies the pauses between requests. `is_extended` adds the clients of
+    tests.fault.datasets and tests.fault.member_lists. `added_nodes` are the indexes of the nodes
+    that are not members at the start, and `removed_nodes` of those that are not at the end.
     """
 
-    def __init__(self, dsns, output_directory, consumer_count=0, slowdown=1):
+    def __init__(self, dsns, output_directory, consumer_count=0, slowdown=1, is_extended=False,
+                 added_nodes=(), removed_nodes=()):
         self.dsns = dsns
         self.output_directory = output_directory
         self.history = HistoryWriter(output_directory)
         self.slowdown = slowdown
+        self.final_nodes = [node for node in range(len(dsns)) if node not in removed_nodes]
+        self.consumer_types = [slot_clients.Consumer] + [DatasetConsumer] * is_extended
+        self._member_nodes = [node for node in range(len(dsns)) if node not in added_nodes]
+        self._is_extended = is_extended
         self._switches_modes = consumer_count == 0
         self._consumer_names = [f"continuous{index}" for index in range(consumer_count or 0)]
         self._slots = [slot_clients.SLOT_PREFIX + name for name in self._consumer_names]
@@ -43,9 +52,14 @@ class Workload:
     def __enter__(self):
         with self.connect_to_primary() as session:
             session.execute(table_clients.SCHEMA)
+            if self._is_extended:
+                session.execute(dataset_clients.SCHEMA)
         self._wait_for_replay()
         for node in range(len(self.dsns)):
             self._start_process("writers", Workload._run_table_clients, node)
+            if self._is_extended:
+                self._start_process("writers", Workload._run_clients, node,
+                                    [*dataset_clients.CLIENTS, (member_lists.poll_members,)])
         for index, name in enumerate(self._consumer_names):
             self._start_process("consumers", slot_clients.run_continuous_consumer,
                                 index % len(self.dsns), name)
@@ -89,7 +103,8 @@ class Workload:
         return stalled + [f"{kind} on node {node}"
                           for kind in ([] if self._slots else ["creation", "delivery"])
                           for node, request_time in enumerate(self._progress[kind])
-                          if request_time <= start_time]
+                          if request_time <= start_time
+                          and node in self._member_nodes and node in self.final_nodes]
 
     def finish(self):
         """Drains the consumers, stops the writers and records the final state of each node."""
@@ -98,12 +113,16 @@ class Workload:
             wait_until(lambda: not any(process.is_alive() for process in processes),
                        f"the {group} to finish", STOP_TIMEOUT)
         self._check_processes()
+        self._member_nodes = self.final_nodes
         self._wait_for_replay()
         self._run_on_each_node(slot_clients.drop_remaining_slots)
         with self.connect_to_primary() as session:
             slot_clients.check_level(session)
         self._wait_for_replay()
         self._run_on_each_node(table_clients.read_final_state)
+        if self._is_extended:
+            self._run_on_each_node(dataset_clients.read_final_datasets)
+            self._run_on_each_node(member_lists.read_final_members)
 
     def try_on_node(self, node, function):
         """Calls `function` with a new session. Returns False after a database error."""
@@ -113,7 +132,7 @@ class Workload:
         return False
 
     def _run_on_each_node(self, function):
-        for node in range(len(self.dsns)):
+        for node in self._member_nodes:
             wait_until(lambda: self.try_on_node(node, function),
                        f"{function.__name__} on node {node}", STOP_TIMEOUT)
 
@@ -144,6 +163,12 @@ class Workload:
         self._processes[group].append(process)
 
     def _run_table_clients(self, node):
+        clients = [(table_clients.write_transfer, node * WRITERS_PER_NODE + index)
+                   for index in range(WRITERS_PER_NODE)]
+        clients += [(table_clients.read_snapshot,)] * READERS_PER_NODE
+        self._run_clients(node, [*clients, (table_clients.write_padding,)])
+
+    def _run_clients(self, node, clients):
         def repeat_request(function, *arguments):
             while not self.is_stopping("writers"):
                 with ignore_database_errors(), Session(self, node) as session:
@@ -151,9 +176,5 @@ class Workload:
                         function(self, session, *arguments)
                 time.sleep(RETRY_INTERVAL * self.slowdown)
 
-        clients = [(table_clients.write_transfer, node * WRITERS_PER_NODE + index)
-                   for index in range(WRITERS_PER_NODE)]
-        clients += [(table_clients.read_snapshot,)] * READERS_PER_NODE
-        clients.append((table_clients.write_padding,))
         with futures.ThreadPoolExecutor(len(clients)) as executor:
             list(executor.map(lambda client: repeat_request(*client), clients))
