@@ -13,7 +13,7 @@ namespace walshift::transaction {
 // primary, a standby and crash recovery. For one thread, except request_history_discard.
 class Applier {
  public:
-  // Loads `history` from `store`.
+  // Loads `history` from `store`. Both must outlive the Applier.
   Applier(storage::Store& store, catalog::History& history);
 
   void apply_record(const wal::Record& record);

@@ -57,7 +57,7 @@ class Counters {
 
   PrimaryState& primary_state_;
   const storage::Store& store_;
-  std::mutex mutex_;
+  std::mutex mutex_;  // Guards counters_. Taken before the WAL's mutex.
   absl::flat_hash_map<Oid, Counter> counters_;
 };
 

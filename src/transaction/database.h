@@ -100,6 +100,8 @@ class Database {
   std::atomic<Lsn> chunked_commit_lsn_ = kInvalidLsn;  // Of the latest overlay so far.
   std::atomic<bool> has_overlays_ = false;             // Of snapshot_.
 
+  // Guards the members below. The deleter of a snapshot takes it too, so no snapshot may be
+  // released under it. Only the applier writes primary_state_, and so reads it without the mutex.
   mutable AdaptiveMutex mutex_;
   std::multiset<Lsn> snapshot_lsns_;  // Of the snapshots in use.
   SnapshotPtr snapshot_;

@@ -37,6 +37,11 @@ std::string make_row_id_key(const catalog::Table& table, int64_t row_id);
 
 inline bool is_primary_key(const catalog::Index& index) { return index.storage_id == 0; }
 
+// True if a foreign key can reference `index`.
+inline bool is_referenceable(const catalog::Index& index) {
+  return index.is_unique && !index.has_expressions();
+}
+
 // An entry of a secondary index. The key is empty for a row that a partial index excludes.
 struct IndexEntry {
   std::string key;

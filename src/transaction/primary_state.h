@@ -65,7 +65,7 @@ class PrimaryState {
   runtime::Watermark resolved_watermark_;  // Records up to it are published or lost.
   std::atomic<Lsn> term_end_lsn_ = kMaxLsn;
 
-  std::mutex mutex_;
+  std::mutex mutex_;  // Guards retained_workspaces_. Taken before the lock table's mutexes.
   std::map<Lsn, std::unique_ptr<Workspace>> retained_workspaces_;
 };
 

@@ -260,7 +260,7 @@ class Transaction {
   void release_locks_early(Lsn end_lsn) noexcept;
   void wait_for_commit(Lsn end_lsn);
 
-  // transaction_rows.cc
+  // transaction_locks.cc
   std::optional<LockedKey> try_lock_key(std::string_view key, bool should_wait,
                                         RowLockMode mode = RowLockMode::kNoKeyUpdate);
   void upgrade_row_lock(std::string_view key);
@@ -272,11 +272,15 @@ class Transaction {
                                                 const catalog::Index& index,
                                                 const RowValues& values);
   LockedRow make_locked_row(const catalog::Table& table, const LockedKey& locked) const;
+
+  // transaction_rows.cc
   LockedKey prepare_row_write(const LockedRow& row);
   LockedKey allocate_row_id_key(const catalog::Table& table);
   void add_row(const catalog::Table& table, const RowValues& values, EntryType type);
   bool add_index_entry(const IndexEntry& entry);
   void remove_index_entry(const IndexEntry& entry);
+
+  // transaction_ddl.cc
   void check_table_unchanged(const catalog::Table& table);
 
   Database& database_;
@@ -300,13 +304,5 @@ class Transaction {
   std::shared_ptr<PrimaryState> primary_state_;
   std::unique_ptr<Workspace> workspace_;
 };
-
-// Returns "Key (a, b)=(1, 2)" for an error detail. `values` is a whole row.
-std::string format_key(const catalog::Table& table,
-                       const std::vector<catalog::AttributeNumber>& columns,
-                       const RowValues& values);
-
-// Throws 40001. `operation` is "update" or "delete".
-[[noreturn]] void throw_concurrent_write(std::string_view operation);
 
 }  // namespace walshift::transaction

@@ -1,4 +1,5 @@
 // The locks and reads that foreign keys need. See journal/foreign-keys.md.
+#include "transaction/conflict_errors.h"
 #include "transaction/database.h"
 #include "transaction/keys.h"
 #include "transaction/workspace.h"
@@ -27,7 +28,7 @@ bool Transaction::lock_referenced_key(const catalog::Table& table, const catalog
     return false;
   }
   const auto lock_if_match = [&](std::string_view row_key) {
-    const LockedKey locked = *try_lock_key(row_key, true, RowLockMode::kKeyShare);
+    const LockedKey locked = *try_lock_key(row_key, /*should_wait=*/true, RowLockMode::kKeyShare);
     const bool is_match =
         locked.value &&
         (is_primary_key(index) ||
@@ -71,7 +72,7 @@ bool Transaction::lock_referencing_rows(const catalog::Table& table, const ScanR
       if (!is_match(scanned.values)) {
         continue;
       }
-      const LockedKey locked = *try_lock_key(scanned.key, true, mode);
+      const LockedKey locked = *try_lock_key(scanned.key, /*should_wait=*/true, mode);
       if (locked.value) {
         if (const LockedRow row = make_locked_row(table, locked); is_match(row.values)) {
           if (!visit(row)) {

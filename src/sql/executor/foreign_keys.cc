@@ -15,6 +15,7 @@
 #include "sql/executor/modify.h"
 #include "sql/executor/subquery.h"
 #include "sql/parser/parser.h"
+#include "transaction/conflict_errors.h"
 #include "types/compare.h"
 #include "types/identifier.h"
 #include "types/row_codec.h"

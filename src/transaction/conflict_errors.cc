@@ -1,0 +1,66 @@
+#include "transaction/conflict_errors.h"
+
+#include "transaction/transaction.h"
+#include "types/format.h"
+
+namespace walshift::transaction {
+namespace {
+
+std::string format_key_value(const types::Value& value, types::Type type) {
+  return value.is_null() ? "null" : types::format_text(value, type.oid);
+}
+
+std::string format_index_key(const catalog::Table& table, const catalog::Index& index,
+                             const RowValues& values, IndexEvaluator* evaluator) {
+  if (!index.has_expressions()) {
+    return format_key(table, index.columns, values);
+  }
+  std::vector<std::string> names;
+  std::vector<std::string> texts;
+  const RowValues key_values = evaluator->evaluate_key(table, index, values).value();
+  for (size_t i = 0; i < key_values.size(); ++i) {
+    names.push_back(index.columns[i] != 0 ? table.get_column(index.columns[i]).name
+                                          : index.elements[i].expression);
+    texts.push_back(format_key_value(key_values[i], table.get_key_type(index, i)));
+  }
+  return fmt::format("Key ({})=({})", fmt::join(names, ", "), fmt::join(texts, ", "));
+}
+
+}  // namespace
+
+std::string format_key(const catalog::Table& table,
+                       const std::vector<catalog::AttributeNumber>& columns,
+                       const RowValues& values) {
+  std::string names;
+  std::string texts;
+  for (const catalog::AttributeNumber number : columns) {
+    const catalog::Column& column = table.get_column(number);
+    const char* separator = names.empty() ? "" : ", ";
+    names += separator + column.name;
+    texts += separator + format_key_value(values[number - 1], column.type);
+  }
+  return fmt::format("Key ({})=({})", names, texts);
+}
+
+void throw_concurrent_write(std::string_view operation) {
+  throw Error(sql_state::kSerializationFailure, "could not serialize access due to concurrent {}",
+              operation);
+}
+
+void throw_unique_violation(Transaction& transaction, const catalog::Table& table,
+                            const catalog::Index& index, const RowValues& values,
+                            bool is_index_build) {
+  const catalog::Schema* schema = transaction.get_catalog()->find_schema(table.schema_oid);
+  throw Error(sql_state::kUniqueViolation, "{} \"{}\"",
+              is_index_build ? "could not create unique index"
+                             : "duplicate key value violates unique constraint",
+              index.name)
+      .with_detail(
+          format_index_key(table, index, values, transaction.get_options().index_evaluator) +
+          (is_index_build ? " is duplicated." : " already exists."))
+      .with_field(ErrorField::kSchema, schema != nullptr ? schema->name : "")
+      .with_field(ErrorField::kTable, table.name)
+      .with_field(ErrorField::kConstraint, index.name);
+}
+
+}  // namespace walshift::transaction
