@@ -7,7 +7,6 @@
 #include <numeric>
 #include <set>
 
-#include "common/bytes.h"
 #include "common/crypto.h"
 #include "runtime/certificate.h"
 #include "runtime/socket.h"
@@ -72,7 +71,7 @@ void write_cluster_files(const Path& directory, const std::string& name, int clu
   server::Configuration configuration{
       .cluster_name = name,
       // Clients read it as a bigint.
-      .system_identifier = ByteReader(generate_random_bytes(8)).read_fixed<uint64_t>() >> 1,
+      .system_identifier = generate_random_number() >> 1,
       .password_file = "password",
       .peer_secret_file = "peer_secret",
       .settings = options.settings,

@@ -4,29 +4,13 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <openssl/evp.h>
-#include <openssl/sha.h>
 
 #include <algorithm>
 
-#include "common/check.h"
 #include "common/crypto.h"
 #include "common/error.h"
 
 namespace walshift {
-namespace {
-
-const unsigned char* get_unsigned_data(std::string_view bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes.data());
-}
-
-std::string compute_sha256(std::string_view bytes) {
-  std::string digest(kScramKeySize, '\0');
-  SHA256(get_unsigned_data(bytes), bytes.size(), reinterpret_cast<unsigned char*>(digest.data()));
-  return digest;
-}
-
-}  // namespace
 
 ScramVerifier make_scram_verifier(std::string_view password, std::string salt,
                                   int iteration_count) {
@@ -34,11 +18,7 @@ ScramVerifier make_scram_verifier(std::string_view password, std::string salt,
     throw Error(sql_state::kInvalidParameterValue,
                 "password must consist of printable ASCII characters");
   }
-  std::string salted_password(kScramKeySize, '\0');
-  WALSHIFT_CHECK(PKCS5_PBKDF2_HMAC(password.data(), static_cast<int>(password.size()),
-                                   get_unsigned_data(salt), static_cast<int>(salt.size()),
-                                   iteration_count, EVP_sha256(), kScramKeySize,
-                                   reinterpret_cast<unsigned char*>(salted_password.data())) == 1);
+  const std::string salted_password = compute_pbkdf2_sha256(password, salt, iteration_count);
   return {.salt = std::move(salt),
           .iteration_count = iteration_count,
           .stored_key = compute_sha256(compute_hmac_sha256(salted_password, "Client Key")),

@@ -19,8 +19,8 @@ Checkpointer::Checkpointer(CheckpointOptions options, const Directory& directory
       database_(database),
       slot_service_(slot_service),
       replayer_(replayer),
-      redo_hold_(wal.get_retention().acquire_hold(wal::HolderKind::kCheckpoint, "redo",
-                                                  directory.load_checkpoint().redo_lsn)),
+      redo_hold_(
+          wal.get_retention().acquire_hold("the checkpoint", directory.load_checkpoint().redo_lsn)),
       worker_("checkpoint", [this] { run_schedule(); }) {}
 
 void Checkpointer::take_checkpoint() {

@@ -14,6 +14,7 @@ struct CheckpointOptions {
 // Thread-safe.
 class Checkpointer {
  public:
+  // The referenced objects must outlive the Checkpointer.
   Checkpointer(CheckpointOptions options, const Directory& directory, wal::Wal& wal,
                storage::Store& store, transaction::Database& database, SlotService& slot_service,
                Replayer& replayer);
@@ -43,7 +44,7 @@ class Checkpointer {
   SlotService& slot_service_;
   Replayer& replayer_;
   const std::unique_ptr<wal::RetentionHold> redo_hold_;
-  std::mutex checkpoint_mutex_;
+  std::mutex checkpoint_mutex_;  // Serializes checkpoints. Taken before every other mutex.
   std::atomic<uint64_t> checkpoint_count_ = 0;
   runtime::Watermark request_watermark_;  // The applied LSN at the latest request.
   runtime::Worker worker_;

@@ -48,8 +48,9 @@ void DiskMonitor::check_free_space() {
   const bool is_space_exhausted = space.available_size < space.reserve_size / 4;
   if (std::exchange(is_space_exhausted_, is_space_exhausted) != is_space_exhausted) {
     wal.set_space_exhausted(is_space_exhausted);
-    log_warning("{} bytes of disk space are available; {} transactions", space.available_size,
-                is_space_exhausted ? "refusing" : "accepting");
+    log_warning("{} bytes of disk space are available; {} transactions; WAL is retained for {}",
+                space.available_size, is_space_exhausted ? "refusing" : "accepting",
+                wal.get_retention().describe_holds());
   }
 }
 

@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "common/arithmetic.h"
 #include "common/corruption.h"
 #include "common/log.h"
 #include "node/disk_space.h"
@@ -8,6 +9,27 @@
 #include "wal/reader.h"
 
 namespace walshift::node {
+namespace {
+
+// Returns the LSN up to which `store` has applied `wal`. Throws XX001 unless replay can begin at
+// `redo_lsn` and reach the end of `wal`.
+Lsn verify_recovery_state(wal::Wal& wal, const storage::Store& store, Lsn redo_lsn) {
+  const Lsn oldest_lsn = wal.get_retention().get_oldest_lsn();
+  const Lsn end_lsn = wal.get_flush_watermark().get_lsn();
+  const Lsn stored_lsn = std::max(store.get_applied_lsn(), wal::kFirstLsn);
+  if (oldest_lsn > redo_lsn || redo_lsn > stored_lsn || stored_lsn > end_lsn) {
+    throw Error(
+        sql_state::kDataCorrupted,
+        "cannot recover from redo_lsn {}: the row store is at {} and the WAL spans {} to {}",
+        format_lsn(redo_lsn), format_lsn(stored_lsn), format_lsn(oldest_lsn), format_lsn(end_lsn));
+  }
+  // Finds corruption now, while open_node can still replace the files, and not during replay.
+  for (wal::Reader reader(wal, redo_lsn); reader.read_record(end_lsn);) {
+  }
+  return stored_lsn;
+}
+
+}  // namespace
 
 std::string_view get_role_name(Role role) {
   switch (role) {
@@ -27,7 +49,7 @@ Node::Node(NodeOptions options)
       initial_checkpoint_(directory_.load_checkpoint()),
       wal_({.directory = get_wal_directory(options_.directory)}),
       store_(transaction::open_store({.directory = get_store_directory(options_.directory)})),
-      redo_end_lsn_(std::max(initial_checkpoint_.redo_lsn, store_->get_applied_lsn())),
+      redo_end_lsn_(verify_recovery_state(wal_, *store_, initial_checkpoint_.redo_lsn)),
       database_(wal_, *store_, make_spill_options()),
       replicator_(make_replication_options(), wal_, *this),
       slot_service_({.node_id = options_.replication.node_id,
@@ -43,25 +65,12 @@ transaction::SpillOptions Node::make_spill_options() const {
   // A large transaction fails well before the node would invalidate slots to free space.
   options.get_usable_disk_size = [this] {
     const DiskSpace space = get_disk_space(options_.directory);
-    return space.available_size - std::min(space.available_size, space.reserve_size * 3 / 2);
+    return subtract_saturating(space.available_size, space.reserve_size * 3 / 2);
   };
   return options;
 }
 
 replication::Options Node::make_replication_options() {
-  const Lsn oldest_lsn = wal_.get_retention().get_oldest_lsn();
-  const Lsn end_lsn = wal_.get_flush_watermark().get_lsn();
-  const Lsn stored_lsn = std::max(store_->get_applied_lsn(), wal::kFirstLsn);
-  const Lsn redo_lsn = initial_checkpoint_.redo_lsn;
-  if (oldest_lsn > redo_lsn || redo_lsn > stored_lsn || stored_lsn > end_lsn) {
-    throw Error(
-        sql_state::kDataCorrupted,
-        "cannot recover from redo_lsn {}: the row store is at {} and the WAL spans {} to {}",
-        format_lsn(redo_lsn), format_lsn(stored_lsn), format_lsn(oldest_lsn), format_lsn(end_lsn));
-  }
-  // Finds corruption now, while open_node can still replace the files, and not during replay.
-  for (wal::Reader reader(wal_, redo_lsn); reader.read_record(end_lsn);) {
-  }
   replication::Options options = options_.replication;
   options.directory = options_.directory;
   options.committed_lsn = redo_end_lsn_;

@@ -13,6 +13,7 @@ namespace walshift::node {
 // it is destroyed. The primary, the standbys and crash recovery all use this one path.
 class Replayer {
  public:
+  // The arguments, except `checkpoint`, must outlive the Replayer.
   Replayer(const Checkpoint& checkpoint, const wal::Wal& wal,
            const runtime::Watermark& commit_watermark, transaction::Database& database,
            SlotService& slot_service);

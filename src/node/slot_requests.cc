@@ -64,7 +64,7 @@ std::shared_ptr<SlotService::PendingResult> SlotService::submit_command(Scope sc
       });
   event_snapshot_.reset();
   if (scope == Scope::kLocal) {
-    remove_unused_counters();
+    remove_unused_counters_unlocked();
   }
   state_changed_.notify_all();
   return pending;
@@ -224,7 +224,7 @@ std::vector<slot::Slot> SlotService::list_applied_slots() const {
   return slots;
 }
 
-slot::LogPosition SlotService::get_applied_position() {
+slot::SlotPosition SlotService::get_applied_position() {
   const std::lock_guard lock(mutex_);
   const Lsn applied_lsn = get_applied_lsn();
   return {applied_lsn, state_machine_.get_restart_lsn(applied_lsn)};
@@ -292,7 +292,7 @@ void SlotService::Acquisition::retain_wal(Lsn lsn) {
   {
     const std::lock_guard lock(service_.mutex_);
     service_.reader_holds_[this] = {
-        service_.wal_.get_retention().acquire_hold(wal::HolderKind::kReader, slot_.name, lsn)};
+        service_.wal_.get_retention().acquire_hold("the consumer of " + slot_.name, lsn)};
   }
   // If the slot is still valid, it had the WAL when the hold was requested.
   checked_version_ = 0;
@@ -304,7 +304,7 @@ void SlotService::Acquisition::release_wal() {
   service_.reader_holds_.erase(this);
 }
 
-void SlotService::expire_reader_holds() {
+void SlotService::expire_reader_holds_unlocked() {
   for (auto& [acquisition, reader_hold] : reader_holds_) {
     if (const slot::Slot* slot = acquisition->find_held_slot_unlocked();
         slot == nullptr || !slot->is_valid()) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/arithmetic.h"
 #include "common/log.h"
 #include "node/disk_space.h"
 #include "transaction/database.h"
@@ -30,8 +31,6 @@ std::optional<Lsn> get_end_lsn(const wal::AppendResult& result) {
                                                        : std::nullopt;
 }
 
-uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
-
 // The loss of local slots gives their consumers a clear error, and must not keep the node down.
 std::optional<std::string> read_local_slots(const Path& path) {
   try {
@@ -53,8 +52,7 @@ SlotService::SlotService(SlotServiceOptions options, wal::Wal& wal, transaction:
       wal_(wal),
       database_(database),
       replicator_(replicator),
-      retention_hold_(wal.get_retention().acquire_hold(wal::HolderKind::kSlot, "slots",
-                                                       wal.get_retention().get_oldest_lsn())),
+      retention_hold_(wal.get_retention().acquire_oldest_hold("the slots")),
       state_machine_(options_.node_id, replicator.get_incarnation(), *this) {
   if (!options_.checkpoint_state.empty()) {
     state_machine_.restore_replicated_state(options_.checkpoint_state);
@@ -68,22 +66,19 @@ SlotService::SlotService(SlotServiceOptions options, wal::Wal& wal, transaction:
 SlotService::~SlotService() = default;
 
 void SlotService::start() {
-  maintenance_thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    runtime::set_thread_name("slots");
-    const auto task = runtime::Task::get_current().shared_from_this();
-    const std::stop_callback wake_on_stop(stop_token, [&] { task->unpark(); });
-    while (!stop_token.stop_requested()) {
+  maintenance_worker_.emplace("slots", [this] {
+    while (true) {
       try {
         run_maintenance();
       } catch (const std::exception& error) {
         log_warning("slot maintenance failed: {}", error.what());
       }
-      task->park(make_deadline(is_rich_ ? kMaintenanceInterval : kLeanMaintenanceInterval));
+      runtime::sleep_for(is_rich_ ? kMaintenanceInterval : kLeanMaintenanceInterval);
     }
   });
 }
 
-void SlotService::stop() { maintenance_thread_ = {}; }
+void SlotService::stop() { maintenance_worker_.reset(); }
 
 void SlotService::apply_record(const wal::Record& record) {
   std::unique_lock lock(mutex_);
@@ -108,7 +103,7 @@ void SlotService::apply_record(const wal::Record& record) {
     const size_t previous_slot_count = slots.size();
     state_machine_.apply_slot_record(record.payload, record.end_lsn);
     if (slots.size() < previous_slot_count) {
-      remove_unused_counters();
+      remove_unused_counters_unlocked();
     }
     if (slot::decode_command(record.payload).operation == slot::Operation::kInvalidate) {
       event_log_.log_invalidations();
@@ -140,7 +135,7 @@ void SlotService::wait_for_current_state() {
   state_changed_.wait_until(lock, [&] { return applying_lsn_ > applied_lsn; });
 }
 
-void SlotService::remove_unused_counters() {
+void SlotService::remove_unused_counters_unlocked() {
   std::erase_if(counters_, [this](const auto& entry) {
     return state_machine_.get_slot_set(slot::Scope::kCluster).find_slot(entry.first) == nullptr &&
            state_machine_.get_slot_set(slot::Scope::kLocal).find_slot(entry.first) == nullptr;
@@ -182,7 +177,7 @@ void SlotService::run_maintenance() {
   {
     const std::lock_guard lock(mutex_);
     state_machine_.run_maintenance(limits);
-    expire_reader_holds();
+    expire_reader_holds_unlocked();
     event_log_.log_invalidations();
     ++version_;
   }
@@ -255,8 +250,7 @@ std::optional<Lsn> SlotService::append_status_record(Term term, bool is_on) {
   if (!is_on) {
     event_log_.start_switch_timer();
   }
-  const char payload = is_on ? 1 : 0;
-  return get_end_lsn(wal_.append(wal::RecordType::kStatus, {&payload, 1}, term));
+  return get_end_lsn(wal_.append(wal::RecordType::kStatus, wal::encode_status(is_on), term));
 }
 
 std::optional<Lsn> SlotService::append_slot_record(Term term, std::string_view payload) {

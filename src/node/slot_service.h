@@ -6,13 +6,13 @@
 #include <memory>
 #include <mutex>
 #include <set>
-#include <thread>
 #include <vector>
 
 #include "common/file.h"
 #include "node/slot_event_log.h"
 #include "replication/replicator.h"
 #include "runtime/wait.h"
+#include "runtime/worker.h"
 #include "slot/state_machine.h"
 #include "transaction/snapshot.h"
 #include "wal/record.h"
@@ -165,7 +165,7 @@ class SlotService final : private slot::Environment {
   slot::Slot get_slot(const std::string& name);  // Throws 42704.
 
   // Returns the applied LSN, and the restart_lsn of a slot that is confirmed up to it.
-  slot::LogPosition get_applied_position();
+  slot::SlotPosition get_applied_position();
   // Like list_slots, without wait_for_current_state.
   std::vector<slot::Slot> list_applied_slots() const;
 
@@ -212,8 +212,8 @@ class SlotService final : private slot::Environment {
   bool wait_for_primary(TimePoint deadline);
   void run_maintenance();
   slot::Limits compute_limits();
-  void remove_unused_counters();
-  void expire_reader_holds();
+  void remove_unused_counters_unlocked();
+  void expire_reader_holds_unlocked();
   void save_local_slots();
 
   const SlotServiceOptions options_;
@@ -226,6 +226,8 @@ class SlotService final : private slot::Environment {
   std::atomic<uint64_t> version_ = 1;  // Changes with each event that can end an acquisition.
 
   std::mutex file_mutex_;  // Serializes the writes of "local_slots". Taken before mutex_.
+  // Guards the members up to held_injection_point_. The state machine calls the WAL, the database
+  // and the replicator under it, so it precedes their mutexes.
   mutable std::mutex mutex_;
   SlotLimits limits_ = options_.limits;
   slot::StateMachine state_machine_;
@@ -239,7 +241,7 @@ class SlotService final : private slot::Environment {
   std::map<NodeId, TimePoint> unreachable_since_;
   std::string_view held_injection_point_;
 
-  std::jthread maintenance_thread_;
+  std::optional<runtime::Worker> maintenance_worker_;
 };
 
 }  // namespace walshift::node

@@ -4,7 +4,6 @@
 
 #include "common/bytes.h"
 #include "common/crypto.h"
-#include "common/log.h"
 #include "wal/record.h"
 
 namespace walshift::replication {
@@ -28,14 +27,6 @@ std::string compute_proof(const Options& options, std::string_view role,
 }
 
 }  // namespace
-
-const Member& get_member(const Options& options, NodeId id) {
-  const auto member = std::ranges::find(options.members, id, &Member::id);
-  if (member == options.members.end()) {
-    throw Error(sql_state::kConfigFileError, "node id {} is not a member of the cluster", id);
-  }
-  return *member;
-}
 
 void append_frame(std::string& output, std::string_view payload) {
   ByteWriter(output).write_fixed(static_cast<uint32_t>(payload.size()));
@@ -190,13 +181,6 @@ void Channel::write_bytes(std::string_view bytes, Duration idle_timeout) {
       runtime::Task::get_current().yield();
     }
     stream_.write_all(bytes.substr(offset, kWriteChunkSize), make_deadline(idle_timeout));
-  }
-}
-
-void FailureLog::report_failure(std::string_view operation, const Error& error) {
-  if (error.get_state() != sql_state::kAdminShutdown && error.get_message() != previous_message_) {
-    previous_message_ = error.get_message();
-    log_warning("{} failed: {}", operation, previous_message_);
   }
 }
 

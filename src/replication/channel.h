@@ -3,13 +3,11 @@
 #include <string>
 #include <string_view>
 
-#include "replication/replicator.h"
+#include "replication/options.h"
+#include "replication/status.h"
 #include "runtime/stream.h"
 
 namespace walshift::replication {
-
-// Returns the member of `options` with `id`. Throws F0000 if there is none.
-const Member& get_member(const Options& options, NodeId id);
 
 enum class ChannelPurpose : uint8_t { kControl, kWalStream, kSeed };
 
@@ -64,15 +62,6 @@ class Channel {
   std::unique_ptr<char[]> input_;  // The unread bytes are [input_start_, input_end_).
   size_t input_start_ = 0;
   size_t input_end_ = 0;
-};
-
-// Logs the failures of an operation that is retried, omitting repetitions. Not thread-safe.
-class FailureLog {
- public:
-  void report_failure(std::string_view operation, const Error& error);
-
- private:
-  std::string previous_message_;
 };
 
 }  // namespace walshift::replication

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/failure_log.h"
+
 namespace walshift::replication {
 namespace {
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "replication/failure_log.h"
 #include "replication/reseed.h"
 
 namespace walshift::replication {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/listener.h"
 #include "replication/wal_stream.h"
 
 namespace walshift::replication {

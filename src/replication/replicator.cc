@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "common/arithmetic.h"
 #include "common/check.h"
 #include "common/crypto.h"
 #include "common/log.h"
+#include "replication/failure_log.h"
 #include "replication/peer_network.h"
 #include "replication/receiver.h"
 #include "replication/reseed.h"
@@ -20,30 +22,8 @@ constexpr uint64_t kMinPeerWalKeepSize = uint64_t{16} << 20;
 // The first byte of a frame on a control channel.
 enum class ControlTag : char { kConsensus = 'c', kApplication = 'a' };
 
-Incarnation generate_incarnation() {
-  return ByteReader(generate_random_bytes(sizeof(Incarnation))).read_fixed<Incarnation>() | 1;
-}
-
-// Throws if `options` is inconsistent.
 consensus::Configuration make_configuration(const Options& options, uint64_t random_seed) {
-  if (options.heartbeat_interval <= 0ms ||
-      options.election_timeout < 3 * options.heartbeat_interval) {
-    throw Error(sql_state::kConfigFileError,
-                "heartbeat_interval ({} ms) must be positive and at most a third of "
-                "election_timeout ({} ms)",
-                options.heartbeat_interval / 1ms, options.election_timeout / 1ms);
-  }
-  for (const Member& member : options.members) {
-    if (member.id == kNoNode || std::ranges::count(options.members, member.id, &Member::id) > 1) {
-      throw Error(sql_state::kConfigFileError, "member id {} must be positive and unique",
-                  member.id);
-    }
-    runtime::parse_address(member.peer_address);
-    if (member.upstream != kNoNode) {
-      get_member(options, member.upstream);
-    }
-  }
-  get_member(options, options.node_id);
+  validate_options(options);
   return {options.node_id, options.members, options.heartbeat_interval, options.election_timeout,
           random_seed};
 }
@@ -69,8 +49,7 @@ class Replicator::Implementation final : private consensus::Environment {
         wal_(wal),
         listener_(listener),
         commit_watermark_(std::min(options_.committed_lsn, wal.get_flush_position().lsn)),
-        peer_hold_(wal.get_retention().acquire_hold(wal::HolderKind::kPeer, "peers",
-                                                    wal.get_retention().get_oldest_lsn())),
+        peer_hold_(wal.get_retention().acquire_oldest_hold("the peers")),
         consensus_(make_configuration(options_, incarnation_), *this,
                    load_durable_state(options_.directory, wal), commit_watermark_.get_lsn(),
                    get_monotonic_time()),
@@ -388,7 +367,7 @@ class Replicator::Implementation final : private consensus::Environment {
   }
 
   Options options_;  // Only the loop may use `members`, which it keeps current.
-  const Incarnation incarnation_ = generate_incarnation();
+  const Incarnation incarnation_ = generate_random_number() | 1;
   wal::Wal& wal_;
   Listener& listener_;
 
@@ -463,7 +442,7 @@ void Replicator::request_reseed() {
 
 void Replicator::release_peer_wal() {
   const Lsn commit_lsn = get_commit_watermark().get_lsn();
-  implementation_->peer_hold_->advance_to(commit_lsn - std::min(commit_lsn, kMinPeerWalKeepSize));
+  implementation_->peer_hold_->advance_to(subtract_saturating(commit_lsn, kMinPeerWalKeepSize));
 }
 
 Status Replicator::get_status() const {

@@ -6,13 +6,11 @@
 #include <string_view>
 #include <vector>
 
-#include "common/clock.h"
-#include "common/file.h"
-#include "common/identifiers.h"
-#include "consensus/membership.h"
+#include "replication/listener.h"
+#include "replication/options.h"
+#include "replication/status.h"
 
 namespace walshift::runtime {
-class TlsContext;
 class Watermark;
 }  // namespace walshift::runtime
 namespace walshift::wal {
@@ -20,78 +18,6 @@ class Wal;
 }
 
 namespace walshift::replication {
-
-using consensus::Member;
-
-struct Options {
-  NodeId node_id = kNoNode;
-  // Includes this node, and applies until the WAL or a peer supplies the membership.
-  std::vector<Member> members;
-  uint64_t system_identifier = 0;
-  std::string peer_secret;
-  std::shared_ptr<const runtime::TlsContext> tls;  // If null, all members must be on loopback.
-  Path directory;                                  // Holds the file "vote". Must exist.
-  Lsn committed_lsn = kInvalidLsn;  // Known to be committed, such as the row store's applied LSN.
-  Duration heartbeat_interval = 100ms;
-  Duration election_timeout = 1200ms;
-  uint64_t max_peer_wal_keep_size = uint64_t{4} << 30;  // Retained for members that lag.
-  uint64_t max_seed_rate = uint64_t{1} << 30;  // Bytes per second to a member that reseeds.
-
-  // Called when the node learns that it is no longer a member. Must not block.
-  std::function<void()> on_removed = [] {};
-};
-
-struct Leadership {
-  Term term = 0;
-  NodeId primary_id = kNoNode;  // kNoNode while no primary is known.
-  bool is_primary = false;
-
-  bool operator==(const Leadership&) const = default;
-};
-
-// Identifies one run of a node's process. Random and never 0; compare only for equality.
-using Incarnation = uint64_t;
-
-struct PeerStatus {
-  NodeId id = kNoNode;
-  bool is_reachable = false;
-  Incarnation incarnation = 0;  // 0 until the first contact.
-  // The peer's latest report. Known only on the primary.
-  Lsn flush_lsn = kInvalidLsn;
-  NodeId upstream_id = kNoNode;
-};
-
-struct Status {
-  Leadership leadership;
-  NodeId upstream_id = kNoNode;  // The node that this one receives WAL from.
-  bool is_voter = false;         // False until peers have confirmed that the local disk is current.
-  consensus::Membership membership;
-  std::vector<PeerStatus> peers;  // Exactly the other members of `membership`.
-};
-
-// Callbacks run one at a time on the replication thread, with no lock held. They may call the
-// Replicator's non-blocking methods, and must neither block nor throw.
-class Listener {
- public:
-  virtual ~Listener() = default;
-
-  // On a new primary, the term-start record is already appended; it may take writes once it has
-  // applied that record. On a former primary, the WAL already rejects appends.
-  virtual void on_leadership_changed(const Leadership& leadership) = 0;
-
-  virtual void on_message_received(NodeId sender_id, std::string_view payload) = 0;
-
-  // A seed is ready (reseed.h). The node receives no WAL until it is closed and opened again.
-  virtual void on_seed_received() = 0;
-
-  // Writes into the empty `output_directory`, laid out like a node's directory, the files from
-  // which `recipient_id` can recover with this node's retained WAL. Unlike the callbacks, it runs
-  // on the I/O pool, possibly concurrently, and may block and throw.
-  virtual void export_seed(const Path& output_directory, NodeId recipient_id) = 0;
-
-  // Throws if an exported file is corrupt. Runs like export_seed, just before the file is sent.
-  virtual void verify_seed_file(const Path& path) = 0;
-};
 
 // Elects the primary and keeps the local WAL a copy of the primary's. It starts and ends the
 // WAL's terms, appends replicated records and truncates a divergent tail. Thread-safe.

@@ -225,11 +225,7 @@ SeedTransport make_seed_transport(Channel& channel) {
 
 void send_seed(const SeedTransport& transport, NodeId recipient_id, const Options& options,
                wal::Wal& wal, const runtime::Watermark& commit_watermark, Listener& listener) {
-  std::unique_ptr<wal::RetentionHold> hold;
-  while (!hold) {  // A checkpoint can remove the oldest segment between the two calls.
-    hold = wal.get_retention().acquire_hold(wal::HolderKind::kBaseBackup, "seed",
-                                            wal.get_retention().get_oldest_lsn());
-  }
+  const auto hold = wal.get_retention().acquire_oldest_hold("a seed or backup");
   static std::atomic<uint64_t> export_count = 0;
   const Path output_directory =
       options.directory / kExportDirectory / std::to_string(++export_count);

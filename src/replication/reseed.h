@@ -3,6 +3,7 @@
 #include <map>
 
 #include "replication/channel.h"
+#include "replication/listener.h"
 #include "wal/wal.h"
 
 // Reseeding replaces a node's data with a seed: the files that a peer's Listener exports, and all

@@ -14,7 +14,7 @@ bool is_being_created(const Slot& slot, SessionId session) {
   return slot.state != State::kReady && slot.owner == session;
 }
 
-void start_slot(Slot& slot, LogPosition position) {
+void start_slot(Slot& slot, SlotPosition position) {
   slot.state = State::kCreating;
   slot.activation_lsn = position.activation_lsn;
   slot.restart_lsn = position.restart_lsn;
@@ -60,7 +60,7 @@ bool is_invalidation_current(const Slot& slot, const Command& command) {
 
 }  // namespace
 
-Result SlotSet::apply_command(const Command& command, LogPosition position) {
+Result SlotSet::apply_command(const Command& command, SlotPosition position) {
   switch (command.operation) {
     case Operation::kCreate:
       return create_slot(command, position);
@@ -132,7 +132,7 @@ Result SlotSet::apply_command(const Command& command, LogPosition position) {
   return result;
 }
 
-Result SlotSet::create_slot(const Command& command, LogPosition position) {
+Result SlotSet::create_slot(const Command& command, SlotPosition position) {
   Slot slot{.name = command.name,
             .plugin = command.plugin,
             .scope = scope_,
@@ -177,7 +177,7 @@ void SlotSet::end_sessions(const Command& command) {
   }
 }
 
-void SlotSet::apply_activation(LogPosition position) {
+void SlotSet::apply_activation(SlotPosition position) {
   for (auto& [name, slot] : slots_) {
     if (slot.state == State::kRequested) {
       start_slot(slot, position);

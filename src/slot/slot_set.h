@@ -8,8 +8,8 @@
 
 namespace walshift::slot {
 
-// Where in the log a command takes effect.
-struct LogPosition {
+// An LSN, with what a slot needs in order to start there.
+struct SlotPosition {
   Lsn lsn = kInvalidLsn;
   Lsn restart_lsn = kInvalidLsn;     // Of a slot that starts at `lsn`.
   Lsn activation_lsn = kInvalidLsn;  // kInvalidLsn while decoding is disabled.
@@ -23,10 +23,10 @@ class SlotSet {
 
   explicit SlotSet(Scope scope) : scope_(scope) {}
 
-  Result apply_command(const Command& command, LogPosition position);
+  Result apply_command(const Command& command, SlotPosition position);
 
   // Starts the requested slots at the on record that ends at `position`.
-  void apply_activation(LogPosition position);
+  void apply_activation(SlotPosition position);
 
   // Invalidates the ready slots and removes the creating slots that depend on an on record before
   // the status record that ends at `lsn`.
@@ -48,7 +48,7 @@ class SlotSet {
   void decode_slots(ByteReader& reader);
 
  private:
-  Result create_slot(const Command& command, LogPosition position);
+  Result create_slot(const Command& command, SlotPosition position);
   void end_sessions(const Command& command);
 
   Scope scope_;

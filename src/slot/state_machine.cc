@@ -93,7 +93,7 @@ Lsn StateMachine::get_restart_lsn(Lsn applied_lsn) const {
                                         : std::min(applied_lsn, *open_transaction_lsns_.begin());
 }
 
-LogPosition StateMachine::make_position(Lsn lsn, bool is_decoding_enabled) const {
+SlotPosition StateMachine::make_position(Lsn lsn, bool is_decoding_enabled) const {
   return {lsn, get_restart_lsn(lsn), is_decoding_enabled ? status_lsn_ : kInvalidLsn};
 }
 

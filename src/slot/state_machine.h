@@ -145,7 +145,7 @@ class StateMachine {
   bool is_leading() const { return primary_term_ != 0 && primary_term_ == applied_term_; }
   bool is_rich_mode_needed() const;
   bool is_switch_complete() const;
-  LogPosition make_position(Lsn lsn, bool is_decoding_enabled) const;
+  SlotPosition make_position(Lsn lsn, bool is_decoding_enabled) const;
 
   void start_leading();
   void finish_event();

@@ -130,8 +130,7 @@ void Database::discard_catalog_history(Lsn lsn) { applier_->request_history_disc
 
 std::shared_ptr<const ExportedSnapshot> Database::export_snapshot(SnapshotPtr snapshot) {
   // A random name cannot select another snapshot after a client reconnects to another node.
-  const std::string random_bytes = generate_random_bytes(sizeof(uint64_t));
-  const auto number = ByteReader(random_bytes).read_fixed<uint64_t>();
+  const uint64_t number = generate_random_number();
   auto exported = std::make_shared<const ExportedSnapshot>(ExportedSnapshot{
       fmt::format("{:08X}-{:08X}-1", number >> 32, number & UINT32_MAX), std::move(snapshot)});
   const std::lock_guard guard(mutex_);

@@ -17,8 +17,4 @@ struct Batch {
   RecordIterator iterate_records() const { return {bytes, start_lsn}; }
 };
 
-// Returns the longest prefix of the whole records `bytes` that has at most `max_size` bytes, or
-// else the first record.
-std::string_view limit_records(std::string_view bytes, size_t max_size);
-
 }  // namespace walshift::wal

@@ -5,7 +5,6 @@
 #include "common/bytes.h"
 #include "common/check.h"
 #include "common/checksum.h"
-#include "wal/batch.h"
 
 namespace walshift::wal {
 namespace {
@@ -76,12 +75,6 @@ void RecordEncoder::write_to(char* output, Lsn start_lsn) const {
   payload_.copy(output + kRecordHeaderSize, payload_.size());
 }
 
-std::string RecordEncoder::encode_at(Lsn start_lsn) const {
-  std::string bytes(get_size(), '\0');
-  write_to(bytes.data(), start_lsn);
-  return bytes;
-}
-
 size_t peek_record_size(std::string_view bytes) {
   return bytes.size() < kRecordHeaderSize ? 0 : ByteReader(bytes).read_fixed<uint32_t>();
 }
@@ -135,9 +128,11 @@ std::string encode_term_start(Term term) {
   return payload;
 }
 
-bool decode_status(std::string_view payload) { return ByteReader(payload).read_fixed<bool>(); }
-
 Term decode_term_start(std::string_view payload) { return ByteReader(payload).read_fixed<Term>(); }
+
+std::string encode_status(bool is_on) { return std::string(1, is_on ? 1 : 0); }
+
+bool decode_status(std::string_view payload) { return ByteReader(payload).read_fixed<bool>(); }
 
 std::string start_chunked_payload(Lsn begin_lsn) {
   std::string payload;

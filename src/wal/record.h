@@ -72,7 +72,6 @@ class RecordEncoder {
   // Writes get_size() bytes.
   void write_to(char* output, Lsn start_lsn) const;
   void write_header_to(char* output, Lsn start_lsn) const;
-  std::string encode_at(Lsn start_lsn) const;
 
  private:
   RecordType type_;
@@ -85,6 +84,10 @@ size_t peek_record_size(std::string_view bytes);
 
 // Returns the size of the longest prefix of `bytes` that is whole records with valid checksums.
 size_t measure_valid_records(std::string_view bytes, Lsn start_lsn);
+
+// Returns the longest prefix of the whole records `bytes` that has at most `max_size` bytes, or
+// else the first record.
+std::string_view limit_records(std::string_view bytes, size_t max_size);
 
 // Iterates over whole records whose checksums have been verified.
 class RecordIterator {
@@ -101,6 +104,7 @@ class RecordIterator {
 std::string encode_term_start(Term term);
 Term decode_term_start(std::string_view payload);
 
+std::string encode_status(bool is_on);
 // Returns true for an on record.
 bool decode_status(std::string_view payload);
 

@@ -1,5 +1,7 @@
 #include "wal/retention.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 
 namespace walshift::wal {
@@ -15,13 +17,19 @@ void RetentionHold::advance_to(Lsn lsn) {
   }
 }
 
-std::unique_ptr<RetentionHold> RetentionRegistry::acquire_hold(HolderKind kind, std::string name,
-                                                               Lsn lsn) {
+std::unique_ptr<RetentionHold> RetentionRegistry::acquire_hold(std::string holder_name, Lsn lsn) {
   const std::lock_guard lock(mutex_);
-  if (lsn < oldest_lsn_) {
-    return nullptr;
-  }
-  std::unique_ptr<RetentionHold> hold(new RetentionHold(*this, kind, std::move(name), lsn));
+  return lsn < oldest_lsn_ ? nullptr : add_hold_unlocked(std::move(holder_name), lsn);
+}
+
+std::unique_ptr<RetentionHold> RetentionRegistry::acquire_oldest_hold(std::string holder_name) {
+  const std::lock_guard lock(mutex_);
+  return add_hold_unlocked(std::move(holder_name), oldest_lsn_);
+}
+
+std::unique_ptr<RetentionHold> RetentionRegistry::add_hold_unlocked(std::string holder_name,
+                                                                    Lsn lsn) {
+  std::unique_ptr<RetentionHold> hold(new RetentionHold(*this, std::move(holder_name), lsn));
   holds_.push_back(hold.get());
   return hold;
 }
@@ -40,13 +48,13 @@ Lsn RetentionRegistry::get_oldest_lsn() const {
   return oldest_lsn_;
 }
 
-std::vector<RetentionRegistry::Holder> RetentionRegistry::list_holders() const {
+std::string RetentionRegistry::describe_holds() const {
   const std::lock_guard lock(mutex_);
-  std::vector<Holder> holders;
+  std::vector<std::string> descriptions;
   for (const RetentionHold* hold : holds_) {
-    holders.push_back({hold->kind_, hold->name_, hold->lsn_});
+    descriptions.push_back(hold->holder_name_ + " from " + format_lsn(hold->lsn_));
   }
-  return holders;
+  return absl::StrJoin(descriptions, ", ");
 }
 
 }  // namespace walshift::wal

@@ -10,8 +10,6 @@
 
 namespace walshift::wal {
 
-enum class HolderKind { kCheckpoint, kPeer, kSlot, kReader, kBaseBackup };
-
 class RetentionRegistry;
 
 // Keeps the WAL from an LSN onward until it is destroyed, which must precede the destruction of
@@ -29,12 +27,11 @@ class RetentionHold {
  private:
   friend class RetentionRegistry;
 
-  RetentionHold(RetentionRegistry& registry, HolderKind kind, std::string name, Lsn lsn)
-      : registry_(registry), kind_(kind), name_(std::move(name)), lsn_(lsn) {}
+  RetentionHold(RetentionRegistry& registry, std::string holder_name, Lsn lsn)
+      : registry_(registry), holder_name_(std::move(holder_name)), lsn_(lsn) {}
 
   RetentionRegistry& registry_;
-  const HolderKind kind_;
-  const std::string name_;
+  const std::string holder_name_;
   std::atomic<Lsn> lsn_;
 };
 
@@ -42,26 +39,27 @@ class RetentionHold {
 // always has its WAL. Thread-safe.
 class RetentionRegistry {
  public:
-  struct Holder {
-    HolderKind kind;
-    std::string name;
-    Lsn lsn;
-  };
-
   explicit RetentionRegistry(Lsn oldest_lsn) : oldest_lsn_(oldest_lsn) {}
 
   // Returns nullptr if the WAL at `lsn` has been removed.
-  std::unique_ptr<RetentionHold> acquire_hold(HolderKind kind, std::string name, Lsn lsn);
+  std::unique_ptr<RetentionHold> acquire_hold(std::string holder_name, Lsn lsn);
+
+  // Holds all WAL that is still available.
+  std::unique_ptr<RetentionHold> acquire_oldest_hold(std::string holder_name);
 
   // Gives up the WAL before `lsn`. Returns false, with no effect, if a holder needs it.
   bool try_release_before(Lsn lsn);
 
   // The start of the oldest record that is still available.
   Lsn get_oldest_lsn() const;
-  std::vector<Holder> list_holders() const;
+
+  // Returns text such as "the checkpoint from 0/2000000, the slots from 0/1000000".
+  std::string describe_holds() const;
 
  private:
   friend class RetentionHold;
+
+  std::unique_ptr<RetentionHold> add_hold_unlocked(std::string holder_name, Lsn lsn);
 
   mutable std::mutex mutex_;
   Lsn oldest_lsn_;

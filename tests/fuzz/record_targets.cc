@@ -5,6 +5,7 @@
 #include "slot/command.h"
 #include "tests/fuzz/target.h"
 #include "tests/unit/catalog/sample_objects.h"
+#include "tests/unit/wal/record_support.h"
 #include "transaction/commit_record.h"
 #include "types/row_codec.h"
 #include "wal/record.h"
@@ -67,8 +68,7 @@ void parse_payload(const wal::Record& record) {
 // The log has one valid record, of the input's type byte and payload, and then the raw input.
 void parse_wal(std::string_view input) {
   const auto type = ByteReader(input).read_fixed<RecordType>();
-  std::string log =
-      wal::RecordEncoder(type, input.substr(1)).encode_at(wal::kFirstLsn).append(input);
+  std::string log = wal::encode_record(type, input.substr(1), wal::kFirstLsn).append(input);
   log.resize(wal::measure_valid_records(log, wal::kFirstLsn));
   for (wal::RecordIterator records(log, wal::kFirstLsn);
        const auto record = records.read_record();) {

@@ -95,7 +95,7 @@ Lsn advance_slot(Session& session, const std::string& slot_name, Lsn target_lsn)
                 "cannot advance replication slot to {}, minimum is {}", format_lsn(target_lsn),
                 format_lsn(confirmed_lsn));
   }
-  const slot::LogPosition applied = node.get_slot_service().get_applied_position();
+  const slot::SlotPosition applied = node.get_slot_service().get_applied_position();
   target_lsn = std::min(target_lsn, applied.lsn);
   Lsn restart_lsn = applied.restart_lsn;
   if (target_lsn < applied.lsn) {

@@ -19,7 +19,7 @@ class SlotCursor {
   std::optional<wal::Record> read_record(Lsn limit_lsn);
 
   // Returns the end of the last record, and the restart_lsn that goes with confirming it.
-  slot::LogPosition get_position() const {
+  slot::SlotPosition get_position() const {
     const Lsn lsn = reader_.get_lsn();
     return {lsn, open_transaction_lsns_.empty() ? lsn : open_transaction_lsns_.front()};
   }
@@ -49,7 +49,7 @@ class SlotReader {
   bool is_inside_transaction() const { return decoder_.is_inside_transaction(); }
 
   // Both return a record boundary: each transaction before it was passed to the sink or skipped.
-  slot::LogPosition get_position() const { return position_; }
+  slot::SlotPosition get_position() const { return position_; }
   Lsn get_lsn() const { return position_.lsn; }
 
   bool has_binary_output() const { return decoder_.has_binary_output(); }
@@ -61,7 +61,7 @@ class SlotReader {
   node::SlotService::Acquisition acquisition_;
   const Lsn start_lsn_;
   SlotCursor cursor_;
-  slot::LogPosition position_ = cursor_.get_position();
+  slot::SlotPosition position_ = cursor_.get_position();
   decoding::Decoder decoder_;
 };
 

@@ -377,7 +377,7 @@ class WalSender final : private decoding::MessageSink {
       restart_points_.pop_front();
     }
     Lsn restart_lsn = restart_points_.front().restart_lsn;
-    for (const slot::LogPosition position : {reported_position_, reader_.get_position()}) {
+    for (const slot::SlotPosition position : {reported_position_, reader_.get_position()}) {
       if (position.lsn <= confirmed_lsn_) {
         restart_lsn = std::max(restart_lsn, position.restart_lsn);
       }
@@ -399,10 +399,10 @@ class WalSender final : private decoding::MessageSink {
 
   // Record boundaries, ascending; the first is at or before confirmed_lsn_. A client can confirm
   // any LSN, but reading must restart at a boundary.
-  std::deque<slot::LogPosition> restart_points_;
+  std::deque<slot::SlotPosition> restart_points_;
   Lsn confirmed_lsn_;
   Lsn last_message_position_ = kInvalidLsn;  // reader_.get_lsn() when the last message was written.
-  slot::LogPosition reported_position_;
+  slot::SlotPosition reported_position_;
   bool is_keepalive_requested_ = false;
   bool has_received_copy_done_ = false;
   bool has_unreported_transaction_ = false;

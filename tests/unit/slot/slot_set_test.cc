@@ -9,7 +9,7 @@ namespace {
 
 constexpr SessionId kFirstSession{1, 10};
 constexpr SessionId kSecondSession{2, 10};
-constexpr LogPosition kPosition{.lsn = 100, .restart_lsn = 100, .activation_lsn = 50};
+constexpr SlotPosition kPosition{.lsn = 100, .restart_lsn = 100, .activation_lsn = 50};
 
 class SlotSetTest : public testing::Test {
  protected:

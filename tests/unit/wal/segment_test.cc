@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/unit/common/test_support.h"
+#include "tests/unit/wal/record_support.h"
 
 namespace walshift::wal {
 namespace {
@@ -12,8 +13,7 @@ TEST(SegmentTest, ReportsProgressWithinALargeRecord) {
   Segment::create(directory.get_path(), kFirstLsn);
   Segment segment(directory.get_path(), kFirstLsn, File::Mode::kReadWrite);
   const std::string payload(3 * kMaxUnsyncedSize, 'x');
-  const std::string record =
-      RecordEncoder(RecordType::kLeanTransaction, payload).encode_at(kFirstLsn);
+  const std::string record = encode_record(RecordType::kLeanTransaction, payload, kFirstLsn);
   int progress_count = 0;
   segment.write_records(kFirstLsn, record, kFirstLsn, [&] { ++progress_count; });
   EXPECT_EQ(progress_count, 3);

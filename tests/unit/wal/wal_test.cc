@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/unit/common/test_support.h"
+#include "tests/unit/wal/record_support.h"
 #include "wal/reader.h"
 #include "wal/segment.h"
 #include "wal/verifier.h"
@@ -141,8 +142,7 @@ TEST_F(WalTest, ReplacesADivergentTail) {
   wal->truncate(common_lsn);
   EXPECT_EQ(wal->read_batch_after(stale, kMaxLsn, 100), std::nullopt);
 
-  const std::string record =
-      RecordEncoder(RecordType::kLeanTransaction, "new").encode_at(common_lsn);
+  const std::string record = encode_record(RecordType::kLeanTransaction, "new", common_lsn);
   EXPECT_FALSE(wal->append_replicated({2, common_lsn}, record));
   EXPECT_THROW(std::ignore = wal->append_replicated({1, common_lsn + 1}, record), Error);
   EXPECT_TRUE(wal->append_replicated({1, common_lsn}, record));
@@ -155,10 +155,12 @@ TEST_F(WalTest, RemovesOnlyWhatNoHolderNeeds) {
   append_durably(std::string(5000, 'a'));
   const Lsn held_lsn = append_durably(std::string(5000, 'b')).start_lsn;
   append_durably("c");
-  auto hold = wal->get_retention().acquire_hold(HolderKind::kSlot, "orders", held_lsn);
+  auto hold = wal->get_retention().acquire_hold("orders", held_lsn);
   wal->remove_unretained_segments();
   EXPECT_EQ(read_payloads().size(), 2U);
-  EXPECT_EQ(wal->get_retention().acquire_hold(HolderKind::kSlot, "late", kFirstLsn), nullptr);
+  EXPECT_EQ(wal->get_retention().acquire_hold("late", kFirstLsn), nullptr);
+  EXPECT_EQ(wal->get_retention().acquire_oldest_hold("seed")->get_lsn(), held_lsn);
+  EXPECT_EQ(wal->get_retention().describe_holds(), "orders from " + format_lsn(held_lsn));
 
   hold.reset();
   wal->remove_unretained_segments();

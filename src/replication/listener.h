@@ -1,0 +1,32 @@
+#pragma once
+
+#include "common/file.h"
+#include "replication/status.h"
+
+namespace walshift::replication {
+
+// Callbacks run one at a time on the replication thread, with no lock held. They may call the
+// Replicator's non-blocking methods, and must neither block nor throw.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  // On a new primary, the term-start record is already appended; it may take writes once it has
+  // applied that record. On a former primary, the WAL already rejects appends.
+  virtual void on_leadership_changed(const Leadership& leadership) = 0;
+
+  virtual void on_message_received(NodeId sender_id, std::string_view payload) = 0;
+
+  // A seed is ready (reseed.h). The node receives no WAL until it is closed and opened again.
+  virtual void on_seed_received() = 0;
+
+  // Writes into the empty `output_directory`, laid out like a node's directory, the files from
+  // which `recipient_id` can recover with this node's retained WAL. Unlike the callbacks, it runs
+  // on the I/O pool, possibly concurrently, and may block and throw.
+  virtual void export_seed(const Path& output_directory, NodeId recipient_id) = 0;
+
+  // Throws if an exported file is corrupt. Runs like export_seed, just before the file is sent.
+  virtual void verify_seed_file(const Path& path) = 0;
+};
+
+}  // namespace walshift::replication
