@@ -8,7 +8,7 @@ from pathlib import Path
 from bench.cluster import RELEASE_BINARY
 from bench.postgres import DEBIAN_BINARY_DIRECTORY
 from bench.program import add_count_option, add_subcommand, run_program
-from tests.fault import maintenance, scenarios
+from tests.fault import maintenance, scenarios, soak
 from tests.fault.faults import FAULT_NAMES
 from tests.fault.network import enter_private_namespaces
 
@@ -38,10 +38,15 @@ def parse_options():
         return command
 
     random = add_local_command("random", scenarios.run_random_faults, 1000)
-    add_count_option(random, "--max-seconds", 12, "the longest duration of a fault")
     random.add_argument(
         "--fault", action="append", default=[], choices=FAULT_NAMES, metavar="KIND:TARGET",
         help="inject this fault instead of random ones (repeatable)")
+    soak_command = add_local_command("soak", soak.run_soak)
+    soak_command.set_defaults(extended=True)
+    add_count_option(soak_command, "--seconds", 7200, "the time after which no round begins", 0)
+    add_count_option(soak_command, "--round-seconds", 120, "the time of faults in a round", 0)
+    for command in random, soak_command:
+        add_count_option(command, "--max-seconds", 12, "the longest duration of a fault")
     add_local_command("drills", scenarios.run_drills, 100)
     add_local_command("stuck-consumers", scenarios.run_stuck_consumers)
     add_local_command("standby-faults", scenarios.measure_standby_faults, 1, session_count=256,

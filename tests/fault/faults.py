@@ -200,7 +200,10 @@ def flip_bits(trial, targets, patterns):
 def inject_second_fault(trial, candidates, max_delay):
     time.sleep(trial.random.uniform(0, max_delay))
     inject = trial.random.choice([kill_processes, pause_processes, partition_nodes])
-    with inject(trial, [trial.random.choice(candidates)]):
+    target = trial.random.choice(candidates)
+    if inject is kill_processes and target in trial.long_lived_nodes:
+        inject = pause_processes
+    with inject(trial, [target]):
         yield
 
 
@@ -292,4 +295,5 @@ FAULTS = {
 FAULT_NAMES = [f"{kind}:{target}" for kind, (_, targets) in FAULTS.items() for target in targets]
 DISK_REPLACING_KINDS = {"interrupted_reseed", "wipe", "rollback", "flip_wal", "flip_store",
                         "flip_metadata", "rejoin"}
+RESTARTING_KINDS = {"kill", "stop", "interrupted_election", "failed_sync", *DISK_REPLACING_KINDS}
 DISK_FILLING_KINDS = {"full_disk", "abandoned_slot"}

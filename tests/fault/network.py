@@ -26,8 +26,11 @@ def enter_private_namespaces():
     """
     marker = "WALSHIFT_FAULT_NAMESPACES"
     if marker not in os.environ:
-        command = [*(["sudo"] if os.geteuid() else []), "env", f"{marker}=1", "unshare", "--net",
-                   "--pid", "--mount-proc", "--kill-child", sys.executable, "-B",
+        # sudo clears the environment.
+        variables = [f"{name}={value}" for name, value in os.environ.items()
+                     if name.endswith("SAN_OPTIONS")]
+        command = [*(["sudo"] if os.geteuid() else []), "env", f"{marker}=1", *variables, "unshare",
+                   "--net", "--pid", "--mount-proc", "--kill-child", sys.executable, "-B",
                    *sys.orig_argv[1:]]
         os.execvp(command[0], command)
     run_command("mount", "-t", "tmpfs", "tmpfs", "/run")  # For the names of `ip netns`.

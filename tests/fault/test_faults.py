@@ -36,6 +36,10 @@ def test_ddl_large_transactions_and_foreign_keys_survive_faults(walshift_binary)
                  *(f"--fault={name}" for name in names))
 
 
+def test_soak_reuses_its_cluster(walshift_binary):
+    run_scenario(walshift_binary, "soak", "--seconds=0", "--round-seconds=0", "--max-seconds=1")
+
+
 def test_drills_keep_slots_and_connections(walshift_binary):
     run_scenario(walshift_binary, "drills", "--count=4")
 

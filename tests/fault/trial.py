@@ -10,7 +10,8 @@ from bench.program import print_progress
 from bench.system import create_directory, run_command, wait_until
 from bench.workload import load_schema
 from tests.fault.checker import count_operations, find_violations
-from tests.fault.faults import DISK_FILLING_KINDS, DISK_REPLACING_KINDS, FAULTS, ROLES
+from tests.fault.faults import (DISK_FILLING_KINDS, DISK_REPLACING_KINDS, FAULTS, RESTARTING_KINDS,
+                                ROLES)
 from tests.fault.history import Fault, load_history
 from tests.fault.order_load import PARCEL_COUNT, OrderLoad
 from tests.fault.testbed import start_nodes, wait_for_roles
@@ -39,16 +40,23 @@ class Trial:
         self.workload = workload
         self.recovery_timeout = recovery_timeout
         self.random = random.Random(seed)
+        # No fault ends their processes.
+        self.long_lived_nodes = []
         self._seeds = random.Random(seed)
 
     def run_fault(self, name, seconds):
-        """Holds the fault KIND:TARGET for `seconds`, heals it and waits for all clients."""
+        """Holds the fault KIND:TARGET for `seconds`, heals it and waits for all clients.
+
+        Returns None at once if the fault would restart one of `long_lived_nodes`.
+        """
         # The number of values that a fault draws depends on timing, and must not affect the next.
         self.random.seed(self._seeds.random())
         kind, target = name.split(":")
         roles = dict(zip(ROLES, wait_for_roles(self.nodes)))
         targets = ([roles[target]] if target in roles
                    else self.random.sample(self.nodes, 2) if target == "two" else self.nodes)
+        if kind in RESTARTING_KINDS and set(targets) & set(self.long_lived_nodes):
+            return None
         fault = Fault(name=name, nodes=[node.index for node in targets],
                       start_time=time.monotonic(), is_disk_replaced=kind in DISK_REPLACING_KINDS,
                       is_disk_filled=kind in DISK_FILLING_KINDS)
@@ -85,29 +93,36 @@ class Trial:
 
 
 @contextlib.contextmanager
-def run_trial(options, seed, consumer_count=0, check_results=None, **node_options):
+def run_workload(options, nodes, directory, seed, consumer_count=0, check_results=None):
     """Yields a Trial, and then checks its history, the nodes' WAL and what they retain.
 
-    Finally calls check_results(history, order_commits). The files are kept if a check fails.
+    `nodes` must have no tables. Finally calls check_results(history, order_commits).
     """
+    dsns = [node.dsn for node in nodes]
+    if options.sessions:
+        load_schema(wait_for_roles(nodes)[0], PARCEL_COUNT)
+    with Workload(dsns, directory, consumer_count, is_extended=options.extended) as workload:
+        with OrderLoad(dsns, directory, options.sessions, options.rate) as order_load:
+            trial = Trial(nodes, workload, seed, options.recovery_timeout)
+            trial.wait_for_clients(120)
+            yield trial
+        workload.finish()
+    for node in nodes:
+        trial.wait_until(node.has_removed_old_wal, f"{node.name} to remove its old WAL")
+        if not node.may_be_corrupt:
+            run_command(options.binary, "wal", "verify", node.directory)
+    history = load_history(directory)
+    check_history(history)
+    order_commits = order_load.read_commits()
+    print_progress(f"Order commits: {len(order_commits)}")
+    if check_results:
+        check_results(history, order_commits)
+
+
+@contextlib.contextmanager
+def run_trial(options, seed, consumer_count=0, check_results=None, **node_options):
+    """Like run_workload, on a new cluster. The files are kept if a check fails."""
     with (create_directory("walshift-faults-") as directory,
-          start_nodes(options.binary.resolve(), directory, **node_options) as nodes):
-        dsns = [node.dsn for node in nodes]
-        if options.sessions:
-            load_schema(wait_for_roles(nodes)[0], PARCEL_COUNT)
-        with Workload(dsns, directory, consumer_count, is_extended=options.extended) as workload:
-            with OrderLoad(dsns, directory, options.sessions, options.rate) as order_load:
-                trial = Trial(nodes, workload, seed, options.recovery_timeout)
-                trial.wait_for_clients(120)
-                yield trial
-            workload.finish()
-        for node in nodes:
-            trial.wait_until(node.has_removed_old_wal, f"{node.name} to remove its old WAL")
-            if not node.may_be_corrupt:
-                run_command(options.binary, "wal", "verify", node.directory)
-        history = load_history(directory)
-        check_history(history)
-        order_commits = order_load.read_commits()
-        print_progress(f"Order commits: {len(order_commits)}")
-        if check_results:
-            check_results(history, order_commits)
+          start_nodes(options.binary.resolve(), directory, **node_options) as nodes,
+          run_workload(options, nodes, directory, seed, consumer_count, check_results) as trial):
+        yield trial
