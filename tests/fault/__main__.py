@@ -9,7 +9,7 @@ from bench.cluster import RELEASE_BINARY
 from bench.postgres import DEBIAN_BINARY_DIRECTORY
 from bench.program import add_count_option, add_subcommand, run_program
 from tests.fault import maintenance, scenarios, soak
-from tests.fault.faults import FAULT_NAMES
+from tests.fault.faults import EXPLICIT_FAULT_NAMES, FAULT_NAMES
 from tests.fault.network import enter_private_namespaces
 
 
@@ -39,8 +39,8 @@ def parse_options():
 
     random = add_local_command("random", scenarios.run_random_faults, 1000)
     random.add_argument(
-        "--fault", action="append", default=[], choices=FAULT_NAMES, metavar="KIND:TARGET",
-        help="inject this fault instead of random ones (repeatable)")
+        "--fault", action="append", default=[], choices=FAULT_NAMES + EXPLICIT_FAULT_NAMES,
+        metavar="KIND:TARGET", help="inject this fault instead of random ones (repeatable)")
     soak_command = add_local_command("soak", soak.run_soak)
     soak_command.set_defaults(extended=True)
     add_count_option(soak_command, "--seconds", 7200, "the time after which no round begins", 0)

@@ -104,6 +104,17 @@ def fail_syncs(trial, targets):
 
 
 @contextlib.contextmanager
+def hang_syncs(trial, targets):
+    """Lasts until a commit, a slot creation and a delivery that began after it have succeeded."""
+    with set_process_fault(trial, targets, "sync_delay_ms", [10**9]):
+        start_time = time.monotonic() + 1
+        trial.wait_until(lambda: all(trial.workload.has_progressed(kind, start_time)
+                                     for kind in ("commit", "creation", "delivery")),
+                         f"progress without the disk of {targets[0].name}")
+        yield
+
+
+@contextlib.contextmanager
 def allocate_space(node, free_size=0):
     """Leaves `free_size` bytes of the node's disk. With 0, also takes what the node frees."""
     path, is_finished = node.disk / "filler", threading.Event()
@@ -282,6 +293,7 @@ FAULTS = {
                         values=[-10**8, -3600, -5, 5, 3600, 10**8]), ["primary", "two", "all"]),
     "slow_disk": (bind(set_process_fault, name="sync_delay_ms", values=[50, 300, 5000]),
                   ALL_TARGETS),
+    "hung_disk": (hang_syncs, []),
     "failed_sync": (fail_syncs, ROLES),
     "full_disk": (fill_disks, ALL_TARGETS),
     "abandoned_slot": (abandon_slot, ["primary", "cascading"]),
@@ -293,6 +305,8 @@ FAULTS = {
                                                 "store/CURRENT"]), ROLES),
 }
 FAULT_NAMES = [f"{kind}:{target}" for kind, (_, targets) in FAULTS.items() for target in targets]
+# Not drawn at random, so that each seed keeps its sequence of faults.
+EXPLICIT_FAULT_NAMES = [f"hung_disk:{role}" for role in ROLES]
 DISK_REPLACING_KINDS = {"interrupted_reseed", "wipe", "rollback", "flip_wal", "flip_store",
                         "flip_metadata", "rejoin"}
 RESTARTING_KINDS = {"kill", "stop", "interrupted_election", "failed_sync", *DISK_REPLACING_KINDS}

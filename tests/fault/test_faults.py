@@ -31,9 +31,9 @@ def test_history_survives_faults(walshift_binary, group):
 
 
 def test_ddl_large_transactions_and_foreign_keys_survive_faults(walshift_binary):
-    names = "kill:primary switchover:cascading kill:all wipe:upstream rejoin:primary".split()
+    names = "kill:primary switchover:standby kill:all wipe:standby rejoin:primary hung_disk:primary"
     run_scenario(walshift_binary, "random", "--extended", "--max-seconds=3",
-                 *(f"--fault={name}" for name in names))
+                 *(f"--fault={name}" for name in names.split()))
 
 
 def test_soak_reuses_its_cluster(walshift_binary):
