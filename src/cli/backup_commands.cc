@@ -177,12 +177,17 @@ void create_backup(const std::string& dsn, const Path& output_directory) {
   SqlConnection connection(dsn, /*is_replication=*/true);
   connection.execute_query("SET statement_timeout = 0");
   connection.execute_query("WALSHIFT_BACKUP");
-  fs::create_directories(output_directory);
+  const bool is_created = create_directories_durably(output_directory);
   fs::permissions(output_directory, fs::perms::owner_all);
-  sync_directory(output_directory / "..");
+  // An existing directory stays, because it can be a mount point or a symbolic link.
   absl::Cleanup output_remover = [&] {
     std::error_code error;
-    fs::remove_all(output_directory, error);
+    for (const fs::directory_entry& entry : fs::directory_iterator(output_directory, error)) {
+      fs::remove_all(entry, error);
+    }
+    if (is_created) {
+      fs::remove(output_directory, error);
+    }
   };
   const Lsn end_lsn = download_seed(connection, output_directory);
   write_manifest(output_directory);

@@ -2,17 +2,36 @@
 
 #include <chrono>
 #include <cstdint>
+#include <ctime>
 
 namespace walshift {
 
 using namespace std::chrono_literals;
 
+// Unlike std::chrono::steady_clock, it advances while the machine is suspended. Otherwise a primary
+// would resume with a lease that has expired on the other nodes.
+// NOLINTBEGIN(readability-identifier-naming): std::chrono prescribes the names.
+struct MonotonicClock {
+  using duration = std::chrono::nanoseconds;
+  using rep = duration::rep;
+  using period = duration::period;
+  using time_point = std::chrono::time_point<MonotonicClock>;
+  static constexpr bool is_steady = true;
+
+  static time_point now() {
+    timespec time{};
+    ::clock_gettime(CLOCK_BOOTTIME, &time);
+    return time_point(std::chrono::seconds(time.tv_sec) + duration(time.tv_nsec));
+  }
+};
+// NOLINTEND(readability-identifier-naming)
+
 // Timeouts and leases use the monotonic clock. State machines receive a TimePoint with each event.
-using Duration = std::chrono::steady_clock::duration;
-using TimePoint = std::chrono::steady_clock::time_point;
+using Duration = MonotonicClock::duration;
+using TimePoint = MonotonicClock::time_point;
 inline constexpr TimePoint kNoDeadline = TimePoint::max();
 
-inline TimePoint get_monotonic_time() { return std::chrono::steady_clock::now(); }
+inline TimePoint get_monotonic_time() { return MonotonicClock::now(); }
 
 inline TimePoint make_deadline(Duration timeout) { return get_monotonic_time() + timeout; }
 

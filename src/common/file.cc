@@ -25,6 +25,24 @@ int get_open_flags(File::Mode mode) {
   }
 }
 
+[[noreturn]] void throw_file_error(std::string_view operation, const Path& path) {
+  const int code = errno;
+  SqlState state = sql_state::kIoError;
+  if (code == ENOSPC || code == EDQUOT) {
+    state = sql_state::kDiskFull;
+  } else if (code == ENOENT) {
+    state = sql_state::kUndefinedFile;
+  }
+  throw Error(state, "cannot {} \"{}\": {}", operation, path.native(),
+              std::generic_category().message(code));
+}
+
+void check_sync_result(int result, const Path& path) {
+  if (result != 0) {
+    log_fatal("cannot sync \"{}\": {}", path.native(), std::generic_category().message(errno));
+  }
+}
+
 }  // namespace
 
 File::File(Path path, Mode mode)
@@ -84,10 +102,11 @@ void File::truncate(uint64_t size) {
   }
 }
 
-void File::sync() {
-  if (::fdatasync(descriptor_) != 0) {
-    log_fatal("cannot sync \"{}\": {}", path_.native(), std::generic_category().message(errno));
-  }
+void File::sync() { check_sync_result(::fdatasync(descriptor_), path_); }
+
+void File::sync_and_evict() {
+  sync();
+  ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED);
 }
 
 void File::start_writeback(uint64_t offset, uint64_t size) {
@@ -130,19 +149,25 @@ uint64_t File::get_size() const {
   return status.st_size;
 }
 
-void File::throw_errno(std::string_view operation) const {
-  const int code = errno;
-  SqlState state = sql_state::kIoError;
-  if (code == ENOSPC || code == EDQUOT) {
-    state = sql_state::kDiskFull;
-  } else if (code == ENOENT) {
-    state = sql_state::kUndefinedFile;
-  }
-  throw Error(state, "cannot {} \"{}\": {}", operation, path_.native(),
-              std::generic_category().message(code));
+void File::throw_errno(std::string_view operation) const { throw_file_error(operation, path_); }
+
+void sync_directory(const Path& directory) {
+  // fsync(2) promises durable directory entries only for fsync, not for fdatasync.
+  check_sync_result(::fsync(File(directory, File::Mode::kRead).descriptor_), directory);
 }
 
-void sync_directory(const Path& directory) { File(directory, File::Mode::kRead).sync(); }
+bool create_directories_durably(const Path& directory) {
+  bool is_created = false;
+  Path path = ".";
+  for (const Path& name : directory) {
+    if (std::filesystem::create_directory(path / name)) {
+      sync_directory(path);
+      is_created = true;
+    }
+    path /= name;
+  }
+  return is_created;
+}
 
 std::string read_file(const Path& path) {
   const File file(path, File::Mode::kRead);
@@ -156,7 +181,9 @@ void write_file_atomically(const Path& path, std::string_view contents) {
   File file(temporary_path, File::Mode::kOverwrite);
   file.write_at(0, contents);
   file.sync();
-  std::filesystem::rename(temporary_path, path);
+  if (::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    throw_file_error("replace", path);
+  }
   sync_directory(std::filesystem::absolute(path).parent_path());
 }
 

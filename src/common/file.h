@@ -32,6 +32,10 @@ class File {
   void truncate(uint64_t size);
   void sync();
 
+  // Syncs the file and evicts it from the page cache, so that reads return only durable bytes. The
+  // cache outlives a process that ended before a sync, and keeps the pages of a failed one.
+  void sync_and_evict();
+
   // Starts writing a range to the disk, and does not wait for it.
   void start_writeback(uint64_t offset, uint64_t size);
 
@@ -49,6 +53,8 @@ class File {
   uint64_t get_size() const;
 
  private:
+  friend void sync_directory(const Path& directory);
+
   [[noreturn]] void throw_errno(std::string_view operation) const;
 
   Path path_;
@@ -57,6 +63,9 @@ class File {
 
 // Makes the creations, renames and removals in `directory` durable.
 void sync_directory(const Path& directory);
+
+// Creates `directory` and its missing parents. Returns false if it already existed.
+bool create_directories_durably(const Path& directory);
 
 std::string read_file(const Path& path);
 

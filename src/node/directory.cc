@@ -12,9 +12,8 @@ constexpr std::string_view kControlFileName = "control";
 constexpr uint32_t kControlFormatVersion = 1;
 
 File lock_directory(const Path& directory) {
-  if (std::filesystem::create_directories(directory)) {
+  if (create_directories_durably(directory)) {
     std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
-    sync_directory(directory / "..");
   }
   File file(get_lock_path(directory), File::Mode::kReadWrite);
   if (!file.try_lock()) {
@@ -22,6 +21,7 @@ File lock_directory(const Path& directory) {
                 directory.native(), file.get_lock_holder().value_or(0))
         .with_hint("Stop that process, or give this node another data_directory.");
   }
+  sync_directory(directory);  // The previous process may have ended just after a rename.
   return file;
 }
 

@@ -7,10 +7,10 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <future>
 
 #include "common/check.h"
 #include "common/checksum.h"
+#include "runtime/background_job.h"
 
 namespace walshift::replication {
 namespace {
@@ -142,7 +142,10 @@ uint64_t receive_file(const SeedTransport& transport, const Path& path, uint64_t
   run_file_operation([&] {
     fs::create_directories(path.parent_path());
     file.emplace(path, File::Mode::kReadWrite);
-    file->truncate(std::min(size, file->get_size()));
+    if (const uint64_t existing_size = file->get_size(); existing_size > 0) {
+      file->truncate(std::min(size, existing_size));
+      file->sync_and_evict();
+    }
   });
   std::string checksums;
   std::string existing_chunk;
@@ -243,19 +246,18 @@ void send_seed(const SeedTransport& transport, NodeId recipient_id, const Option
   transport.write_frame(encode_manifest(manifest));
   SeedSender sender(transport, options, wal);
   // The next file is verified, and so read into the page cache, while the current one is sent.
+  std::optional<runtime::BackgroundJob> verification;
   const auto start_verification = [&](auto file) {
-    return std::async(std::launch::async, [&, file] {
-      if (file != manifest.file_sizes.end()) {
-        listener.verify_seed_file(output_directory / file->first);
-      }
-    });
+    if (file != manifest.file_sizes.end()) {
+      verification.emplace(
+          [&, file] { listener.verify_seed_file(output_directory / file->first); });
+    }
   };
-  std::future<void> verification = start_verification(manifest.file_sizes.begin());
-  const absl::Cleanup verification_joiner = [&] { run_blocking([&] { verification = {}; }); };
+  start_verification(manifest.file_sizes.begin());
   for (auto file = manifest.file_sizes.begin(); file != manifest.file_sizes.end(); ++file) {
     const Path path = output_directory / file->first;
-    run_blocking([&] { verification.get(); });
-    verification = start_verification(std::next(file));
+    verification->finish();
+    start_verification(std::next(file));
     sender.send_file(path, file->second);
     run_file_operation([&] {
       fs::remove(path);

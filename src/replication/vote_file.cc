@@ -30,6 +30,7 @@ consensus::DurableState load_vote_file(const Path& directory) {
   if (!std::filesystem::exists(path)) {
     return {};
   }
+  File(path, File::Mode::kRead).sync_and_evict();  // Consensus does not save this state again.
   const std::string bytes = read_file(path);
   ByteReader reader(bytes);
   const auto format_version = reader.read_fixed<uint32_t>();

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "common/adaptive_mutex.h"
+#include "common/log.h"
 #include "runtime/background_job.h"
 #include "runtime/task.h"
 #include "runtime/wait.h"
@@ -26,13 +27,25 @@ class IoPool {
     } else if (thread_count_ < kMaxThreadCount) {
       ++thread_count_;
       lock.unlock();
-      std::thread([this] { run_jobs(); }).detach();
+      start_thread();
     }
   }
 
  private:
   static constexpr size_t kMaxThreadCount = 64;
   static constexpr Duration kIdleTimeout = 10s;
+
+  // Must not throw: the job is queued, and refers to the stack of its submitter.
+  void start_thread() {
+    try {
+      std::thread([this] { run_jobs(); }).detach();
+    } catch (const std::system_error& error) {
+      const std::lock_guard lock(mutex_);
+      if (--thread_count_ == 0) {
+        log_fatal("cannot start an I/O thread: {}", error.what());
+      }
+    }
+  }
 
   void run_jobs() {
     set_thread_name("io");

@@ -32,20 +32,14 @@ constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
   throw std::move(error).mark_fatal();
 }
 
-int check_result(int result, std::string_view operation, const Address& address) {
-  if (result < 0) {
-    throw_socket_error(get_errno(), operation, address);
-  }
-  return result;
-}
-
 // Fails only on a connection that is already reset, which the first read then reports.
 void enable_option(int descriptor, int level, int option) {
   const int is_enabled = 1;
   ::setsockopt(descriptor, level, option, &is_enabled, sizeof(is_enabled));
 }
 
-Endpoint resolve_address(const Address& address) {
+// Returns at least one endpoint, in the order of preference.
+std::vector<Endpoint> resolve_address(const Address& address) {
   addrinfo* results = nullptr;
   int code = 0;
   const auto resolve_host = [&] {
@@ -58,16 +52,17 @@ Endpoint resolve_address(const Address& address) {
                 ::gai_strerror(code))
         .mark_fatal();
   }
-  Endpoint endpoint;
-  std::memcpy(endpoint.data(), results->ai_addr, results->ai_addrlen);
+  std::vector<Endpoint> endpoints;
+  for (const addrinfo* result = results; result != nullptr; result = result->ai_next) {
+    std::memcpy(endpoints.emplace_back().data(), result->ai_addr, result->ai_addrlen);
+    endpoints.back().port(address.port);
+  }
   ::freeaddrinfo(results);
-  endpoint.port(address.port);
-  return endpoint;
+  return endpoints;
 }
 
-int create_socket(const Endpoint& endpoint, const Address& address) {
-  return check_result(::socket(endpoint.protocol().family(), SOCK_STREAM | kSocketFlags, 0),
-                      "create a socket for", address);
+int create_socket(const Endpoint& endpoint) {
+  return ::socket(endpoint.protocol().family(), SOCK_STREAM | kSocketFlags, 0);
 }
 
 }  // namespace
@@ -85,22 +80,32 @@ Socket::~Socket() = default;
 
 Socket Socket::connect(EventLoop& loop, const Address& address, TimePoint deadline) {
   Task::get_current().check_interrupts(Interrupts::kFatalOnly);
-  const Endpoint endpoint = resolve_address(address);
-  const int descriptor = create_socket(endpoint, address);
-  // Before the registration, because epoll reports an unconnected socket as hung up.
-  int code = ::connect(descriptor, endpoint.data(), endpoint.size()) == 0 ? 0 : get_errno();
-  Socket socket(loop, descriptor, address);
-  if (code == EINPROGRESS) {
-    code = ETIMEDOUT;
-    if (socket.descriptor_->wait_until_ready(kWrite, deadline, Interrupts::kFatalOnly)) {
-      socklen_t size = sizeof(code);
-      ::getsockopt(descriptor, SOL_SOCKET, SO_ERROR, &code, &size);
+  const std::vector<Endpoint> endpoints = resolve_address(address);
+  int code = 0;
+  for (auto remaining_count = std::ssize(endpoints); const Endpoint& endpoint : endpoints) {
+    // An endpoint that drops packets must leave time for the others.
+    const TimePoint now = get_monotonic_time();
+    const TimePoint attempt_deadline = now + (deadline - now) / remaining_count--;
+    const int descriptor = create_socket(endpoint);
+    if (descriptor < 0) {
+      code = get_errno();
+      continue;
+    }
+    // Before the registration, because epoll reports an unconnected socket as hung up.
+    code = ::connect(descriptor, endpoint.data(), endpoint.size()) == 0 ? 0 : get_errno();
+    Socket socket(loop, descriptor, address);
+    if (code == EINPROGRESS) {
+      code = ETIMEDOUT;
+      if (socket.descriptor_->wait_until_ready(kWrite, attempt_deadline, Interrupts::kFatalOnly)) {
+        socklen_t size = sizeof(code);
+        ::getsockopt(descriptor, SOL_SOCKET, SO_ERROR, &code, &size);
+      }
+    }
+    if (code == 0) {
+      return socket;
     }
   }
-  if (code != 0) {
-    throw_socket_error(code, "connect to", address);
-  }
-  return socket;
+  throw_socket_error(code, "connect to", address);
 }
 
 size_t Socket::read_some(std::span<char> buffer, TimePoint deadline, Interrupts interrupts) {
@@ -188,8 +193,11 @@ bool Socket::is_closed_by_peer() const {
 void Socket::shut_down() { ::shutdown(descriptor_->get_number(), SHUT_RDWR); }
 
 Listener::Listener(EventLoop& loop, const Address& address) {
-  const Endpoint endpoint = resolve_address(address);
-  const int descriptor = create_socket(endpoint, address);
+  const Endpoint endpoint = resolve_address(address).front();
+  const int descriptor = create_socket(endpoint);
+  if (descriptor < 0) {
+    throw_socket_error(get_errno(), "create a socket for", address);
+  }
   enable_option(descriptor, SOL_SOCKET, SO_REUSEADDR);
   if (::bind(descriptor, endpoint.data(), endpoint.size()) < 0 ||
       ::listen(descriptor, SOMAXCONN) < 0) {

@@ -10,6 +10,8 @@ namespace {
 namespace http = boost::beast::http;
 
 constexpr Duration kTransferTimeout = 5s;
+// Beast limits the header and the body, but not a chunk's header or the trailer.
+constexpr size_t kMaxUnparsedSize = size_t{16} << 10;
 
 template <bool kIsRequest>
 http::message<kIsRequest, http::string_body> read_message(runtime::Stream& stream,
@@ -24,6 +26,9 @@ http::message<kIsRequest, http::string_body> read_message(runtime::Stream& strea
     if (size > 0) {
       input.append(buffer.data(), size);
       input.erase(0, parser.put(boost::asio::buffer(input), error));
+    }
+    if (input.size() > kMaxUnparsedSize) {
+      error = http::error::header_limit;
     }
     if (error && error != http::error::need_more) {
       throw Error(sql_state::kProtocolViolation, "invalid HTTP message: {}", error.message())

@@ -42,7 +42,9 @@ HttpServer::HttpServer(const ServerContext& server)
     : server_(server),
       configuration_(server.configuration),
       node_(server.node),
-      listener_(loop_, runtime::parse_address(configuration_.http_address)) {
+      listener_(loop_, runtime::parse_address(configuration_.http_address)) {}
+
+void HttpServer::start() {
   loop_.spawn([this] {
     while (true) {
       auto socket = std::make_shared<runtime::Socket>(listener_.accept(loop_));

@@ -23,8 +23,12 @@ std::string sign_promotion(const Configuration& configuration, Term term);
 // destroyed. Its own thread keeps it responsive under load. `server` must outlive it.
 class HttpServer {
  public:
+  // Binds the address.
   explicit HttpServer(const ServerContext& server);
   ~HttpServer() { loop_.stop(); }
+
+  // Call it after Node::start, which creates parts of the node that the metrics read.
+  void start();
 
  private:
   HttpResponse handle_request(const HttpRequest& request);

@@ -121,8 +121,9 @@ int serve_until_signal(SettingService& settings, const sigset_t& signals) {
 
   const absl::Cleanup node_stopper = [&node] { node->stop(); };
   const ClientListener client_listener(server);
-  const HttpServer http_server(server);
+  HttpServer http_server(server);
   node->start();
+  http_server.start();
   log_info("node \"{}\" of cluster \"{}\" listens on {}", configuration.node_name,
            configuration.cluster_name, configuration.listen_address);
 

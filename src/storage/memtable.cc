@@ -1,6 +1,12 @@
 #include "storage/memtable.h"
 
+#include <rocksdb/version.h>
+
 #include "storage/memtable_tree.h"
+
+static_assert(ROCKSDB_MAJOR == 7 && ROCKSDB_MINOR == 8,
+              "SelfFreeingIterator and TreeMemtable::Get rely on internals of RocksDB 7.8; compare "
+              "them with db/memtable.cc and db/lookup_key.h of the new version");
 
 namespace walshift::storage {
 namespace {

@@ -4,8 +4,8 @@
 
 namespace walshift::storage {
 
-// Reads a table file of an exported store, and throws XX001 for a wrong checksum. Ignores the other
-// files, which opening the store verifies. Blocks on the disk.
+// Reads a file of an exported store, and throws XX001 for a wrong checksum. The manifest is read
+// with the file CURRENT. Blocks on the disk.
 void verify_store_file(const Path& path);
 
 }  // namespace walshift::storage

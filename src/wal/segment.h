@@ -42,6 +42,7 @@ class Segment {
       Lsn start_lsn, std::string_view records, Lsn synced_lsn,
       const std::function<void()>& on_progress = [] {});
   void sync() { file_.sync(); }
+  void sync_and_evict() { file_.sync_and_evict(); }
 
   // Allocates disk blocks for the records after `end_lsn`. Returns false if the disk is full.
   bool try_reserve_space(Lsn end_lsn);

@@ -15,6 +15,9 @@ SegmentStore::SegmentStore(Path directory, size_t segment_size)
   }
   start_lsns_.insert(start_lsns.begin(), start_lsns.end());
   last_segment_.emplace(directory_, start_lsns.back(), File::Mode::kReadWrite);
+  // Whatever the scan finds counts as durable, and the previous process may not have synced it.
+  sync_directory(directory_);
+  last_segment_->sync_and_evict();
   const Lsn end_lsn = last_segment_->scan_records([](const Record&) {});
   if (const Lsn synced_lsn = last_segment_->find_synced_lsn(); synced_lsn > end_lsn) {
     log_warning("WAL is corrupt at {}, but had been synced up to {}", format_lsn(end_lsn),

@@ -167,3 +167,19 @@ def test_backup_needs_the_replication_attribute(shared_node, tmp_path):
     shared_node.execute("ALTER ROLE archiver REPLICATION")
     run_command(*command)
     assert tmp_path.stat().st_mode & 0o077 == 0
+
+
+@pytest.mark.parametrize("pattern", ["*.sst", "MANIFEST-*"])
+def test_corrupt_source_yields_no_backup(cluster, tmp_path, pattern):
+    standby = cluster.nodes[1]
+    cluster.nodes[0].execute("CREATE TABLE items (id int PRIMARY KEY)")
+    cluster.nodes[0].execute("INSERT INTO items SELECT generate_series(1, 10000)")
+    cluster.wait_for_replay()
+    standby.execute("CHECKPOINT")
+    flip_bit(max(standby.directory.rglob(pattern), key=lambda path: path.stat().st_size))
+    (tmp_path / "volume").mkdir()
+    (tmp_path / "link").symlink_to(tmp_path / "volume")
+    result = run_command(*format_create_command(standby, tmp_path / "link"), check=False)
+    assert result.returncode == 1 and "checksum mismatch" in result.stderr
+    assert not list((tmp_path / "link").iterdir())
+    wait_until(lambda: "installed the seed" in standby.read_log(), "the repair")

@@ -168,6 +168,15 @@ def test_health_checks(start_cluster):
         assert read_metric(standby, "walshift_role", "recovering") == [1]
 
 
+def test_oversized_chunk_header_is_refused(node):
+    with socket.create_connection(tuple(node.http_address.split(":"))) as client:
+        client.sendall(b"GET /health HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0;"
+                       + b"x" * 50_000 + b"\r\n\r\n")
+        with contextlib.suppress(ConnectionResetError):
+            assert client.recv(1) == b""
+    assert send_request(node.http_address, "/health")[0] == 200
+
+
 def test_haproxy_follows_failover_and_switchover(cluster, base_port, tmp_path):
     def execute_through_proxy(statement):
         """Returns the directory of the node that ran the idempotent `statement`, or None."""

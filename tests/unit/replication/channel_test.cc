@@ -87,6 +87,17 @@ TEST_F(TlsChannelTest, AcceptsAMember) {
   EXPECT_EQ(connect_as_member(), sql_state::kSuccessfulCompletion);
 }
 
+TEST_F(TlsChannelTest, AcceptsBothCertificatesDuringAKeyReplacement) {
+  const std::string authorities = read_file(runtime::get_certificate_path(root / "own")) +
+                                  read_file(runtime::get_certificate_path(root / "other"));
+  for (const char* name : {"own", "other"}) {
+    write_file_atomically(runtime::get_authority_path(root / name), authorities);
+  }
+  server_options.tls = runtime::load_certificate_directory(root / "own");
+  client_options.tls = runtime::load_certificate_directory(root / "other");
+  EXPECT_EQ(connect_as_member(), sql_state::kSuccessfulCompletion);
+}
+
 TEST_F(TlsChannelTest, RefusesAPeerWithoutTls) {
   EXPECT_EQ(connect_as_member(), sql_state::kProtocolViolation);
 }
