@@ -2,19 +2,16 @@
 
 #include <unistd.h>
 
-#include <thread>
-
 #include "cli/node_process.h"
+#include "cli/polling.h"
 #include "cli/status_report.h"
 #include "common/memory_budget.h"
+#include "consensus/membership.h"
 #include "replication/vote_file.h"
 #include "server/http_server.h"
 
 namespace walshift::cli {
 namespace {
-
-constexpr Duration kPollInterval = 25ms;
-constexpr Duration kProgressInterval = 5s;
 
 // For a node that does not answer. Recovery and reseeding take as long as the data requires.
 constexpr Duration kAnswerTimeout = 60s;
@@ -35,7 +32,8 @@ bool can_have_primary(const Json& cluster) {
     running_count += node["pid"].is_null() ? 0 : 1;
     is_new &= node.value("term", Term{0}) == 0;
   }
-  return is_new ? running_count == nodes.size() : running_count > nodes.size() / 2;
+  return is_new ? running_count == nodes.size()
+                : running_count >= consensus::get_election_quorum(nodes.size());
 }
 
 const Json& find_by_name(const Json& entries, const std::string& name) {
@@ -131,6 +129,27 @@ std::string divide_memory(const std::vector<NodeLayout>& all_nodes, const NodeLa
   return fmt::format("{}MB", std::max(kMinBudgetMegabytes, size >> 20));
 }
 
+// Updates the settings of `nodes` and starts those that are down. Returns the new processes.
+std::map<pid_t, const NodeLayout*> start_stopped_nodes(const std::vector<NodeLayout>& nodes,
+                                                       const ClusterOptions& options,
+                                                       const std::string& memory_budget) {
+  std::map<pid_t, const NodeLayout*> children;
+  for (const NodeLayout& node : nodes) {
+    std::map<std::string, std::string> settings = options.settings;
+    if (!node.configuration.settings.contains("memory_budget")) {
+      settings.emplace("memory_budget", memory_budget);
+    }
+    const bool has_new_settings = update_settings(node, settings);
+    if (!find_node_process(node)) {
+      children[start_node_process(node)] = &node;
+    } else if (has_new_settings) {
+      fmt::print("{} is running; its new settings apply when it next starts.\n",
+                 node.get_qualified_name());
+    }
+  }
+  return children;
+}
+
 }  // namespace
 
 void initialize_fleet(const Path& data_directory, const ClusterOptions& options) {
@@ -168,37 +187,26 @@ void start_cluster(const Path& data_directory, const ClusterOptions& options,
   const std::string memory_budget = divide_memory(all_nodes, nodes.front());
   all_nodes = select_cluster_members(std::move(all_nodes), nodes);
 
-  std::map<pid_t, const NodeLayout*> children;
-  for (const NodeLayout& node : nodes) {
-    std::map<std::string, std::string> settings = options.settings;
-    if (!node.configuration.settings.contains("memory_budget")) {
-      settings.emplace("memory_budget", memory_budget);
-    }
-    const bool has_new_settings = update_settings(node, settings);
-    if (!find_node_process(node)) {
-      children[start_node_process(node)] = &node;
-    } else if (has_new_settings) {
-      fmt::print("{} is running; its new settings apply when it next starts.\n",
-                 node.get_qualified_name());
-    }
-  }
+  const auto children = start_stopped_nodes(nodes, options, memory_budget);
 
   const TimePoint answer_deadline = make_deadline(kAnswerTimeout);
   const TimePoint quorum_deadline = make_deadline(host.empty() ? 0s : kOtherHostsTimeout);
-  TimePoint progress_time = make_deadline(kProgressInterval);
-  Json status = fetch_status(all_nodes);
-  while (const NodeLayout* pending_node =
-             find_pending_node(status, nodes, answer_deadline, quorum_deadline)) {
+  Json status;
+  std::string description;
+  const auto are_nodes_ready = [&] {
+    status = fetch_status(all_nodes);
+    const NodeLayout* pending_node =
+        find_pending_node(status, nodes, answer_deadline, quorum_deadline);
+    if (pending_node == nullptr) {
+      return true;
+    }
     for (const auto& [pid, node] : children) {
       check_node_process(*node, pid);
     }
-    if (get_monotonic_time() > progress_time) {
-      fmt::print(stderr, "Waiting for {} to catch up...\n", pending_node->get_qualified_name());
-      progress_time = make_deadline(kProgressInterval);
-    }
-    std::this_thread::sleep_for(kPollInterval);
-    status = fetch_status(all_nodes);
-  }
+    description = pending_node->get_qualified_name() + " to catch up";
+    return false;
+  };
+  wait_until(are_nodes_ready, description);
   print_startup_summary(status);
 }
 
@@ -220,11 +228,9 @@ void switch_primary(const Path& data_directory, std::string_view node_name) {
   if (response.status_code != 200) {
     throw make_error(response.body);
   }
-  while (fetch_node_status(node)["role"] != "primary") {
-    if (get_monotonic_time() > deadline) {
-      throw make_error("it was elected but does not accept writes");
-    }
-    std::this_thread::sleep_for(kPollInterval);
+  if (!wait_until([&] { return fetch_node_status(node)["role"] == "primary"; },
+                  node.get_qualified_name() + " to accept writes", deadline)) {
+    throw make_error("it was elected but does not accept writes");
   }
   fmt::print("{} is the primary.\n", node.get_qualified_name());
 }

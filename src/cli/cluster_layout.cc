@@ -8,8 +8,9 @@
 #include <set>
 
 #include "common/crypto.h"
+#include "common/error.h"
+#include "runtime/address.h"
 #include "runtime/certificate.h"
-#include "runtime/socket.h"
 
 namespace walshift::cli {
 namespace {
@@ -20,8 +21,6 @@ namespace fs = std::filesystem;
 constexpr int kMinCascadingNodeCount = 4;
 
 constexpr std::string_view kBasePortFileName = "base_port";
-
-enum class PortKind { kClient, kPeer, kHttp };
 
 std::string format_node_name(int index) { return fmt::format("node{}", index + 1); }
 
@@ -64,7 +63,7 @@ void write_cluster_files(const Path& directory, const std::string& name, int clu
   const int base_port = options.base_port + cluster_index * kPortsPerCluster;
   write_file_atomically(directory / kBasePortFileName, fmt::format("{}\n", base_port));
   const auto format_address = [&](PortKind kind, int index) {
-    const int port = base_port + static_cast<int>(kind) * kMaxNodeCount + index;
+    const int port = base_port + get_port_offset(kind) + index;
     return runtime::format_address(
         {choose_host(options, cluster_index, index), static_cast<uint16_t>(port)});
   };

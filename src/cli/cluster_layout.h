@@ -14,6 +14,11 @@ namespace walshift::cli {
 inline constexpr int kPortsPerCluster = 20;
 inline constexpr int kMaxNodeCount = kPortsPerCluster / 3;
 
+enum class PortKind { kClient, kPeer, kHttp };
+
+// Returns the distance from a cluster's base port to its first port of `kind`.
+constexpr int get_port_offset(PortKind kind) { return static_cast<int>(kind) * kMaxNodeCount; }
+
 struct ClusterOptions {
   int base_port = 5440;
   int node_count = 4;

@@ -79,31 +79,46 @@ void add_selection_options(CLI::App& command, Arguments& arguments) {
       ->each([&](const std::string& host) { arguments.host = parse_host(host); });
 }
 
-void add_cluster_commands(CLI::App& app, Arguments& arguments) {
-  CLI::App* cluster = app.add_subcommand("cluster", "Manage clusters")->require_subcommand(1);
-  const auto add_command = [&](const char* name, const char* description) {
-    CLI::App* command = cluster->add_subcommand(name, description);
-    command->add_option("--data-directory", arguments.path, "The directory that holds the clusters")
-        ->required()
-        ->type_name("DIRECTORY");
-    return command;
-  };
+CLI::App* add_cluster_command(CLI::App& cluster, Arguments& arguments, const char* name,
+                              const char* description) {
+  CLI::App* command = cluster.add_subcommand(name, description);
+  command->add_option("--data-directory", arguments.path, "The directory that holds the clusters")
+      ->required()
+      ->type_name("DIRECTORY");
+  return command;
+}
 
+void add_lifecycle_commands(CLI::App& cluster, Arguments& arguments) {
   ClusterOptions& options = arguments.cluster;
-  CLI::App* init = add_command("init", "Write the configuration of clusters on several hosts");
+  CLI::App* init = add_cluster_command(cluster, arguments, "init",
+                                       "Write the configuration of clusters on several hosts");
   add_hosts_option(*init, options)->required();
   add_creation_options(*init, options);
   init->callback([&] { initialize_fleet(arguments.path, options); });
 
-  CLI::App* up = add_command(
-      "up", "Create what is missing, start the nodes that are down, and wait until they are ready");
+  CLI::App* up = add_cluster_command(
+      cluster, arguments, "up",
+      "Create what is missing, start the nodes that are down, and wait until they are ready");
   add_creation_options(*up, options);
   add_selection_options(*up, arguments);
   up->callback(
       [&] { start_cluster(arguments.path, options, arguments.node_name, arguments.host); });
 
-  CLI::App* status =
-      add_command("status", "Show each node's role, upstream, WAL level, lag and slots");
+  CLI::App* restart =
+      add_cluster_command(cluster, arguments, "restart",
+                          "Restart this machine's nodes one at a time, with this binary");
+  add_selection_options(*restart, arguments);
+  restart->callback([&] { restart_cluster(arguments.path, arguments.node_name, arguments.host); });
+
+  CLI::App* down =
+      add_cluster_command(cluster, arguments, "down", "Stop the nodes and keep their data");
+  add_selection_options(*down, arguments);
+  down->callback([&] { stop_cluster(arguments.path, arguments.node_name, arguments.host); });
+}
+
+void add_status_command(CLI::App& cluster, Arguments& arguments) {
+  CLI::App* status = add_cluster_command(
+      cluster, arguments, "status", "Show each node's role, upstream, WAL level, lag and slots");
   status->add_flag("--json", arguments.as_json, "Print JSON");
   CLI::Option* watch = status->add_flag("--watch", arguments.repeats, "Repeat every 2 s");
   status
@@ -116,15 +131,18 @@ void add_cluster_commands(CLI::App& app, Arguments& arguments) {
       throw CLI::RuntimeError(kUnhealthyExitCode);
     }
   });
+}
 
-  CLI::App* switchover = add_command("switchover", "Make a standby the primary");
+void add_leadership_commands(CLI::App& cluster, Arguments& arguments) {
+  CLI::App* switchover =
+      add_cluster_command(cluster, arguments, "switchover", "Make a standby the primary");
   switchover->add_option("--to", arguments.node_name, "The new primary")
       ->required()
       ->type_name("[CLUSTER/]NAME");
   switchover->callback([&] { switch_primary(arguments.path, arguments.node_name); });
 
-  CLI::App* force =
-      add_command("force-primary", "Recover from the permanent loss of an election quorum");
+  CLI::App* force = add_cluster_command(cluster, arguments, "force-primary",
+                                        "Recover from the permanent loss of an election quorum");
   force->add_option("--to", arguments.node_name, "The surviving node with the newest WAL")
       ->required()
       ->type_name("[CLUSTER/]NAME");
@@ -132,14 +150,12 @@ void add_cluster_commands(CLI::App& app, Arguments& arguments) {
                   "Proceed; without it, only print what may be lost");
   force->callback(
       [&] { force_primary(arguments.path, arguments.node_name, arguments.accepts_data_loss); });
+}
 
-  CLI::App* restart =
-      add_command("restart", "Restart this machine's nodes one at a time, with this binary");
-  add_selection_options(*restart, arguments);
-  restart->callback([&] { restart_cluster(arguments.path, arguments.node_name, arguments.host); });
-
+void add_membership_commands(CLI::App& cluster, Arguments& arguments) {
   NodeAddition& addition = arguments.addition;
-  CLI::App* add = add_command("add-node", "Add a node to a running cluster");
+  CLI::App* add =
+      add_cluster_command(cluster, arguments, "add-node", "Add a node to a running cluster");
   add->add_option("--cluster", addition.cluster_name, "The cluster, if there are several")
       ->type_name("NAME");
   add->add_option("--host", "The node's machine; without it, the node is started on this one")
@@ -149,15 +165,20 @@ void add_cluster_commands(CLI::App& app, Arguments& arguments) {
       ->type_name("NAME");
   add->callback([&] { add_node(arguments.path, addition); });
 
-  CLI::App* remove = add_command("remove-node", "Remove a node from a running cluster");
+  CLI::App* remove = add_cluster_command(cluster, arguments, "remove-node",
+                                         "Remove a node from a running cluster");
   remove->add_option("--node", arguments.node_name, "The node to remove")
       ->required()
       ->type_name("[CLUSTER/]NAME");
   remove->callback([&] { remove_node(arguments.path, arguments.node_name); });
+}
 
-  CLI::App* down = add_command("down", "Stop the nodes and keep their data");
-  add_selection_options(*down, arguments);
-  down->callback([&] { stop_cluster(arguments.path, arguments.node_name, arguments.host); });
+void add_cluster_commands(CLI::App& app, Arguments& arguments) {
+  CLI::App& cluster = *app.add_subcommand("cluster", "Manage clusters")->require_subcommand(1);
+  add_lifecycle_commands(cluster, arguments);
+  add_status_command(cluster, arguments);
+  add_leadership_commands(cluster, arguments);
+  add_membership_commands(cluster, arguments);
 }
 
 void add_backup_commands(CLI::App& app, Arguments& arguments) {

@@ -3,13 +3,14 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "cli/cluster_commands.h"
 #include "cli/cluster_status.h"
 #include "cli/node_process.h"
+#include "cli/polling.h"
 #include "cli/sql_connection.h"
-#include "runtime/socket.h"
+#include "consensus/membership.h"
+#include "runtime/address.h"
 
 namespace walshift::cli {
 namespace {
@@ -17,26 +18,7 @@ namespace {
 using Nodes = std::vector<NodeLayout>;
 using server::MemberConfiguration;
 
-constexpr Duration kPollInterval = 25ms;
-constexpr Duration kProgressInterval = 5s;
 constexpr Duration kQuorumTimeout = 10s;
-
-// Returns false if `deadline` passes first.
-bool wait_until(const std::function<bool()>& condition, std::string_view description,
-                TimePoint deadline = kNoDeadline) {
-  TimePoint progress_time = make_deadline(kProgressInterval);
-  while (!condition()) {
-    if (get_monotonic_time() > deadline) {
-      return false;
-    }
-    if (get_monotonic_time() > progress_time) {
-      fmt::print(stderr, "Waiting for {}...\n", description);
-      progress_time = make_deadline(kProgressInterval);
-    }
-    std::this_thread::sleep_for(kPollInterval);
-  }
-  return true;
-}
 
 Nodes select_by_role(const Nodes& cluster, std::initializer_list<std::string_view> roles) {
   const Json status = fetch_status(cluster)["clusters"][0]["nodes"];
@@ -120,7 +102,7 @@ void save_members(Nodes cluster, const Members& members) {
 
 // Returns the first peer port of the cluster's range that no member uses.
 uint16_t choose_peer_port(const NodeLayout& node, const Members& members) {
-  const int first_port = node.read_base_port() + kMaxNodeCount;
+  const int first_port = node.read_base_port() + get_port_offset(PortKind::kPeer);
   for (int port = first_port; port < first_port + kMaxNodeCount; ++port) {
     if (std::ranges::none_of(members.entries, [&](const MemberConfiguration& member) {
           return runtime::parse_address(member.peer_address).port == port;
@@ -142,16 +124,16 @@ std::string choose_node_name(const MemberConfiguration& last_member, NodeId id) 
 }
 
 NodeLayout make_node_layout(NodeLayout node, const MemberConfiguration& member) {
-  const auto format_address = [&](int port_offset) {
+  const auto format_address = [&](PortKind kind) {
     runtime::Address address = runtime::parse_address(member.peer_address);
-    address.port += port_offset;
+    address.port += get_port_offset(kind) - get_port_offset(PortKind::kPeer);
     return runtime::format_address(address);
   };
   node.configuration_path.replace_filename(member.name + ".toml");
   node.configuration.node_name = member.name;
   node.configuration.data_directory = node.configuration_path.parent_path() / member.name;
-  node.configuration.listen_address = format_address(-kMaxNodeCount);
-  node.configuration.http_address = format_address(kMaxNodeCount);
+  node.configuration.listen_address = format_address(PortKind::kClient);
+  node.configuration.http_address = format_address(PortKind::kHttp);
   return node;
 }
 
@@ -171,7 +153,7 @@ Nodes select_one_cluster(Nodes nodes, std::string_view name) {
 
 // Without `node`, the cluster must still be able to commit and to elect a primary.
 void check_redundancy(const Nodes& cluster, const NodeLayout& node) {
-  const size_t required_count = cluster.size() / 2 + 1;
+  const size_t required_count = consensus::get_election_quorum(cluster.size());
   const auto has_enough_nodes = [&] {
     Nodes others = select_by_role(cluster, {"primary", "standby"});
     std::erase_if(others, [&](const NodeLayout& other) {
