@@ -232,6 +232,7 @@ class Consensus {
   void become_primary(TimePoint now);
   void step_down(TimePoint now);
   void run_primary_timer(TimePoint now);
+  void begin_transfer_if_needed(TimePoint now);
   void update_lag(MemberState::Progress& progress, TimePoint now) const;
   void send_heartbeats(TimePoint now);
   void evaluate_quorum(TimePoint now);

@@ -59,25 +59,30 @@ void Consensus::run_primary_timer(TimePoint now) {
   for (const Member& member : membership_.members) {
     update_lag(get_member(member.id).progress, now);
   }
+  begin_transfer_if_needed(now);
+  send_heartbeats(now);
+  continue_transfer(now);
+}
+
+void Consensus::begin_transfer_if_needed(TimePoint now) {
   // No commit is acknowledged before it is durable here.
   const bool is_disk_stalled =
       environment_.get_disk_wait_start() < now - 4 * configuration_.election_timeout;
-  if (is_disk_stalled || declines_leadership_ || !membership_.has_voter(configuration_.node_id)) {
-    // During a stall, only a successor that is ahead has shown that its own disk works.
-    const Lsn required_lsn =
-        is_disk_stalled ? environment_.get_flush_position().lsn + 1 : kInvalidLsn;
-    const auto successor = std::ranges::find_if(membership_.members, [&](const Member& member) {
-      const MemberState& peer = get_member(member.id);
-      return membership_.has_voter(peer.id) &&
-             peer.is_responsive_voter(now - get_lease_duration()) && !peer.progress.is_lagging &&
-             peer.progress.acknowledgment.flush_position.lsn >= required_lsn;
-    });
-    if (successor != membership_.members.end()) {
-      begin_transfer(successor->id, now);
-    }
+  if (!is_disk_stalled && !declines_leadership_ && membership_.has_voter(configuration_.node_id)) {
+    return;
   }
-  send_heartbeats(now);
-  continue_transfer(now);
+  // During a stall, only a successor that is ahead has shown that its own disk works.
+  const Lsn required_lsn =
+      is_disk_stalled ? environment_.get_flush_position().lsn + 1 : kInvalidLsn;
+  const auto successor = std::ranges::find_if(membership_.members, [&](const Member& member) {
+    const MemberState& peer = get_member(member.id);
+    return membership_.has_voter(peer.id) && peer.is_responsive_voter(now - get_lease_duration()) &&
+           !peer.progress.is_lagging &&
+           peer.progress.acknowledgment.flush_position.lsn >= required_lsn;
+  });
+  if (successor != membership_.members.end()) {
+    begin_transfer(successor->id, now);
+  }
 }
 
 // The two thresholds differ, so that a cascading standby does not alternate between upstreams.

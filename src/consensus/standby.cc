@@ -67,7 +67,8 @@ void Consensus::process_message(MemberState& /*sender*/, const Resignation& resi
   }
   primary_id_ = kNoNode;
   granted_lease_expiry_ = now;
-  // The successor has no rival, so a second election can help only if the successor has failed.
+  // The successor is the only candidate, so a second election can help only if the successor has
+  // failed.
   primary_timeout_at_ = now + configuration_.election_timeout * 2 / 3;
   if (resignation.successor_id == configuration_.node_id) {
     start_election(VoteKind::kTransfer, now);

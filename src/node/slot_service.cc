@@ -281,7 +281,7 @@ Lsn SlotService::get_applied_lsn() {
 WallTime SlotService::get_current_time() { return get_wall_time(); }
 
 bool SlotService::is_held(std::string_view injection_point) {
-  // The state machine asks again at each event; only the first question counts as a hit.
+  // The state machine repeats the call at each event; only the first one counts as a hit.
   const bool is_point_held = injection_point == held_injection_point_
                                  ? injection::is_held(injection_point)
                                  : injection::reach_point(injection_point);

@@ -21,6 +21,11 @@ void start_slot(Slot& slot, SlotPosition position) {
   slot.confirmed_lsn = position.lsn;
 }
 
+void invalidate_slot(Slot& slot, Invalidation invalidation, Lsn lsn) {
+  slot.invalidation = invalidation;
+  slot.invalidation_lsn = lsn;
+}
+
 Outcome persist_slot(Slot& slot, const Command& command) {
   if (slot.state != State::kCreating || slot.owner != command.session) {
     return Outcome::kAborted;
@@ -73,17 +78,19 @@ Result SlotSet::apply_command(const Command& command, SlotPosition position) {
       end_sessions(command);
       for (auto& [name, slot] : slots_) {
         if (slot.is_valid()) {
-          slot.invalidation = Invalidation::kRestored;
-          slot.invalidation_lsn = position.lsn;
+          invalidate_slot(slot, Invalidation::kRestored, position.lsn);
         }
       }
       return {};
     case Operation::kSync:
       return {};
     default:
-      break;
+      return update_slot(command, position);
   }
+}
 
+// Applies a command that names an existing slot.
+Result SlotSet::update_slot(const Command& command, SlotPosition position) {
   const auto entry = slots_.find(command.name);
   if (entry == slots_.end()) {
     return {command.operation == Operation::kPersist ? Outcome::kAborted : Outcome::kNotFound,
@@ -118,8 +125,7 @@ Result SlotSet::apply_command(const Command& command, SlotPosition position) {
       break;
     case Operation::kInvalidate:
       if (is_invalidation_current(slot, command)) {
-        slot.invalidation = command.invalidation;
-        slot.invalidation_lsn = position.lsn;
+        invalidate_slot(slot, command.invalidation, position.lsn);
       }
       break;
     default:
@@ -191,8 +197,7 @@ void SlotSet::apply_deactivation(Lsn lsn) {
   });
   for (auto& [name, slot] : slots_) {
     if (slot.state == State::kReady && slot.is_valid() && slot.activation_lsn < lsn) {
-      slot.invalidation = Invalidation::kWalLevelInsufficient;
-      slot.invalidation_lsn = lsn;
+      invalidate_slot(slot, Invalidation::kWalLevelInsufficient, lsn);
     }
   }
 }

@@ -49,6 +49,7 @@ class SlotSet {
 
  private:
   Result create_slot(const Command& command, SlotPosition position);
+  Result update_slot(const Command& command, SlotPosition position);
   void end_sessions(const Command& command);
 
   Scope scope_;
