@@ -18,10 +18,14 @@ foreach(module IN LISTS modules)
   add_dependencies(unit_tests ${module}_test)
 endforeach()
 
-file(GLOB simulation_sources CONFIGURE_DEPENDS simulation/*.cc)
-if(simulation_sources)
-  add_test_program(simulation_test simulation consensus slot)
-  target_sources(simulation_test PRIVATE unit/consensus/simulated_cluster.cc)
+add_test_program(simulation_test simulation consensus slot)
+target_sources(simulation_test PRIVATE unit/consensus/simulated_cluster.cc)
+
+# The sanitizer presets use -O0 to build faster. The consensus simulation then spends minutes in
+# instrumented standard library calls that would otherwise be inlined.
+if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  set_property(TARGET consensus consensus_test APPEND PROPERTY COMPILE_OPTIONS -O2)
+  set_property(TARGET consensus consensus_test PROPERTY DISABLE_PRECOMPILE_HEADERS ON)
 endif()
 
 add_subdirectory(fault)
