@@ -69,6 +69,9 @@ class IntervalParser {
       throw_unsupported("an infinite interval");
     }
     is_iso_date_part_ = scanner_.consume('p');
+    if (is_iso_date_part_) {
+      default_unit_.reset();  // A number without a unit belongs to ISO 8601's alternative format.
+    }
     Interval total;
     while (!scanner_.is_at_end()) {
       scanner_.read_while([](char character) {
@@ -151,7 +154,7 @@ class IntervalParser {
   }
 
   std::string_view text_;
-  TimeUnit default_unit_;
+  std::optional<TimeUnit> default_unit_;
   std::string lower_text_;
   Scanner scanner_;
   bool is_iso_date_part_ = false;

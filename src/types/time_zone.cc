@@ -46,8 +46,13 @@ std::optional<TimeZone> TimeZone::find_by_name(std::string_view name) {
   } else {
     scanner.read_while(absl::ascii_isalpha);
   }
+  // POSIX has no HHMM form, and the writer of "GMT+0200" means the opposite sign.
+  Scanner hour_scanner = scanner;
+  hour_scanner.read_sign();
+  const bool is_compact = hour_scanner.read_digits().size() > 2;
   const auto seconds = read_zone_offset(scanner);
-  if (!seconds || !scanner.is_at_end() || std::abs(*seconds) > kMaxOffsetSeconds) {
+  if (!seconds || (is_compact && *seconds != 0) || !scanner.is_at_end() ||
+      std::abs(*seconds) > kMaxOffsetSeconds) {
     return std::nullopt;
   }
   return TimeZone(absl::FixedTimeZone(static_cast<int>(-*seconds)));

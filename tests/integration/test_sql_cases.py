@@ -31,10 +31,17 @@ def test_call_whose_result_could_differ_from_postgresql_is_refused(connection):
         "to_char(now(), 'DDth')", "to_char(now(), 'TZ')", "to_char(1, 'RN')",
         "to_date('2024/01/02', 'YYYY-MM-DD')", "exp(1000.0)", "2.0 ^ 1000",
         "log('NaN'::numeric)",
-        "exp(-1e-8)", "to_char(0, 'FM9,.9')",
+        "exp(-1e-8)", "to_char(0, 'FM9,.9')", "(1, 2) = (SELECT 1, 2)",
+        "* FROM unnest(ARRAY[ROW(1, 2)])",
     ]:
         outcome = read_outcome(connection, f"SELECT {expression}".encode())
         assert outcome == {"sql_state": b"0A000"}, expression
+
+
+@pytest.mark.parametrize("literal", [
+    "interval 'PT5'", "interval 'PT013000'", "timestamptz '2020-06-01 10:00 GMT+0200'"])
+def test_time_spelling_that_could_be_misread_is_refused(connection, literal):
+    assert read_outcome(connection, f"SELECT {literal}".encode()) == {"sql_state": b"22007"}
 
 
 def test_integer_power_has_the_scale_of_postgresql_18(connection):

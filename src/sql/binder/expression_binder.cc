@@ -81,7 +81,15 @@ Expression make_whole_row(const ScopeRelation& relation, const Scope& scope) {
   if (relation.is_scalar) {
     return relation.columns[0].expression;
   }
-  Expression record = make_record(relation.columns);
+  std::vector<OutputColumn> fields = relation.columns;
+  for (OutputColumn& field : fields) {
+    // Column aliases do not rename the fields of a table's row.
+    const catalog::Table* table = scope.state.environment.catalog.find_table(field.table_oid);
+    if (relation.is_catalog_relation && table != nullptr) {
+      field.name = table->get_column(field.attnum).name;
+    }
+  }
+  Expression record = make_record(std::move(fields));
   if (!relation.is_null_extended) {
     return record;
   }

@@ -51,4 +51,7 @@ WindowCall resolve_window_function(std::string_view name, std::vector<Expression
 // Sets the partitioning, order and frame of `call` from a WindowDef node.
 void bind_window_definition(const Node& definition, WindowCall& call, Scope& scope);
 
+// Binds the WINDOW clause, whose errors and aggregates count even if no call uses it.
+void check_window_clause(const Node& definitions, Scope& scope);
+
 }  // namespace walshift::sql

@@ -21,6 +21,8 @@ void infer_parameter_type(Expression& parameter, Oid type, CastContext context, 
                 parameter.index + 1)
         .with_detail(fmt::format("{} versus {}", format_type(inferred), types::format_type(type)));
   }
+  // Each occurrence of a literal, as in 'x' BETWEEN a AND b, is instead read as its own type.
+  scope.state.needs_literals |= inferred.oid != type;
   parameter.type = inferred;
   if (inferred.oid == types::kUnknown) {
     throw_indeterminate_parameter(parameter.index);

@@ -146,7 +146,7 @@ FromItem bind_subquery_item(const Node& node, Scope& scope) {
   const ScopedValue visibility(scope.first_visible_relation,
                                node["lateral"] ? size_t{0} : scope.relations.size());
   FromItem item{.kind = FromKind::kSubquery, .query = bind_query(node["subquery"], scope)};
-  ScopeRelation relation{.columns = describe_result_columns(*item.query)};
+  ScopeRelation relation{.columns = describe_result_columns(*item.query), .is_subquery = true};
   item.variables = scope.allocate_columns(relation.columns);
   add_aliased_relation(std::move(relation), node["alias"], scope);
   if (apply_locking_clauses(item, scope) && !node["subquery"]["valuesLists"]) {
@@ -184,6 +184,10 @@ FromItem bind_function_item(const Node& node, Scope& scope) {
                                         ? node["alias"]["aliasname"].get_string()
                                         : derive_column_name(entry.at(0));
     for (Expression& call : calls) {
+      if (call.type.oid == types::kRecord &&
+          (call.function == nullptr || call.function->output_columns.empty())) {
+        throw_unsupported("a function in FROM that returns records");
+      }
       const uint32_t offset = relation.columns.size();
       std::ranges::move(describe_function_columns(call, column_name),
                         std::back_inserter(relation.columns));
@@ -246,7 +250,12 @@ std::vector<OutputColumn> merge_join_columns(const Node& node, std::vector<Outpu
           {make_expression(ExpressionKind::kCoalesce, type, first.expression, second.expression),
            name});
     } else {
-      merged.push_back(join.join_kind == JoinKind::kRight ? second : first);
+      // An inner join prefers the column that needs no cast, which shows in a numeric's scale.
+      const bool uses_right =
+          join.join_kind == JoinKind::kRight ||
+          (join.join_kind == JoinKind::kInner && first.expression.kind == ExpressionKind::kCast &&
+           second.expression.kind != ExpressionKind::kCast);
+      merged.push_back(uses_right ? second : first);
     }
   }
   if (!conditions.empty()) {

@@ -105,6 +105,11 @@ std::vector<Oid> infer_arbiter_indexes(const Node& inference, const catalog::Tab
     if (element["collation"] || element["opclass"]) {
       throw_unsupported("a collation or operator class in an ON CONFLICT target");
     }
+    if (element["ordering"].get_string() != "SORTBY_DEFAULT" ||
+        element["nulls_ordering"].get_string() != "SORTBY_NULLS_DEFAULT") {
+      throw Error(sql_state::kInvalidColumnReference,
+                  "a sort order is not allowed in ON CONFLICT clause");
+    }
     keys.push_back(element["expr"]
                        ? *bind_clause(element["expr"], kIndexClause, scope, types::kUnknown)
                        : bind_column_name(element["name"].get_string(), scope));

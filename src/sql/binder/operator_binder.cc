@@ -35,6 +35,10 @@ std::vector<Expression> bind_shared_fields(const Node& node, SharedOperands& sha
 }
 
 Expression bind_plain_operator(const Node& node, Scope& scope) {
+  if (node["lexpr"].has_type("RowExpr") &&
+      node["rexpr"]["subLinkType"].get_string() == "EXPR_SUBLINK") {
+    throw_unsupported("comparison of a row with a subquery, other than by IN, ANY or ALL,");
+  }
   if (!has_row_operands(node)) {
     return make_operator(get_operator_name(node), bind_operands(node, scope), scope);
   }
@@ -82,23 +86,29 @@ Expression bind_array_comparison(const Node& node, Scope& scope) {
 }
 
 Expression bind_distinct_test(const Node& node, Scope& scope) {
+  const bool tests_difference = node["kind"].get_string() == "AEXPR_DISTINCT";
+  // A comparison with NULL needs no equality operator.
+  if (node["lexpr"]["isnull"] || node["rexpr"]["isnull"]) {
+    Expression test =
+        make_is_null(bind_expression(node[node["lexpr"]["isnull"] ? "rexpr" : "lexpr"], scope));
+    return tests_difference ? make_not(std::move(test)) : std::move(test);
+  }
   const auto bind_side = [&](const Node& side) {
     return has_row_operands(node) ? bind_row_fields(side, scope)
                                   : make_list(bind_expression(side, scope));
   };
   std::vector<Expression> left = bind_side(node["lexpr"]);
   Expression test = make_distinct_test(std::move(left), bind_side(node["rexpr"]), scope);
-  return node["kind"].get_string() == "AEXPR_DISTINCT" ? std::move(test)
-                                                       : make_not(std::move(test));
+  return tests_difference ? std::move(test) : make_not(std::move(test));
 }
 
 Expression bind_nullif(const Node& node, Scope& scope) {
   std::vector<Expression> operands = bind_operands(node, scope);
   const ResolvedFunction equality =
       scope.state.environment.functions.resolve_operator("=", list_types(operands));
-  // PostgreSQL has cross-type integer operators, so an integer keeps its type.
-  if (!types::is_integer_type(operands[0].type.oid) ||
-      !types::is_integer_type(equality.argument_types[0].oid)) {
+  // PostgreSQL compares dates with timestamps without a cast, so the first operand keeps its type.
+  const Oid type = operands[0].type.oid;
+  if (type != types::kDate && type != types::kTimestamp) {
     coerce_expression(operands[0], equality.argument_types[0], scope);
   }
   SharedOperands shared(scope);
@@ -108,21 +118,29 @@ Expression bind_nullif(const Node& node, Scope& scope) {
                                           make_constant(value.type), value));
 }
 
-// Returns the element type with which an IN list can be one array, evaluated once per statement.
-std::optional<types::Type> find_list_type(const Expression& operand,
-                                          std::span<const Expression> items) {
-  const auto is_row_dependent = [](const Expression& expression) {
-    return expression.kind == ExpressionKind::kVariable || expression.query != nullptr;
-  };
-  if (items.size() < 2 || std::ranges::any_of(items, [&](const Expression& item) {
-        return contains_node(item, is_row_dependent);
-      })) {
-    return std::nullopt;
-  }
-  std::vector<types::Type> input_types = list_types(items);
+// Removes and returns the `items` of an IN list that can be one array, evaluated once per
+// statement. As in PostgreSQL, those get a common type with `operand`, and the others are compared
+// one by one.
+std::optional<Expression> extract_list_array(const Expression& operand,
+                                             std::vector<Expression>& items, Scope& scope) {
+  const auto constants = std::ranges::partition(items, [](const Expression& item) {
+    return contains_node(item, [](const Expression& node) {
+      return node.kind == ExpressionKind::kVariable || node.query != nullptr;
+    });
+  });
+  std::vector<types::Type> input_types = list_types(constants);
   input_types.insert(input_types.begin(), operand.type);
   const std::optional<types::Type> type = types::find_common_type(input_types);
-  return type && types::get_type_info(type->oid).array_type != kInvalidOid ? type : std::nullopt;
+  if (constants.size() < 2 || !type || types::get_type_info(type->oid).array_type == kInvalidOid) {
+    return std::nullopt;
+  }
+  Expression array{ExpressionKind::kArray, types::get_array_type(type->oid)};
+  array.arguments.reserve(constants.size());
+  for (Expression& item : constants) {
+    coerce_expression(array.arguments.emplace_back(std::move(item)), type->oid, scope);
+  }
+  items.erase(constants.begin(), constants.end());
+  return array;
 }
 
 Expression bind_in_list(const Node& node, Scope& scope) {
@@ -137,16 +155,13 @@ Expression bind_in_list(const Node& node, Scope& scope) {
     }
   } else {
     terms = bind_expressions(node["rexpr"], scope);
-    if (const std::optional<types::Type> type = find_list_type(left[0], terms)) {
-      for (Expression& item : terms) {
-        coerce_expression(item, type->oid, scope);
-      }
-      return shared.wrap_body(make_array_comparison(
-          name, is_negated, left[0],
-          {ExpressionKind::kArray, types::get_array_type(type->oid), std::move(terms)}, scope));
-    }
+    std::optional<Expression> array = extract_list_array(left[0], terms, scope);
     for (Expression& item : terms) {
       item = make_row_comparison(name, left, make_list(std::move(item)), scope);
+    }
+    if (array) {
+      terms.insert(terms.begin(),
+                   make_array_comparison(name, is_negated, left[0], *std::move(array), scope));
     }
   }
   return shared.wrap_body(
@@ -228,9 +243,14 @@ Expression bind_subquery_expression(const Node& node, Scope& scope) {
     throw_unsupported(fmt::format("a subquery in {}", scope.clause.name));
   }
   const ScopedValue is_in_subquery(scope.is_in_subquery_expression, true);
-  std::shared_ptr<const Query> query = bind_query(node["subselect"], scope);
+  std::shared_ptr<Query> query = bind_query(node["subselect"], scope);
   const std::string& kind = node["subLinkType"].get_string();
   if (kind == "EXISTS_SUBLINK") {
+    // As in PostgreSQL, a select list that nothing reads has neither errors nor side effects.
+    if (query->order_by.empty() && query->distinct_outputs.empty()) {
+      query->outputs.clear();
+      query->visible_count = 0;
+    }
     return {.kind = ExpressionKind::kExists, .type = types::kBool, .query = std::move(query)};
   }
   if (node["testexpr"]) {

@@ -49,6 +49,7 @@ struct ScopeRelation {
   bool is_referenceable = true;
   bool is_catalog_relation = false;
   bool is_view = false;
+  bool is_subquery = false;
   // The following determine the value of a whole-row reference.
   bool is_scalar = false;         // A function whose only column is that value.
   bool is_null_extended = false;  // By an outer join.

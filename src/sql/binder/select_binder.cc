@@ -193,9 +193,13 @@ void check_locking_clauses(const Node& node, const Scope& scope) {
       if (relation["schemaname"]) {
         throw Error(sql_state::kSyntaxError, "FOR UPDATE must specify unqualified relation names");
       }
-      if (std::ranges::count(scope.relations, name, &ScopeRelation::name) == 0) {
+      const auto match = std::ranges::find(scope.relations, name, &ScopeRelation::name);
+      if (match == scope.relations.end()) {
         throw Error(sql_state::kUndefinedTable,
                     "relation \"{}\" in FOR UPDATE clause not found in FROM clause", name);
+      }
+      if (!match->is_catalog_relation && !match->is_subquery) {
+        throw_unsupported("FOR UPDATE of a function, a join or a WITH query");
       }
     }
   }
@@ -221,6 +225,7 @@ void check_locking_clauses(const Node& node, const Scope& scope) {
                              fmt::format("column{}", index + 1)});
   }
   item.variables = scope.allocate_columns(query.outputs);
+  scope.add_relation({.columns = query.outputs});  // For expressions in ORDER BY.
 }
 
 [[gnu::noinline]] void bind_simple_select(const Node& node, Scope& scope) {
@@ -244,6 +249,7 @@ void check_locking_clauses(const Node& node, const Scope& scope) {
     query.order_by.push_back({bind_output_key(sort_by["node"], "ORDER BY", scope),
                               direction.is_descending, direction.nulls_first});
   }
+  check_window_clause(node["windowClause"], scope);
   bind_group_keys(node["groupClause"], scope);
   join_grouped_row_function(scope);
   bind_distinct(node["distinctClause"], scope);
@@ -292,7 +298,7 @@ std::vector<OutputColumn> bind_target_list(const Node& list, Scope& scope) {
   std::vector<OutputColumn> outputs;
   for (const Node& target : list) {
     std::vector<OutputColumn> columns = bind_columns(target["val"], scope);
-    if (target["name"] && columns.size() == 1) {
+    if (target["name"] && !is_star_expansion(target["val"])) {
       columns[0].name = target["name"].get_string();
     }
     std::ranges::move(columns, std::back_inserter(outputs));

@@ -236,7 +236,8 @@ struct BoundStatement {
   std::vector<std::shared_ptr<const catalog::Table>> tables;
   // Parallel to `tables`: the view whose query names the table, or kInvalidOid.
   std::vector<Oid> enclosing_view_oids;
-  // A condition has a parameter where a constant could match the definition of an index.
+  // A constant in place of a parameter could have another value, or could match the definition of
+  // an index.
   bool needs_literals = false;
 };
 

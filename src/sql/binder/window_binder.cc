@@ -70,6 +70,34 @@ void bind_frame(const Node& definition, WindowCall& call, Scope& scope) {
   call.frame_end = bind_frame_bound(options >> 1, definition["endOffset"], scope);
 }
 
+// Binds the clauses of `definition` and of the windows that it extends.
+void bind_window_clauses(const Node& definition, WindowCall& call, Scope& scope) {
+  const Node* window = &definition;
+  bind_frame(*window, call, scope);
+  while (true) {
+    for (const Node& expression : (*window)["partitionClause"]) {
+      call.partition_by.push_back(bind_typed_expression(expression, scope));
+      types::check_comparable_type(call.partition_by.back().type.oid);
+    }
+    for (const Node& sort_by : (*window)["orderClause"]) {
+      call.order_by.push_back(bind_sort_direction(sort_by));
+      call.order_by.back().expression = bind_typed_expression(sort_by["node"], scope);
+      types::check_comparable_type(call.order_by.back().expression.type.oid);
+    }
+    const std::string& base_name = (*window)["refname"].get_string();
+    if (base_name.empty()) {
+      return;
+    }
+    window = &get_named_window(base_name, *window, scope);
+    if (!call.partition_by.empty() || (!call.order_by.empty() && (*window)["orderClause"]) ||
+        ((*window)["frameOptions"].get_integer() & kFrameIsExplicit)) {
+      throw Error(sql_state::kWindowingError,
+                  "cannot override the PARTITION BY, ORDER BY or frame clause of window \"{}\"",
+                  base_name);
+    }
+  }
+}
+
 }  // namespace
 
 bool is_window_function(std::string_view name) { return kWindowFunctions.contains(name); }
@@ -105,31 +133,16 @@ WindowCall resolve_window_function(std::string_view name, std::vector<Expression
 }
 
 void bind_window_definition(const Node& definition, WindowCall& call, Scope& scope) {
-  const Node* window = definition["name"]
-                           ? &get_named_window(definition["name"].get_string(), definition, scope)
-                           : &definition;
-  bind_frame(*window, call, scope);
-  while (true) {
-    for (const Node& expression : (*window)["partitionClause"]) {
-      call.partition_by.push_back(bind_typed_expression(expression, scope));
-      types::check_comparable_type(call.partition_by.back().type.oid);
-    }
-    for (const Node& sort_by : (*window)["orderClause"]) {
-      call.order_by.push_back(bind_sort_direction(sort_by));
-      call.order_by.back().expression = bind_typed_expression(sort_by["node"], scope);
-      types::check_comparable_type(call.order_by.back().expression.type.oid);
-    }
-    const std::string& base_name = (*window)["refname"].get_string();
-    if (base_name.empty()) {
-      return;
-    }
-    window = &get_named_window(base_name, *window, scope);
-    if (!call.partition_by.empty() || (!call.order_by.empty() && (*window)["orderClause"]) ||
-        ((*window)["frameOptions"].get_integer() & kFrameIsExplicit)) {
-      throw Error(sql_state::kWindowingError,
-                  "cannot override the PARTITION BY, ORDER BY or frame clause of window \"{}\"",
-                  base_name);
-    }
+  const Node& name = definition["name"];
+  bind_window_clauses(name ? get_named_window(name.get_string(), definition, scope) : definition,
+                      call, scope);
+}
+
+void check_window_clause(const Node& definitions, Scope& scope) {
+  const ScopedValue clause(scope.clause, {.name = "window definitions", .allows_aggregates = true});
+  for (const Node& definition : definitions) {
+    WindowCall unused_call;
+    bind_window_clauses(definition, unused_call, scope);
   }
 }
 

@@ -33,7 +33,9 @@ Value make_result(std::string_view json, Oid type, bool keeps_leading_spaces = f
 // Returns the array index that `step` spells, counted from the end if it is negative.
 std::optional<int64_t> parse_array_index(const Value& step, const Members& members) {
   int32_t index = 0;
-  if (!absl::SimpleAtoi(std::string(step.get_text()), &index)) {
+  // Unlike PostgreSQL, Abseil accepts trailing white space.
+  if (!absl::SimpleAtoi(std::string(step.get_text()), &index) ||
+      !absl::ascii_isdigit(step.get_text().back())) {
     return std::nullopt;
   }
   return index < 0 ? index + std::ssize(members) : index;

@@ -181,3 +181,28 @@ SELECT $1 + $2
 SELECT * FROM generate_series(1, $1), md5($2)
 UPDATE t SET v = $1, n = n * $2, tags = $3 WHERE id = $4 RETURNING $5
 INSERT INTO u SELECT $1, $2 UNION ALL SELECT 1, 2
+
+-- A literal that is compared with several types is read as each of them
+CREATE TABLE mixed (id int PRIMARY KEY, n numeric, f real, d date, ts timestamp, c char(3), w text, j json)
+INSERT INTO mixed VALUES (1, 1.00, 0.1, '2020-01-01', '2020-01-01 10:00', 'c', 'c', '{}')
+SELECT id FROM mixed WHERE '2020-01-01 11:00' BETWEEN d AND ts
+SELECT id FROM mixed WHERE 'c ' NOT BETWEEN c AND w
+SELECT id FROM mixed WHERE '2020-01-01 10:00' IN (d + 1, ts)
+
+-- Operands of different types
+SELECT f IN (0.1, 0.2, n), f NOT IN (n, 0.1, 0.2), id IN (n + 1, 3, NULL) FROM mixed
+SELECT nullif(d, ts), nullif(ts, now()), nullif(id, 2::bigint) FROM mixed
+SELECT n FROM (SELECT id AS n FROM mixed) s JOIN mixed USING (n)
+SELECT j IS DISTINCT FROM NULL, NULL IS NOT DISTINCT FROM j, ROW(NULL) IS DISTINCT FROM NULL FROM mixed
+
+-- Clauses that are not ignored, and aliases that are
+WITH q AS (SELECT * FROM mixed) SELECT id FROM q FOR UPDATE OF q
+SELECT * FROM generate_series(1, 2) s FOR UPDATE OF s
+SELECT 1 FROM (mixed CROSS JOIN u) j FOR UPDATE OF j
+SELECT 1 FROM u WINDOW unused AS (ORDER BY sum(a))
+SELECT 1 FROM u WINDOW unused AS (ORDER BY missing)
+INSERT INTO mixed VALUES (1) ON CONFLICT (id DESC) DO NOTHING
+SELECT s.* AS renamed FROM (SELECT 1 AS a) s
+SELECT to_json(m) -> 'id', to_json(s) FROM mixed m(renamed), (SELECT id FROM mixed) s(renamed)
+SELECT EXISTS (SELECT id / 0 FROM mixed), EXISTS (SELECT 1 EXCEPT SELECT 1), EXISTS (VALUES (1))
+VALUES (1), (2) ORDER BY -column1 LIMIT 1

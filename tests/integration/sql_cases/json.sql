@@ -79,3 +79,4 @@ SELECT id, b['a'], b[0], b[-1], b['1'], b['a']['b'][1], b[NULL], (ARRAY[b])[1] F
 SELECT b[$1] FROM documents
 SELECT b[1:2] FROM documents
 SELECT b[1::int8] FROM documents
+SELECT '[1, 2]'::jsonb #> '{" 1"}', '[1, 2]'::jsonb #> '{"1 "}'
