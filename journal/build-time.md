@@ -9,7 +9,7 @@ change waited for. CI builds three configurations.
 
 CPU seconds to compile one file with clang 19, one run each, on a loaded machine:
 
-| Configuration | `sql/engine.cc` | `sql/ddl/table_editor.cc` |
+| Configuration | `sql/engine/engine.cc` | `sql/ddl/table_editor.cc` |
 |---|---|---|
 | `-O1` | 6.2 | 5.5 |
 | `-O0` | 4.4 | 4.3 |

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "server/configuration.h"
+#include "server/settings/configuration.h"
 
 // The files under --data-directory. Each cluster has a directory with its credentials and, for
 // each node, NAME.toml, NAME.log and the node directory NAME.

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster_layout.h"
-#include "server/http.h"
+#include "server/http/http.h"
 
 namespace walshift::cli {
 

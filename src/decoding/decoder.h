@@ -43,7 +43,7 @@ using RowFilter = std::function<bool(const types::Row&)>;
 // What decoding needs from the consumer's session.
 struct DecoderEnvironment {
   types::FormatOptions format_options;
-  // Required if a publication has a row filter; see sql/ddl/row_filter.h.
+  // Required if a publication has a row filter; see sql/executor/row_filter.h.
   std::function<RowFilter(const catalog::Catalog&, const catalog::Table&, std::string_view)>
       compile_row_filter;
   const wal::Wal* wal = nullptr;  // Required for chunked transactions.

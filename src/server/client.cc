@@ -9,9 +9,8 @@
 #include "node/node.h"
 #include "protocol/handshake.h"
 #include "server/query_processor.h"
-#include "server/session.h"
+#include "server/session/session.h"
 #include "sql/access/privileges.h"
-#include "sql/system/system_catalog.h"
 
 namespace walshift::server {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "common/core_count.h"
 #include "server/client.h"
-#include "server/session.h"
+#include "server/session/session.h"
 
 namespace walshift::server {
 namespace {

@@ -2,7 +2,8 @@
 
 #include "common/log.h"
 #include "server/logical/replication_command.h"
-#include "server/session.h"
+#include "server/session/session.h"
+#include "server/utility/utility.h"
 
 namespace walshift::server {
 namespace {
@@ -155,6 +156,13 @@ class QueryProcessor {
     }
   }
 
+  PreparedStatementPtr prepare_statement(sql::Statement statement,
+                                         std::span<const Oid> parameter_oids = {}) {
+    const Utility* utility = find_utility(*statement.root);
+    return std::make_shared<PreparedStatement>(session_, std::move(statement), parameter_oids,
+                                               utility);
+  }
+
   void handle_query(MessageReader& reader) {
     const std::string_view text = reader.read_c_string();
     reader.expect_end();
@@ -183,8 +191,7 @@ class QueryProcessor {
         block_.mark_multiple_statements();
       }
       const bool is_last = &statement == &statements.back();
-      execute_simple_statement(std::make_shared<PreparedStatement>(session_, std::move(statement)),
-                               {}, is_last);
+      execute_simple_statement(prepare_statement(std::move(statement)), {}, is_last);
     }
   }
 
@@ -234,10 +241,9 @@ class QueryProcessor {
       throw Error(sql_state::kSyntaxError,
                   "cannot insert multiple commands into a prepared statement");
     }
-    statements_.add_statement(name, statements.empty()
-                                        ? std::make_shared<PreparedStatement>()
-                                        : std::make_shared<PreparedStatement>(
-                                              session_, std::move(statements[0]), parameter_oids));
+    statements_.add_statement(
+        name, statements.empty() ? std::make_shared<PreparedStatement>()
+                                 : prepare_statement(std::move(statements[0]), parameter_oids));
     write_empty_message(connection_.get_output(), BackendType::kParseComplete);
   }
 

@@ -11,12 +11,12 @@
 #include "common/memory_budget.h"
 #include "node/node.h"
 #include "runtime/certificate.h"
-#include "server/administration.h"
 #include "server/client_listener.h"
-#include "server/http_server.h"
+#include "server/http/http_server.h"
 #include "server/logical/registration.h"
-#include "server/node_settings.h"
-#include "server/session.h"
+#include "server/session/node_settings.h"
+#include "server/session/session.h"
+#include "server/system/administration.h"
 
 namespace walshift::server {
 namespace {

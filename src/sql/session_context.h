@@ -21,7 +21,8 @@ struct FormatOptions;
 
 namespace walshift::sql {
 
-class Engine;
+class FunctionRegistry;
+class VirtualTableRegistry;
 
 // The superuser "postgres", which always exists.
 inline constexpr Oid kInitialRoleOid = 10;
@@ -40,7 +41,8 @@ class SessionContext {
  public:
   virtual ~SessionContext() = default;
 
-  virtual Engine& get_engine() = 0;
+  virtual const FunctionRegistry& get_functions() const = 0;
+  virtual const VirtualTableRegistry& get_virtual_tables() const = 0;
 
   // Returns the current transaction, which exists whenever a statement is prepared or executed.
   virtual transaction::Transaction& get_transaction() = 0;

@@ -4,7 +4,7 @@
 
 #include "server/copy/format.h"
 #include "server/logical/command_parser.h"
-#include "sql/literal_extraction.h"
+#include "sql/engine/literal_extraction.h"
 #include "sql/parser/parser.h"
 #include "tests/fuzz/target.h"
 #include "tests/unit/common/test_support.h"

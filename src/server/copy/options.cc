@@ -4,8 +4,8 @@
 #include <map>
 
 #include "common/error.h"
-#include "server/setting_definitions.h"
-#include "types/format.h"
+#include "server/settings/setting_definitions.h"
+#include "sql/parser/options.h"
 #include "types/text.h"
 
 namespace walshift::server {
@@ -16,14 +16,7 @@ using sql_state::kInvalidParameterValue;
 // The options that have not been interpreted yet.
 class OptionList {
  public:
-  explicit OptionList(const sql::Node& definitions) {
-    for (const sql::Node& definition : definitions) {
-      const std::string& name = definition["defname"].get_string();
-      if (!arguments_.emplace(name, &definition["arg"]).second) {
-        throw Error(sql_state::kSyntaxError, "COPY option \"{}\" is repeated", name);
-      }
-    }
-  }
+  explicit OptionList(const sql::Node& definitions) : arguments_(read_options(definitions)) {}
 
   const sql::Node* take_argument(const std::string& name) {
     const auto entry = arguments_.extract(name);
@@ -61,16 +54,6 @@ class OptionList {
   std::map<std::string, const sql::Node*> arguments_;
 };
 
-bool parse_boolean_argument(const sql::Node& argument, std::string_view name) {
-  if (!argument || argument.has_type("Integer") || argument.has_type("Boolean")) {
-    return !argument || argument.get_boolean();
-  }
-  if (const std::optional<bool> value = types::parse_bool(argument.get_string())) {
-    return *value;
-  }
-  throw Error(sql_state::kSyntaxError, "COPY option \"{}\" requires a Boolean value", name);
-}
-
 CopyFormat parse_format(const std::string& name) {
   if (name != "text" && name != "csv" && name != "binary") {
     throw Error(kInvalidParameterValue, "COPY format \"{}\" not recognized", name);
@@ -84,8 +67,8 @@ CopyHeader parse_header(const sql::Node* argument) {
   if (argument != nullptr && types::convert_to_lower(argument->get_string()) == "match") {
     return CopyHeader::kMatch;
   }
-  return argument != nullptr && parse_boolean_argument(*argument, "header") ? CopyHeader::kPresent
-                                                                            : CopyHeader::kNone;
+  return argument != nullptr && read_boolean_option("header", *argument) ? CopyHeader::kPresent
+                                                                         : CopyHeader::kNone;
 }
 
 void mark_columns(const sql::Node* names, bool CopyColumn::* flag,
@@ -139,7 +122,7 @@ CopyOptions parse_copy_options(const sql::Node& statement,
   }
   parse_setting_value(resolve_setting("client_encoding"), list.take_text("encoding", "UTF8"));
   if (const sql::Node* freeze = is_input ? list.take_argument("freeze") : nullptr) {
-    parse_boolean_argument(*freeze, "freeze");  // Rows have no xids, so all of them are frozen.
+    read_boolean_option("freeze", *freeze);  // Rows have no xids, so all of them are frozen.
   }
 
   const bool is_csv = options.format == CopyFormat::kCsv;

@@ -3,7 +3,7 @@
 #include "common/checksum.h"
 #include "node/node.h"
 #include "protocol/backend_messages.h"
-#include "server/session.h"
+#include "server/session/session.h"
 
 namespace walshift::server {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sql/engine.h"
+#include "sql/engine/engine.h"
 
 namespace walshift::server {
 

@@ -5,7 +5,7 @@
 #include "server/logical/backup_sender.h"
 #include "server/logical/slot_creation.h"
 #include "server/logical/wal_sender.h"
-#include "server/session.h"
+#include "server/session/session.h"
 #include "sql/access/privileges.h"
 #include "transaction/database.h"
 #include "types/type.h"

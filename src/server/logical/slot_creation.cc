@@ -2,7 +2,7 @@
 
 #include "decoding/decoder.h"
 #include "node/node.h"
-#include "server/session.h"
+#include "server/session/session.h"
 
 namespace walshift::server {
 

@@ -2,7 +2,7 @@
 #include "server/logical/registration.h"
 #include "server/logical/slot_creation.h"
 #include "server/logical/slot_reader.h"
-#include "server/session.h"
+#include "server/session/session.h"
 #include "sql/functions/registry.h"
 
 namespace walshift::server {

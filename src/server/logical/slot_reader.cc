@@ -1,8 +1,8 @@
 #include "server/logical/slot_reader.h"
 
 #include "node/node.h"
-#include "server/session.h"
-#include "sql/ddl/row_filter.h"
+#include "server/session/session.h"
+#include "sql/executor/row_filter.h"
 #include "transaction/database.h"
 
 namespace walshift::server {

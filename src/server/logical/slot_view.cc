@@ -1,7 +1,7 @@
 #include "node/node.h"
 #include "server/logical/registration.h"
-#include "server/session.h"
-#include "sql/system/system_catalog.h"
+#include "server/session/session.h"
+#include "sql/access/privileges.h"
 #include "transaction/database.h"
 
 namespace walshift::server {

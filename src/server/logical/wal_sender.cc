@@ -11,7 +11,7 @@
 #include "protocol/backend_messages.h"
 #include "server/logical/output_cache.h"
 #include "server/logical/slot_reader.h"
-#include "server/session.h"
+#include "server/session/session.h"
 #include "transaction/database.h"
 
 namespace walshift::server {

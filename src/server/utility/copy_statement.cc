@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "server/copy/format.h"
-#include "server/session.h"
+#include "server/session/session.h"
 #include "server/utility/utility.h"
 #include "types/datetime.h"
 #include "types/identifier.h"

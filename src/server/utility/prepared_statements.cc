@@ -1,4 +1,4 @@
-#include "server/session.h"
+#include "server/session/session.h"
 #include "server/utility/utility.h"
 #include "sql/binder/binder.h"
 #include "sql/executor/standalone_evaluator.h"
@@ -9,7 +9,7 @@ namespace {
 // The result is valid until the session next waits.
 sql::BindEnvironment make_bind_environment(Session& session) {
   return {.catalog = *session.get_transaction().get_catalog(),
-          .functions = session.get_engine().get_functions(),
+          .functions = session.get_functions(),
           .search_path = session.get_search_path()};
 }
 

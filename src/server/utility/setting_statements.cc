@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "server/session.h"
+#include "server/session/session.h"
 #include "server/utility/utility.h"
 #include "transaction/database.h"
 #include "types/identifier.h"

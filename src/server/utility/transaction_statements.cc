@@ -1,4 +1,4 @@
-#include "server/session.h"
+#include "server/session/session.h"
 #include "server/utility/utility.h"
 
 namespace walshift::server {
@@ -71,11 +71,6 @@ std::string execute_savepoint_statement(TransactionBlock& block, std::string_vie
 
 }  // namespace
 
-Error make_no_block_error(std::string_view command) {
-  return Error(sql_state::kNoActiveSqlTransaction, "{} can only be used in transaction blocks",
-               command);
-}
-
 void apply_transaction_modes(Session& session, const sql::Node& modes, std::string_view name_prefix,
                              bool is_local) {
   // The isolation level goes last, because SERIALIZABLE requires READ ONLY.
@@ -88,11 +83,6 @@ void apply_transaction_modes(Session& session, const sql::Node& modes, std::stri
       }
     }
   }
-}
-
-bool is_transaction_exit(const sql::Node& statement) {
-  return statement.has_type("TransactionStmt") &&
-         (get_kind(statement) == "COMMIT" || get_kind(statement).starts_with("ROLLBACK"));
 }
 
 CursorPtr execute_transaction_statement(Session& session, const NodePtr& statement) {

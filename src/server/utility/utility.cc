@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "node/node.h"
-#include "server/session.h"
+#include "server/session/session.h"
 
 namespace walshift::server {
 namespace {
@@ -67,14 +67,6 @@ const Utility* find_utility(const sql::Node& statement) {
 
 CursorPtr make_result(std::string command_tag, std::vector<types::Row> rows) {
   return std::make_unique<sql::MaterializedCursor>(std::move(command_tag), std::move(rows));
-}
-
-PreparedStatementPtr prepare_nested_query(Session& session, const NodePtr& parent,
-                                          const sql::Node& query,
-                                          std::span<const Oid> parameter_oids) {
-  // The query has no text of its own, which keeps it out of the plan cache.
-  return std::make_shared<PreparedStatement>(session, sql::Statement{NodePtr(parent, &query)},
-                                             parameter_oids);
 }
 
 }  // namespace walshift::server

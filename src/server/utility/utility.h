@@ -1,21 +1,9 @@
 #pragma once
 
-#include "server/portal.h"
+#include "server/session/portal.h"
 
 // Statements that act on the session or the node, and that the SQL engine therefore does not plan.
 namespace walshift::server {
-
-using NodePtr = std::shared_ptr<const sql::Node>;
-
-struct Utility {
-  std::string_view node_type;
-  CursorPtr (*execute)(Session& session, const NodePtr& statement);
-  // Null, or returns nullopt, for a statement without result rows.
-  std::optional<ResultColumns> (*describe)(Session& session, const sql::Node& statement) = nullptr;
-  // Replaces `execute` for a statement that takes the parameters of its field "query".
-  CursorPtr (*execute_with_query)(Session& session, const sql::Node& statement,
-                                  const PortalPtr& query) = nullptr;
-};
 
 // Returns nullptr if `statement` is for the SQL engine.
 const Utility* find_utility(const sql::Node& statement);
@@ -23,18 +11,11 @@ const Utility* find_utility(const sql::Node& statement);
 // Returns a cursor over a result that is already complete.
 CursorPtr make_result(std::string command_tag, std::vector<types::Row> rows = {});
 
-// Prepares `query`, which is a descendant of `parent`.
-PreparedStatementPtr prepare_nested_query(Session& session, const NodePtr& parent,
-                                          const sql::Node& query,
-                                          std::span<const Oid> parameter_oids = {});
-
 // transaction_statements.cc
 CursorPtr execute_transaction_statement(Session& session, const NodePtr& statement);
-bool is_transaction_exit(const sql::Node& statement);
 // Applies ISOLATION LEVEL, READ ONLY and DEFERRABLE to the settings with the given name prefix.
 void apply_transaction_modes(Session& session, const sql::Node& modes,
                              std::string_view name_prefix = {}, bool is_local = false);
-Error make_no_block_error(std::string_view command);
 
 // setting_statements.cc
 CursorPtr execute_set(Session& session, const NodePtr& statement);

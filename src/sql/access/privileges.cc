@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "sql/session_context.h"
-#include "sql/system/system_catalog.h"
 #include "transaction/transaction.h"
 
 namespace walshift::sql {

@@ -32,6 +32,8 @@ inline constexpr Privileges kAllOnTable =
 }  // namespace privilege
 
 inline constexpr Oid kPublicRoleOid = kInvalidOid;
+// The only database, with the OID of its PostgreSQL namesake.
+inline constexpr Oid kDatabaseOid = 5;
 
 // A database, schema, relation or publication with its owner and grants, or their defaults.
 struct SecuredObject {

@@ -3,7 +3,7 @@
 #include "sql/binder/grouping.h"
 #include "sql/binder/modify_binder.h"
 #include "sql/binder/query_binder.h"
-#include "sql/ddl/statement_name.h"
+#include "sql/parser/statement_name.h"
 
 namespace walshift::sql {
 

@@ -1,5 +1,6 @@
 #include "sql/ddl/enum.h"
 #include "sql/ddl/statements.h"
+#include "sql/parser/statement_name.h"
 
 namespace walshift::sql::ddl {
 namespace {

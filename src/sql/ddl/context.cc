@@ -3,7 +3,6 @@
 #include "common/checksum.h"
 #include "sql/ddl/access_statements.h"
 #include "sql/ddl/enum.h"
-#include "sql/engine.h"
 #include "types/identifier.h"
 #include "types/text.h"
 
@@ -37,7 +36,7 @@ const catalog::Catalog& Context::get_catalog() {
 }
 
 BindEnvironment Context::make_bind_environment() {
-  return {get_catalog(), engine_.get_functions(), &engine_.get_virtual_tables(),
+  return {get_catalog(), session_.get_functions(), &session_.get_virtual_tables(),
           session_.get_search_path()};
 }
 

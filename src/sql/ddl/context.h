@@ -6,6 +6,7 @@
 #include "catalog/catalog.h"
 #include "sql/access/privileges.h"
 #include "sql/binder/binder.h"
+#include "sql/ddl/ddl.h"
 #include "sql/ddl/syntax.h"
 #include "sql/session_context.h"
 #include "transaction/transaction.h"
@@ -23,8 +24,13 @@ enum class RelationKind { kTable, kIndex, kSequence, kView };
 // versions that it has returned alive, but pointers into them can be outdated.
 class Context {
  public:
-  Context(SessionContext& session, Engine& engine, bool is_write, std::string_view statement_text)
-      : session_(session), engine_(engine), is_write_(is_write), statement_text_(statement_text) {}
+  // The arguments must outlive the context.
+  Context(SessionContext& session, const QueryStarter& start_query, bool is_write,
+          std::string_view statement_text)
+      : session_(session),
+        start_query_(start_query),
+        is_write_(is_write),
+        statement_text_(statement_text) {}
 
   SessionContext& get_session() const { return session_; }
   transaction::Transaction& get_transaction() const { return session_.get_transaction(); }
@@ -32,6 +38,9 @@ class Context {
   const catalog::Catalog& get_catalog();
   Authorizer get_authorizer() { return Authorizer(session_); }
   BindEnvironment make_bind_environment();
+  std::unique_ptr<Cursor> start_query(const Statement& query, bool needs_rows) const {
+    return start_query_(query, needs_rows);
+  }
   Oid allocate_oid() { return get_transaction().allocate_oid(); }
 
   // The session's role owns a new schema, relation, type or publication.
@@ -91,7 +100,7 @@ class Context {
   void apply_change(const catalog::Change& change);
 
   SessionContext& session_;
-  Engine& engine_;
+  const QueryStarter& start_query_;
   const bool is_write_;
   const std::string_view statement_text_;
   std::vector<catalog::CatalogPtr> catalogs_;

@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "common/check.h"
+#include "sql/access/privileges.h"
 #include "sql/ddl/access_statements.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/view.h"
 #include "sql/parser/parser.h"
-#include "sql/system/system_catalog.h"
 
 namespace walshift::sql {
 namespace {
@@ -115,18 +116,17 @@ const Handler* find_handler(const Node& statement) {
 
 bool is_ddl_statement(const Node& statement) { return find_handler(statement) != nullptr; }
 
-std::string execute_ddl(const Statement& statement, SessionContext& session, Engine& engine) {
+std::string execute_ddl(const Statement& statement, SessionContext& session,
+                        const QueryStarter& start_query) {
   const Handler* handler = find_handler(*statement.root);
-  if (handler == nullptr) {
-    throw_unsupported(statement.root->get_type());
-  }
+  WALSHIFT_CHECK(handler != nullptr);
   transaction::Transaction& transaction = session.get_transaction();
   const bool is_write = !handler->write_command.empty();
   if (is_write) {
     transaction.check_writable(handler->write_command);
   }
   transaction.begin_statement(is_write);
-  Context context(session, engine, is_write, statement.text);
+  Context context(session, start_query, is_write, statement.text);
   return handler->execute(*statement.root, context);
 }
 

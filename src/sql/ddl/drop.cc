@@ -5,6 +5,7 @@
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/view.h"
+#include "sql/parser/statement_name.h"
 
 namespace walshift::sql::ddl {
 namespace {

@@ -1,9 +1,10 @@
 #include <algorithm>
 
+#include "sql/access/privileges.h"
 #include "sql/ddl/access_statements.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/statements.h"
-#include "sql/system/system_catalog.h"
+#include "sql/parser/statement_name.h"
 
 namespace walshift::sql::ddl {
 namespace {

@@ -2,9 +2,10 @@
 
 #include <algorithm>
 
+#include "sql/access/privileges.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/time_literals.h"
-#include "sql/system/system_catalog.h"
+#include "sql/parser/options.h"
 #include "types/identifier.h"
 
 namespace walshift::sql::ddl {

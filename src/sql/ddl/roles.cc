@@ -2,8 +2,9 @@
 
 #include "common/crypto.h"
 #include "common/scram_verifier.h"
+#include "sql/access/privileges.h"
 #include "sql/ddl/access_statements.h"
-#include "sql/system/system_catalog.h"
+#include "sql/parser/options.h"
 
 namespace walshift::sql::ddl {
 namespace {

@@ -2,6 +2,7 @@
 
 #include "sql/ddl/access_statements.h"
 #include "sql/ddl/statements.h"
+#include "sql/parser/options.h"
 #include "types/format.h"
 #include "types/identifier.h"
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <initializer_list>
-#include <map>
 #include <string>
 #include <vector>
 
@@ -35,13 +34,5 @@ void check_collation(const Node& collation);
 inline bool has_cascade(const Node& statement) {
   return statement["behavior"].get_string() == "DROP_CASCADE";
 }
-
-// Returns the arguments of a list of DefElem nodes by name. Throws 42601 for a repeated name.
-std::map<std::string, const Node*> read_options(const Node& options);
-std::string read_string_option(const Node& argument);
-bool read_boolean_option(std::string_view name, const Node& argument);
-
-// Turns an enumerator such as "OBJECT_FOREIGN_TABLE" or "AT_ChangeOwner" into upper-case words.
-std::string describe_enumerator(std::string_view enumerator);
 
 }  // namespace walshift::sql::ddl

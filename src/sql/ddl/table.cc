@@ -6,6 +6,7 @@
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/parser/statement_name.h"
 
 namespace walshift::sql::ddl {
 namespace {

@@ -7,6 +7,7 @@
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/ddl/view.h"
+#include "sql/parser/statement_name.h"
 
 namespace walshift::sql::ddl {
 namespace {

@@ -1,5 +1,6 @@
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/parser/options.h"
 
 namespace walshift::sql::ddl {
 namespace {

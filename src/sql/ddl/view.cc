@@ -7,8 +7,8 @@
 #include "sql/binder/traversal.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
-#include "sql/engine.h"
 #include "sql/parser/lexer.h"
+#include "sql/parser/parser.h"
 #include "sql/planner/usage.h"
 
 namespace walshift::sql::ddl {
@@ -188,12 +188,10 @@ std::string execute_create_table_as(const Node& statement, Context& context) {
   if (!table) {
     return "CREATE TABLE AS";
   }
-  SessionContext& session = context.get_session();
-  PlanPtr plan = session.get_engine().prepare(
-      parse_sql(extract_query_text(context.get_statement_text())).front(), {}, session);
+
   // Opened first, because the new table could hide one that the query reads.
-  const std::unique_ptr<Cursor> cursor =
-      target["skipData"] ? nullptr : session.get_engine().open_cursor(plan, {}, session);
+  const std::unique_ptr<Cursor> cursor = context.start_query(
+      parse_sql(extract_query_text(context.get_statement_text())).front(), !target["skipData"]);
   // Bound again, now that the plan has locked the query's tables.
   table->columns = define_columns(
       std::get<Query>(bind_statement(statement["query"], context.make_bind_environment()).body),

@@ -9,9 +9,8 @@
 
 #include "runtime/task.h"
 #include "sql/access/privileges.h"
-#include "sql/access/statement_privileges.h"
+#include "sql/access/redaction.h"
 #include "sql/binder/binder.h"
-#include "sql/engine.h"
 #include "sql/executor/modify.h"
 #include "sql/executor/subquery.h"
 #include "sql/parser/parser.h"
@@ -164,10 +163,10 @@ BoundStatement bind_action(const Reference& reference, bool is_delete, SessionCo
     }
     text = fmt::format("UPDATE {} SET {}", table_name, absl::StrJoin(assignments, ", "));
   }
-  Engine& engine = session.get_engine();
+
   return bind_statement(
       *parse_sql(text).front().root,
-      {catalog, engine.get_functions(), &engine.get_virtual_tables(), session.get_search_path()},
+      {catalog, session.get_functions(), &session.get_virtual_tables(), session.get_search_path()},
       parameter_oids);
 }
 

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "sql/engine.h"
 #include "sql/executor/standalone_evaluator.h"
+#include "sql/parser/parser.h"
 #include "transaction/transaction.h"
 
 namespace walshift::sql {
@@ -43,7 +43,7 @@ class SessionIndexEvaluator final : public transaction::IndexEvaluator {
       return nullptr;
     }
     const BindEnvironment environment{*session_.get_transaction().get_catalog(),
-                                      session_.get_engine().get_functions()};
+                                      session_.get_functions()};
     return std::make_unique<StandaloneEvaluator>(
         bind_table_expression(*parse_expression(text), table, type, "index expressions",
                               environment),

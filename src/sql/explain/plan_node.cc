@@ -2,24 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "sql/parser/options.h"
 #include "types/format.h"
 #include "types/identifier.h"
 #include "types/json.h"
 
 namespace walshift::sql {
 namespace {
-
-bool parse_boolean_option(const Node& option) {
-  const Node& argument = option["arg"];
-  const std::optional<bool> value =
-      types::parse_bool(argument.has_type("Integer") ? std::to_string(argument.get_integer())
-                                                     : argument.get_string());
-  if (argument && !value) {
-    throw Error(sql_state::kSyntaxError, "{} requires a Boolean value",
-                option["defname"].get_string());
-  }
-  return value.value_or(true);
-}
 
 double convert_to_milliseconds(Duration duration) { return duration / 1.0ms; }
 
@@ -131,15 +120,15 @@ std::optional<ExplainOptions> parse_explain_options(const Node& statement) {
         throw_unsupported(fmt::format("EXPLAIN format \"{}\"", format));
       }
     } else if (name == "analyze") {
-      options.analyzes = parse_boolean_option(option);
+      options.analyzes = read_boolean_option(name, option["arg"]);
     } else if (name == "timing") {
-      has_timing = parse_boolean_option(option);
+      has_timing = read_boolean_option(name, option["arg"]);
     } else if (name == "summary") {
-      has_summary = parse_boolean_option(option);
+      has_summary = read_boolean_option(name, option["arg"]);
     } else if (name != "costs" && name != "verbose" && name != "buffers" && name != "settings" &&
                name != "wal" && name != "memory" && name != "generic_plan" && name != "serialize") {
       throw Error(sql_state::kSyntaxError, "unrecognized EXPLAIN option \"{}\"", name);
-    } else if (parse_boolean_option(option)) {
+    } else if (read_boolean_option(name, option["arg"])) {
       throw_unsupported(fmt::format("EXPLAIN option \"{}\"", name));
     }
   }

@@ -1,8 +1,8 @@
 #include "sql/functions/object_names.h"
 
 #include "catalog/catalog.h"
-#include "sql/engine.h"
 #include "sql/session_context.h"
+#include "sql/virtual_table.h"
 #include "transaction/transaction.h"
 #include "types/identifier.h"
 #include "types/text.h"
@@ -11,7 +11,7 @@ namespace walshift::sql {
 
 Oid CatalogNameResolver::find_relation_oid(std::string_view schema_name,
                                            std::string_view name) const {
-  const VirtualTableRegistry& virtual_tables = session_.get_engine().get_virtual_tables();
+  const VirtualTableRegistry& virtual_tables = session_.get_virtual_tables();
   if (const auto* table =
           virtual_tables.find_table(schema_name.empty() ? "pg_catalog" : schema_name, name)) {
     return table->oid;
@@ -75,7 +75,7 @@ std::optional<std::string> CatalogNameResolver::find_object_name(Oid alias_type,
     return (is_visible ? "" : types::quote_identifier(schema_name) + '.') +
            types::quote_identifier(name);
   };
-  if (const auto* table = session_.get_engine().get_virtual_tables().find_table(oid)) {
+  if (const auto* table = session_.get_virtual_tables().find_table(oid)) {
     return qualify_name(table->schema_name, table->name);
   }
   const auto [table, index, sequence] = catalog->find_relation(oid);

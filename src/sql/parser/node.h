@@ -28,8 +28,6 @@ class Node {
   bool has_type(std::string_view type) const { return type_ == type; }
 
   const Node& operator[](std::string_view field_name) const;
-  // The name of the field that holds this node in its parent.
-  std::string_view get_field_name() const { return field_name_; }
 
   // The 1-based character position in the input, or 0 if the node has no location.
   uint32_t get_position() const { return position_; }

@@ -2,9 +2,9 @@
 #include <absl/strings/str_split.h>
 
 #include "sql/access/privileges.h"
-#include "sql/engine.h"
 #include "sql/functions/registry.h"
 #include "sql/system/relation_builder.h"
+#include "sql/virtual_table.h"
 #include "types/format.h"
 #include "types/text.h"
 
@@ -110,8 +110,7 @@ Oid resolve_object_argument(const FunctionCall& call, std::string_view kind) {
 Value has_privilege(std::string_view kind, const FunctionCall& call) {
   const Oid oid = resolve_object_argument(call, kind);
   const SecuredObject object = describe_object(get_session_catalog(call.session), oid);
-  const bool is_system_relation =
-      call.session.get_engine().get_virtual_tables().find_table(oid) != nullptr;
+  const bool is_system_relation = call.session.get_virtual_tables().find_table(oid) != nullptr;
   if (object.kind.empty() && !is_system_relation) {
     return {};
   }

@@ -2,7 +2,6 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
-#include "sql/engine.h"
 #include "sql/functions/object_names.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/lexer.h"

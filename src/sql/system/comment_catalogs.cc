@@ -1,7 +1,7 @@
 // The relation and the functions that return the text of COMMENT ON.
-#include "sql/engine.h"
 #include "sql/functions/registry.h"
 #include "sql/system/relation_builder.h"
+#include "sql/virtual_table.h"
 
 namespace walshift::sql::system {
 namespace {
@@ -52,8 +52,8 @@ Value find_description(const FunctionCall& call, std::string_view class_name, in
   }
   for (const catalog::Comment& comment : comments->entries) {
     if (comment.object_oid == oid && comment.column == column) {
-      const VirtualTable* object_class = call.session.get_engine().get_virtual_tables().find_table(
-          find_object_class(catalog, comment));
+      const VirtualTable* object_class =
+          call.session.get_virtual_tables().find_table(find_object_class(catalog, comment));
       return make_nullable(
           object_class != nullptr && (class_name.empty() || class_name == object_class->name),
           comment.text);

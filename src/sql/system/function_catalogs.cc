@@ -1,7 +1,6 @@
 // The relations and functions that describe the built-in functions.
 #include <absl/strings/ascii.h>
 
-#include "sql/engine.h"
 #include "sql/functions/registry.h"
 #include "sql/system/relation_builder.h"
 
@@ -20,8 +19,7 @@ bool is_operator(const Function& function) {
 
 void add_function_rows(const catalog::Catalog&, RowBuilder& rows) {
   Oid next_oid = kFirstFunctionOid;
-  for (const Function* function :
-       rows.get_session().get_engine().get_functions().list_functions()) {
+  for (const Function* function : rows.get_session().get_functions().list_functions()) {
     const Oid oid = next_oid++;
     if (is_operator(*function)) {
       continue;

@@ -1,4 +1,5 @@
 // The catalogs of types, and those whose contents no DDL changes.
+#include "sql/access/privileges.h"
 #include "sql/functions/object_names.h"
 #include "sql/system/relation_builder.h"
 

@@ -5,14 +5,14 @@
 #include <algorithm>
 
 #include "common/check.h"
-#include "sql/engine.h"
+#include "sql/virtual_table.h"
 #include "transaction/transaction.h"
 #include "types/format.h"
 
 namespace walshift::sql::system {
 
 const VirtualTableRegistry::Tables& RowBuilder::get_virtual_tables() const {
-  return session_.get_engine().get_virtual_tables().get_tables();
+  return session_.get_virtual_tables().get_tables();
 }
 
 void RowBuilder::add_row(std::initializer_list<Assignment> assignments) {

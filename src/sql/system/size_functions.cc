@@ -1,4 +1,5 @@
 // The functions that report the row store's estimates of sizes.
+#include "sql/access/privileges.h"
 #include "sql/functions/registry.h"
 #include "sql/system/relation_builder.h"
 #include "transaction/database.h"

@@ -1,4 +1,4 @@
-#include "server/configuration.h"
+#include "server/settings/configuration.h"
 
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "sql/engine.h"
 #include "sql/functions/registry.h"
 #include "sql/session_context.h"
 #include "transaction/transaction.h"
@@ -93,7 +92,8 @@ class FunctionCaller : private SessionContext {
   }
 
   const types::FormatOptions& get_format_options() const override { return options_; }
-  MOCK_METHOD(Engine&, get_engine, (), (override));
+  const FunctionRegistry& get_functions() const override { return registry_; }
+  MOCK_METHOD(const VirtualTableRegistry&, get_virtual_tables, (), (const, override));
   MOCK_METHOD(transaction::Transaction&, get_transaction, (), (override));
   MOCK_METHOD(std::optional<std::string>, find_setting, (std::string_view), (const, override));
   MOCK_METHOD(void, set_setting, (std::string_view, std::string_view, bool), (override));

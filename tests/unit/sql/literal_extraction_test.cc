@@ -1,4 +1,4 @@
-#include "sql/literal_extraction.h"
+#include "sql/engine/literal_extraction.h"
 
 #include <gmock/gmock.h>
 

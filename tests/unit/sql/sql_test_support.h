@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "sql/engine.h"
+#include "sql/engine/engine.h"
 #include "sql/functions/object_names.h"
 #include "sql/session_context.h"
 #include "tests/unit/transaction/database_fixture.h"
@@ -68,7 +68,10 @@ class SqlSession : public SessionContext {
     return plan->returns_rows() ? fetch_rows(*cursor, *plan) : cursor->get_command_tag();
   }
 
-  Engine& get_engine() override { return engine_; }
+  const FunctionRegistry& get_functions() const override { return engine_.get_functions(); }
+  const VirtualTableRegistry& get_virtual_tables() const override {
+    return engine_.get_virtual_tables();
+  }
   transaction::Transaction& get_transaction() override { return *transaction_; }
   std::optional<std::string> find_setting(std::string_view name) const override {
     const auto entry = settings_.find(name);

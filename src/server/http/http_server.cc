@@ -1,0 +1,154 @@
+#include "server/http/http_server.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/escaping.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "common/crypto.h"
+#include "node/node.h"
+#include "server/http/metrics.h"
+#include "server/session/session.h"
+
+namespace walshift::server {
+
+constexpr size_t kMaxHttpConnectionCount = 256;
+
+namespace {
+
+constexpr size_t kMaxReportedSlotCount = 100;
+
+// Returns the slots that keep rich mode on. Only those of the primary do.
+std::vector<std::string> list_rich_mode_slots(node::Node& node) {
+  std::vector<std::string> names;
+  for (const slot::Slot& slot : node.get_slot_service().list_applied_slots()) {
+    if (slot.is_valid() && node.get_role() == node::Role::kPrimary) {
+      names.push_back(slot.name);
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+std::string sign_promotion(const Configuration& configuration, Term term) {
+  return "Bearer " + absl::BytesToHexString(compute_hmac_sha256(
+                         read_secret_file(configuration.peer_secret_file),
+                         fmt::format("promote {} in term {}", configuration.node_name, term)));
+}
+
+HttpServer::HttpServer(const ServerContext& server)
+    : server_(server),
+      configuration_(server.configuration),
+      node_(server.node),
+      listener_(loop_, runtime::parse_address(configuration_.http_address)) {}
+
+void HttpServer::start() {
+  loop_.spawn([this] {
+    while (true) {
+      auto socket = std::make_shared<runtime::Socket>(listener_.accept(loop_));
+      if (connection_count_ == kMaxHttpConnectionCount) {
+        continue;
+      }
+      ++connection_count_;
+      loop_.spawn([this, socket] {
+        const absl::Cleanup release_connection = [this] { --connection_count_; };
+        serve_http_request(std::move(*socket), tls_.get(),
+                           std::bind_front(&HttpServer::handle_request, this));
+      });
+    }
+  });
+}
+
+HttpResponse HttpServer::handle_request(const HttpRequest& request) {
+  try {
+    if (request.method == "GET" || request.method == "HEAD" || request.method == "OPTIONS") {
+      return read_resource(request.target);
+    }
+    if (request.method == "POST" && request.target == "/promote") {
+      return promote_node(request);
+    }
+    return {404, "no such endpoint"};
+  } catch (const Error& error) {
+    return {500, error.get_message()};
+  } catch (const std::filesystem::filesystem_error& error) {
+    return {500, error.what()};
+  }
+}
+
+HttpResponse HttpServer::read_resource(std::string_view target) const {
+  // Ignoring a condition, such as Patroni's /replica?lag=1MB, would send clients to the wrong node.
+  if (target.find('?') != std::string_view::npos) {
+    return {400, "query parameters are not supported"};
+  }
+  if (target == "/metrics") {
+    HttpResponse response{.content_type = "text/plain; version=0.0.4; charset=utf-8"};
+    runtime::run_blocking([&] { response.body = format_metrics(server_); });
+    return response;
+  }
+  if (target == "/status") {
+    return report_status();
+  }
+  if (const std::optional<bool> is_passing = evaluate_health_check(target)) {
+    HttpResponse response = report_status();
+    response.status_code = *is_passing ? 200 : 503;
+    return response;
+  }
+  return {404, "no such endpoint"};
+}
+
+// Returns nullopt if `path` is not one of these endpoints of Patroni.
+std::optional<bool> HttpServer::evaluate_health_check(std::string_view path) const {
+  const node::Role role = node_.get_role();
+  if (path == "/primary" || path == "/read-write" || path == "/leader" || path == "/") {
+    return role == node::Role::kPrimary && node_.get_replicator().wait_for_lease();
+  }
+  if (path == "/replica") {
+    return role == node::Role::kStandby;
+  }
+  if (path == "/health" || path == "/read-only") {
+    return role != node::Role::kRecovering;
+  }
+  return std::nullopt;
+}
+
+HttpResponse HttpServer::report_status() const {
+  const replication::Status replication = node_.get_replicator().get_status();
+  const replication::Member* upstream = replication.membership.find_member(replication.upstream_id);
+  std::vector<std::string> slot_names = list_rich_mode_slots(node_);
+  const size_t slot_count = slot_names.size();
+  slot_names.resize(std::min(slot_count, kMaxReportedSlotCount));
+  const nlohmann::json status = {
+      {"name", configuration_.node_name},
+      {"system_identifier", std::to_string(configuration_.system_identifier)},
+      {"pid", ::getpid()},
+      {"role", node::get_role_name(node_.get_role())},
+      {"upstream", upstream == nullptr ? nullptr : nlohmann::json(upstream->name)},
+      {"effective_wal_level", node_.get_effective_wal_level()},
+      {"term", replication.leadership.term},
+      {"oldest_lsn", format_lsn(node_.get_wal().get_retention().get_oldest_lsn())},
+      {"flush_lsn", format_lsn(node_.get_wal().get_flush_watermark().get_lsn())},
+      {"flush_term", node_.get_wal().get_flush_position().term},
+      {"applied_lsn", format_lsn(node_.get_database().get_applied_watermark().get_lsn())},
+      {"slot_count", slot_count},
+      {"slots", slot_names},
+      {"barrier_rejection_count", node_.get_wal().get_barrier_rejection_count()},
+  };
+  return {200, status.dump(), "application/json"};
+}
+
+HttpResponse HttpServer::promote_node(const HttpRequest& request) {
+  replication::Replicator& replicator = node_.get_replicator();
+  const Term term = replicator.get_status().leadership.term;
+  if (!are_secrets_equal(request.authorization, sign_promotion(configuration_, term))) {
+    return {403, fmt::format("the request is not signed with the peer secret for term {}", term)};
+  }
+  if (!replicator.promote(make_deadline(kHttpPromotionTimeout))) {
+    return {503, fmt::format("not elected within {} s: an election needs a majority of the nodes",
+                             kHttpPromotionTimeout / 1s)};
+  }
+  return {200, "promoted"};
+}
+
+}  // namespace walshift::server

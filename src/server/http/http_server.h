@@ -1,0 +1,50 @@
+#pragma once
+
+#include "runtime/certificate.h"
+#include "runtime/socket.h"
+#include "server/http/http.h"
+#include "server/settings/configuration.h"
+
+namespace walshift::node {
+class Node;
+}
+
+namespace walshift::server {
+
+struct ServerContext;
+
+inline constexpr Duration kHttpPromotionTimeout = 30s;
+
+// Returns the Authorization header of POST /promote. It proves knowledge of the peer secret without
+// revealing it, and is valid for one node in one term.
+std::string sign_promotion(const Configuration& configuration, Term term);
+
+// Serves status, metrics, health checks and administration on the node's http_address until it is
+// destroyed. Its own thread keeps it responsive under load. `server` must outlive it.
+class HttpServer {
+ public:
+  // Binds the address.
+  explicit HttpServer(const ServerContext& server);
+  ~HttpServer() { loop_.stop(); }
+
+  // Call it after Node::start, which creates parts of the node that the metrics read.
+  void start();
+
+ private:
+  HttpResponse handle_request(const HttpRequest& request);
+  HttpResponse read_resource(std::string_view target) const;
+  std::optional<bool> evaluate_health_check(std::string_view path) const;
+  HttpResponse report_status() const;
+  HttpResponse promote_node(const HttpRequest& request);
+
+  const ServerContext& server_;
+  const Configuration& configuration_;
+  node::Node& node_;
+  const std::shared_ptr<const runtime::TlsContext> tls_ =
+      runtime::load_certificate_directory(configuration_.certificate_directory);
+  runtime::EventLoop loop_{"http"};
+  runtime::Listener listener_;
+  size_t connection_count_ = 0;
+};
+
+}  // namespace walshift::server

@@ -1,0 +1,208 @@
+#include "server/http/metrics.h"
+
+#include <prometheus/text_serializer.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <fstream>
+
+#include "common/memory_budget.h"
+#include "node/disk_space.h"
+#include "node/node.h"
+#include "server/session/session.h"
+
+namespace walshift::server {
+namespace {
+
+using prometheus::MetricType;
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+using Families = std::map<std::string_view, prometheus::MetricFamily>;
+using Seconds = std::chrono::duration<double>;
+
+// Adds samples with a fixed set of labels. `families` and each `name` must outlive the scrape.
+class SampleWriter {
+ public:
+  SampleWriter(Families& families, Labels labels)
+      : families_(families), labels_(std::move(labels)) {}
+
+  SampleWriter extend_labels(Labels labels) const {
+    labels.insert(labels.begin(), labels_.begin(), labels_.end());
+    return {families_, std::move(labels)};
+  }
+
+  void add_gauge(std::string_view name, auto value, std::string_view help) const {
+    add_sample(name, MetricType::Gauge, help).gauge.value = static_cast<double>(value);
+  }
+
+  void add_counter(std::string_view name, auto value, std::string_view help) const {
+    add_sample(name, MetricType::Counter, help).counter.value = static_cast<double>(value);
+  }
+
+  void add_histogram(std::string_view name, const DurationHistogram& durations,
+                     std::string_view help) const {
+    constexpr auto& kBounds = DurationHistogram::kUpperBounds;
+    const DurationHistogram::Totals totals = durations.compute_totals();
+    auto& histogram = add_sample(name, MetricType::Histogram, help).histogram;
+    histogram.sample_sum = totals.sum_seconds;
+    for (size_t index = 0; index < totals.bucket_counts.size(); ++index) {
+      histogram.sample_count += totals.bucket_counts[index];
+      const double upper_bound = index < kBounds.size() ? Seconds(kBounds[index]).count()
+                                                        : std::numeric_limits<double>::infinity();
+      histogram.bucket.push_back({histogram.sample_count, upper_bound});
+    }
+  }
+
+ private:
+  prometheus::ClientMetric& add_sample(std::string_view name, MetricType type,
+                                       std::string_view help) const {
+    prometheus::MetricFamily& family = families_[name];
+    if (family.metric.empty()) {
+      family = {std::string(name), std::string(help), type};
+    }
+    return family.metric.emplace_back(prometheus::ClientMetric{labels_});
+  }
+
+  Families& families_;
+  const Labels labels_;
+};
+
+// The positions are read at different times, so `start_lsn` can exceed `end_lsn`.
+int64_t compute_distance(Lsn start_lsn, Lsn end_lsn) {
+  return static_cast<int64_t>(end_lsn - std::min(start_lsn, end_lsn));
+}
+
+void collect_wal_metrics(node::Node& node, const SampleWriter& writer) {
+  const Lsn flush_lsn = node.get_wal().get_flush_watermark().get_lsn();
+  writer.add_gauge("walshift_wal_flush_lsn_bytes", flush_lsn, "End of the durable local WAL.");
+  writer.add_gauge("walshift_wal_retained_bytes",
+                   compute_distance(node.get_wal().get_retention().get_oldest_lsn(), flush_lsn),
+                   "Size of the local WAL.");
+  writer.add_counter("walshift_checkpoints_total", node.get_checkpoint_count(),
+                     "Checkpoints that advanced the redo LSN.");
+  writer.add_counter("walshift_compactions_total", node.get_store().get_compaction_count(),
+                     "Compactions of the row store.");
+  for (const bool is_rich : {false, true}) {
+    const SampleWriter level = writer.extend_labels({{"level", is_rich ? "logical" : "replica"}});
+    level.add_gauge("walshift_effective_wal_level", node.get_slot_service().is_rich() == is_rich,
+                    "1 for the current effective_wal_level.");
+    level.add_histogram("walshift_wal_level_switch_duration_seconds",
+                        node.get_slot_service().get_switch_durations(is_rich),
+                        "Switches to the level that this node led, until they were committed.");
+  }
+}
+
+void collect_replication_metrics(const ServerContext& server, const SampleWriter& writer) {
+  using enum node::Role;
+  node::Node& node = server.node;
+  const node::Role current_role = node.get_role();
+  for (const node::Role role : {kRecovering, kStandby, kPrimary}) {
+    writer.extend_labels({{"role", std::string(get_role_name(role))}})
+        .add_gauge("walshift_role", role == current_role, "1 for the node's current role.");
+  }
+  const replication::Status status = node.get_replicator().get_status();
+  writer.add_gauge("walshift_term", status.leadership.term, "Newest election term.");
+  writer.add_counter("walshift_elections_won_total", node.get_won_election_count(),
+                     "Times that this node became the primary.");
+  writer.add_gauge("walshift_replay_lag_bytes",
+                   compute_distance(node.get_database().get_applied_watermark().get_lsn(),
+                                    node.get_replicator().get_commit_watermark().get_lsn()),
+                   "Committed local WAL that the node has not applied.");
+  if (!status.leadership.is_primary) {
+    return;
+  }
+  const Lsn flush_lsn = node.get_wal().get_flush_watermark().get_lsn();
+  for (const replication::PeerStatus& peer : status.peers) {
+    const SampleWriter standby =
+        writer.extend_labels({{"standby", status.membership.find_member(peer.id)->name}});
+    standby.add_gauge("walshift_standby_reachable", peer.is_reachable,
+                      "1 if the standby answers the primary.");
+    if (peer.flush_lsn != kInvalidLsn) {
+      standby.add_gauge("walshift_replication_lag_bytes",
+                        compute_distance(peer.flush_lsn, flush_lsn),
+                        "WAL that is durable on the primary and not on the standby.");
+    }
+  }
+}
+
+void collect_slot_metrics(node::Node& node, const Settings& settings, const node::DiskSpace& space,
+                          const SampleWriter& node_writer) {
+  const Lsn applied_lsn = node.get_database().get_applied_watermark().get_lsn();
+  const int64_t max_keep_size = settings.get_number(Setting::kMaxSlotWalKeepSize);
+  const auto usable_size = static_cast<int64_t>(space.available_size - space.reserve_size);
+  node_writer.add_gauge(
+      "walshift_idle_slot_timeout_seconds",
+      Seconds(settings.get_duration(Setting::kIdleReplicationSlotTimeout)).count(),
+      "The setting idle_replication_slot_timeout; 0 is off.");
+  for (const slot::Slot& slot : node.get_slot_service().list_applied_slots()) {
+    const SampleWriter writer = node_writer.extend_labels(
+        {{"slot", slot.name}, {"scope", slot.scope == slot::Scope::kLocal ? "local" : "cluster"}});
+    if (!slot.is_valid()) {
+      writer.extend_labels({{"reason", std::string(get_invalidation_name(slot.invalidation))}})
+          .add_gauge("walshift_slot_invalidated", 1, "Exists for each invalidated slot.");
+      continue;
+    }
+    writer.add_gauge("walshift_slot_active", slot.is_active(), "1 if a session uses the slot.");
+    writer.add_gauge(
+        "walshift_slot_inactive_seconds",
+        slot.is_active() ? 0 : Seconds((get_wall_time() - slot.inactive_since) * 1us).count(),
+        "Time since a session last used the slot.");
+    writer.add_gauge("walshift_slot_lag_bytes", compute_distance(slot.confirmed_lsn, applied_lsn),
+                     "WAL that the consumer has not confirmed.");
+    const int64_t retained_size = compute_distance(slot.restart_lsn, applied_lsn);
+    writer.add_gauge("walshift_slot_retained_wal_bytes", retained_size, "WAL that the slot needs.");
+    writer.add_gauge(
+        "walshift_slot_safe_wal_bytes",
+        max_keep_size < 0 ? usable_size : std::min(usable_size, max_keep_size - retained_size),
+        "WAL growth until max_slot_wal_keep_size or a full disk invalidates the slot.");
+  }
+}
+
+void collect_resource_metrics(const node::DiskSpace& space, const SampleWriter& writer) {
+  int64_t virtual_page_count = 0;
+  int64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
+  writer.add_gauge("process_resident_memory_bytes", resident_page_count * sysconf(_SC_PAGESIZE),
+                   "Resident memory of the node.");
+  writer.add_gauge("process_open_fds",
+                   std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd")),
+                   "Open file descriptors of the node.");
+  writer.add_counter("process_cpu_seconds_total",
+                     static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
+                     "User and system CPU time of the node.");
+  writer.add_gauge("walshift_memory_budget_bytes", get_memory_budget(),
+                   "The memory_budget in effect.");
+  writer.add_gauge(
+      "walshift_work_memory_bytes", get_reserved_work_memory(),
+      "Memory of write sets, locks, sorts and consumers; limited to half of the budget.");
+  writer.add_gauge("walshift_disk_available_bytes", space.available_size,
+                   "Available space on the file system of data_directory.");
+  writer.add_gauge("walshift_disk_reserve_bytes", space.reserve_size,
+                   "Available space below which the node invalidates slots.");
+}
+
+}  // namespace
+
+std::string format_metrics(const ServerContext& server) {
+  const std::shared_ptr<const SettingSnapshot> settings = server.settings.get_snapshot();
+  const node::DiskSpace space = node::get_disk_space(server.configuration.data_directory);
+  Families families;
+  const SampleWriter writer(families, {{"cluster_name", server.configuration.cluster_name},
+                                       {"node_name", server.configuration.node_name}});
+  writer.add_histogram("walshift_commit_duration_seconds", server.commit_durations,
+                       "Commits with writes, until they were durable on a quorum and visible.");
+  writer.add_gauge("walshift_sessions", server.sessions.get_session_count(), "Open sessions.");
+  writer.add_gauge("walshift_max_connections",
+                   settings->values.get_number(Setting::kMaxConnections),
+                   "The setting max_connections.");
+  collect_wal_metrics(server.node, writer);
+  collect_replication_metrics(server, writer);
+  collect_slot_metrics(server.node, settings->values, space, writer);
+  collect_resource_metrics(space, writer);
+
+  std::vector<prometheus::MetricFamily> family_list;
+  std::ranges::transform(families, std::back_inserter(family_list),
+                         [](auto& entry) { return std::move(entry.second); });
+  return prometheus::TextSerializer().Serialize(family_list);
+}
+
+}  // namespace walshift::server

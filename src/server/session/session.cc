@@ -1,0 +1,260 @@
+#include "server/session/session.h"
+
+#include <algorithm>
+
+#include "node/node.h"
+#include "sql/access/privileges.h"
+#include "types/text.h"
+
+namespace walshift::server {
+
+Session::Session(const ServerContext& server, protocol::Connection& connection,
+                 SessionOptions options)
+    : server_(server), connection_(connection), settings_(std::move(options.settings)) {
+  status_.task = runtime::Task::get_current().shared_from_this();
+  status_.user_oid = options.user_oid;
+  status_.user_name = std::move(options.user_name);
+  status_.database_name = std::move(options.database_name);
+  status_.client_address = connection.get_socket().get_peer_address();
+  status_.start_time = get_wall_time();
+  status_.is_replication = options.is_replication;
+  format_options_.object_names = &object_names_;
+  format_options_.enums = &object_names_;
+  settings_.set_default(Setting::kSessionAuthorization, status_.user_name);
+  settings_.set_default_value(Setting::kRole, resolve_role(*get_node().get_database().get_catalog(),
+                                                           settings_.get_text(Setting::kRole)));
+  refresh_primary_term();
+  refresh_settings();
+  server_.sessions.add_session(status_, settings_.get_number(Setting::kMaxConnections));
+}
+
+Session::~Session() {
+  transaction_block_.rollback();
+  get_node().get_slot_service().end_session(status_.process_id);
+  server_.sessions.remove_session(status_);
+}
+
+SettingValue Session::resolve_role(const catalog::Catalog& catalog, const std::string& name) const {
+  if (name == "none") {
+    return {name};
+  }
+  const catalog::Role* role = sql::find_role(catalog, name);
+  if (role == nullptr) {
+    throw Error(sql_state::kInvalidParameterValue, "role \"{}\" does not exist", name);
+  }
+  if (!sql::Authorizer(catalog, status_.user_oid).can_set_role(role->oid)) {
+    throw Error(sql_state::kInsufficientPrivilege, "permission denied to set role \"{}\"", name);
+  }
+  return {name, role->oid};
+}
+
+bool Session::is_superuser() const {
+  return get_role_oid() == sql::kInitialRoleOid ||
+         sql::Authorizer(*get_node().get_database().get_catalog(), get_role_oid()).is_superuser();
+}
+
+bool Session::can_read_setting(Setting setting) const {
+  return (setting != Setting::kDataDirectory && setting != Setting::kSslCertFile &&
+          setting != Setting::kSslKeyFile) ||
+         is_superuser();
+}
+
+void Session::refresh_primary_term() { set_primary_term(get_node().get_writable_term()); }
+
+void Session::set_primary_term(Term term) {
+  if (term == status_.primary_term) [[likely]] {
+    return;
+  }
+  if (status_.primary_term != 0 && !status_.is_replication) {
+    throw make_demotion_error();
+  }
+  status_.primary_term = term;
+  reported_settings_version_ = 0;  // For in_hot_standby.
+}
+
+void Session::wait_for_lease() {
+  refresh_primary_term();
+  if (status_.primary_term != 0 && !get_node().get_replicator().wait_for_lease()) {
+    set_primary_term(0);
+  }
+}
+
+void Session::begin_statement() {
+  if (is_statement_active_) {
+    return;
+  }
+  is_statement_active_ = true;
+  held_object_.reset();
+  if (status_.state != SessionState::kActive) {
+    // A cancel request that arrived while the session was idle has no effect.
+    status_.task->clear_interrupts();
+    status_.state.store(SessionState::kActive, std::memory_order_relaxed);
+    refresh_settings();
+  }
+  if (const Duration timeout = settings_.get_duration(Setting::kStatementTimeout); timeout > 0ms) {
+    status_.task->set_statement_deadline(make_deadline(timeout));
+  }
+  status_.statement_start_time.store(get_wall_time(), std::memory_order_relaxed);
+  refresh_primary_term();
+}
+
+void Session::end_statement() {
+  is_statement_active_ = false;
+  status_.task->set_statement_deadline(kNoDeadline);
+  if (status_.is_cancellation_disabled) {  // Only this task writes it.
+    const std::lock_guard lock(status_.mutex);
+    status_.is_cancellation_disabled = false;
+  }
+}
+
+void Session::disable_cancellation() {
+  const std::lock_guard lock(status_.mutex);
+  status_.is_cancellation_disabled = true;
+  status_.task->clear_interrupts();
+}
+
+void Session::publish_query(std::string_view text) {
+  constexpr size_t kMaxQuerySize = 1023;
+
+  const std::lock_guard lock(status_.mutex);
+  status_.query = types::get_byte_prefix(text, kMaxQuerySize);
+}
+
+SettingValue Session::get_setting_value(Setting setting) const {
+  switch (setting) {
+    case Setting::kEffectiveWalLevel:
+      get_node().get_slot_service().wait_for_current_state();
+      return parse_setting_value(setting, get_node().get_effective_wal_level());
+    case Setting::kInHotStandby:
+      return parse_setting_value(setting, status_.primary_term == 0 ? "on" : "off");
+    case Setting::kIsSuperuser:
+      return parse_setting_value(setting, is_superuser() ? "on" : "off");
+    case Setting::kTransactionIsolation:
+      return parse_setting_value(setting, transaction_block_.get_isolation_level());
+    case Setting::kTransactionReadOnly:
+      return parse_setting_value(setting, transaction_block_.is_read_only() ? "on" : "off");
+    default:
+      return settings_.get_value(setting);
+  }
+}
+
+std::optional<std::string> Session::find_setting(std::string_view name) const {
+  if (const std::optional<Setting> setting = settings_.find_custom_setting(name)) {
+    return settings_.get_text(*setting);
+  }
+  const std::optional<Setting> setting = server::find_setting(name);
+  if (setting && !can_read_setting(*setting)) {
+    throw Error(sql_state::kInsufficientPrivilege, "permission denied to examine \"{}\"", name);
+  }
+  return setting ? std::optional(get_setting_value(*setting).text) : std::nullopt;
+}
+
+void Session::set_setting(std::string_view name, std::string_view value, bool is_local) {
+  assign_setting(name, value, is_local);
+}
+
+void Session::assign_setting(std::string_view name, std::optional<std::string_view> text,
+                             bool is_local) {
+  if (is_acting_as_owner()) {
+    throw Error(sql_state::kInsufficientPrivilege,
+                "cannot set parameter \"{}\" within a referential action", name);
+  }
+  if (is_custom_setting_name(name)) {
+    settings_.set_value(settings_.define_custom_setting(name), {std::string(text.value_or(""))},
+                        is_local);
+    return;
+  }
+  const Setting setting = resolve_setting(name);
+  const bool is_transaction_setting =
+      get_definition(setting).context == SettingContext::kTransaction;
+  if (!is_transaction_setting) {
+    check_user_setting(setting);
+  } else if (!text) {
+    throw Error(sql_state::kFeatureNotSupported, "parameter \"{}\" cannot be reset",
+                get_definition(setting).name);
+  }
+  SettingValue value = text ? parse_setting_value(setting, *text) : settings_.get_default(setting);
+  if (setting == Setting::kRole && text) {
+    value = resolve_role(*get_transaction().get_newest_catalog(), value.text);
+  }
+  if (setting == Setting::kTransactionIsolation) {
+    transaction_block_.set_isolation_level(value.text);
+  } else if (setting == Setting::kTransactionReadOnly) {
+    transaction_block_.set_read_only(value.number != 0);
+  } else if (!text && !is_local) {
+    settings_.reset_value(setting);
+    apply_settings();
+  } else {
+    settings_.set_value(setting, std::move(value), is_local || is_transaction_setting);
+    apply_settings();
+  }
+}
+
+void Session::refresh_settings() {
+  const uint64_t version = server_.settings.get_version();
+  if (std::exchange(node_settings_version_, version) != version) [[unlikely]] {
+    settings_.inherit_defaults(server_.settings.get_snapshot()->values);
+    apply_settings();
+  }
+}
+
+void Session::apply_settings() {
+  if (applied_settings_version_ == settings_.get_version()) {
+    return;
+  }
+  applied_settings_version_ = settings_.get_version();
+  const SettingValue& role = settings_.get_value(Setting::kRole);
+  role_oid_ = role.number != 0 ? static_cast<Oid>(role.number) : status_.user_oid;
+  role_name_ = role.number != 0 ? role.text : status_.user_name;
+  search_path_ = parse_search_path(settings_.get_text(Setting::kSearchPath));
+  std::ranges::replace(search_path_, "$user", role_name_);
+  format_options_.time_zone =
+      types::TimeZone::parse_setting(settings_.get_text(Setting::kTimeZone)).value();
+  format_options_.extra_float_digits =
+      static_cast<int>(settings_.get_number(Setting::kExtraFloatDigits));
+  transaction_block_.apply_lock_timeout();
+  const std::lock_guard lock(status_.mutex);
+  status_.application_name = settings_.get_text(Setting::kApplicationName);
+}
+
+void Session::report_changed_settings() {
+  reported_settings_version_ = settings_.get_version();
+  for (const Setting setting : get_reported_settings()) {
+    const std::string text = get_setting_value(setting).text;
+    const auto [entry, is_new] = reported_values_.try_emplace(setting);
+    if (is_new || entry->second != text) {
+      entry->second = text;
+      protocol::write_parameter_status(connection_.get_output(), get_definition(setting).name,
+                                       text);
+    }
+  }
+}
+
+void Session::send_ready_for_query() {
+  end_statement();
+  if (reported_settings_version_ != settings_.get_version()) {
+    report_changed_settings();
+  }
+  auto transaction_status = protocol::TransactionStatus::kIdle;
+  auto state = SessionState::kIdle;
+  if (transaction_block_.get_state() == TransactionBlock::State::kFailed) {
+    transaction_status = protocol::TransactionStatus::kFailed;
+    state = SessionState::kIdleInFailedTransaction;
+  } else if (transaction_block_.is_explicit()) {
+    transaction_status = protocol::TransactionStatus::kInBlock;
+    state = SessionState::kIdleInTransaction;
+  }
+  status_.state.store(state, std::memory_order_relaxed);
+  write_ready_for_query(connection_.get_output(), transaction_status);
+  connection_.flush();
+}
+
+void Session::send_notice(sql::NoticeSeverity severity, const Error& notice) {
+  const bool is_warning = severity == sql::NoticeSeverity::kWarning;
+  const std::string& threshold = settings_.get_text(Setting::kClientMinMessages);
+  if (threshold != "error" && (is_warning || threshold != "warning")) {
+    protocol::write_notice(connection_.get_output(), is_warning ? "WARNING" : "NOTICE", notice);
+  }
+}
+
+}  // namespace walshift::server

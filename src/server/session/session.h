@@ -1,0 +1,154 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/duration_histogram.h"
+#include "protocol/connection.h"
+#include "protocol/scram.h"
+#include "server/session/portal.h"
+#include "server/session/session_registry.h"
+#include "server/session/transaction_block.h"
+#include "server/settings/configuration.h"
+#include "server/settings/setting_service.h"
+#include "sql/functions/object_names.h"
+#include "sql/session_context.h"
+
+namespace walshift::node {
+class Node;
+}
+
+namespace walshift::server {
+
+// What all sessions of a node share. It outlives them.
+struct ServerContext {
+  const Configuration& configuration;
+  node::Node& node;
+  sql::Engine& engine;
+  SessionRegistry& sessions;
+  SettingService& settings;
+  DurationHistogram& commit_durations;
+};
+
+// What the client asked for in its startup packet.
+struct SessionOptions {
+  std::string user_name;
+  std::string database_name;
+  bool is_replication = false;
+  Settings settings;
+  Oid user_oid = kInvalidOid;
+};
+
+// The state of one authenticated connection. Only its own task uses it.
+class Session final : public sql::SessionContext {
+ public:
+  // Registers the session, or throws 53300. `connection` must outlive it.
+  Session(const ServerContext& server, protocol::Connection& connection, SessionOptions options);
+  ~Session() override;
+
+  const ServerContext& get_server() const { return server_; }
+  node::Node& get_node() const { return server_.node; }
+  sql::Engine& get_engine() const { return server_.engine; }
+  protocol::Connection& get_connection() { return connection_; }
+  Settings& get_settings() { return settings_; }
+  TransactionBlock& get_transaction_block() { return transaction_block_; }
+  StatementRegistry& get_statements() { return statements_; }
+  SessionStatus& get_status() { return status_; }
+
+  // Starts the statement's clock and timeout, unless they are running. Throws a fatal 57P01 if the
+  // node was the primary during this SQL session and no longer is.
+  void begin_statement();
+  void end_statement();
+
+  // Makes the rest of the statement ignore cancel requests and statement_timeout. For an effect
+  // that a rollback cannot undo, which an error must therefore not follow.
+  void disable_cancellation();
+
+  // On a primary, waits until no other primary can exist, so that reads are not stale.
+  void wait_for_lease();
+
+  // Shows `text` in pg_stat_activity.
+  void publish_query(std::string_view text);
+
+  // Whether the current role is a superuser in the newest catalog. Needs no transaction.
+  bool is_superuser() const;
+
+  // Only a superuser may read the paths of the node's files.
+  bool can_read_setting(Setting setting) const;
+
+  // Returns the value that SHOW prints.
+  SettingValue get_setting_value(Setting setting) const;
+
+  // Acts as SET, or as RESET if `text` is nullopt.
+  void assign_setting(std::string_view name, std::optional<std::string_view> text, bool is_local);
+
+  // Adopts the node's settings if they were reloaded. Lock-free otherwise.
+  void refresh_settings();
+
+  // Updates the state that is derived from the settings. Call it after changing get_settings.
+  void apply_settings();
+
+  // Writes ParameterStatus for each reported setting that changed, then ReadyForQuery, and flushes.
+  void send_ready_for_query();
+
+  // Keeps `object`, such as an exported snapshot, alive until the client's next query.
+  void hold_until_next_query(std::shared_ptr<const void> object) {
+    held_object_ = std::move(object);
+  }
+
+  const sql::FunctionRegistry& get_functions() const override {
+    return get_engine().get_functions();
+  }
+  const sql::VirtualTableRegistry& get_virtual_tables() const override {
+    return get_engine().get_virtual_tables();
+  }
+  transaction::Transaction& get_transaction() override {
+    return transaction_block_.get_transaction();
+  }
+  bool is_in_transaction_block() const override { return transaction_block_.is_in_block(); }
+  std::optional<std::string> find_setting(std::string_view name) const override;
+  void set_setting(std::string_view name, std::string_view value, bool is_local) override;
+  const std::vector<std::string>& get_search_path() const override { return search_path_; }
+  const types::FormatOptions& get_format_options() const override { return format_options_; }
+  Oid get_session_role_oid() const override { return role_oid_; }
+  const std::string& get_user_name() const override { return role_name_; }
+  const std::string& get_database_name() const override { return status_.database_name; }
+  int32_t get_process_id() const override { return status_.process_id; }
+  WallTime get_transaction_start_time() const override { return status_.transaction_start_time; }
+  WallTime get_statement_start_time() const override { return status_.statement_start_time; }
+  void send_notice(sql::NoticeSeverity severity, const Error& notice) override;
+
+ private:
+  // Returns the value of the setting "role" for `name`. Its number is the OID, or 0 for "none".
+  SettingValue resolve_role(const catalog::Catalog& catalog, const std::string& name) const;
+  void refresh_primary_term();
+  void set_primary_term(Term term);
+  void report_changed_settings();
+
+  const ServerContext& server_;
+  protocol::Connection& connection_;
+  SessionStatus status_;
+  bool is_statement_active_ = false;
+
+  Settings settings_;
+  uint64_t node_settings_version_ = 0;
+  uint64_t applied_settings_version_ = 0;
+  Oid role_oid_ = kInvalidOid;
+  std::string role_name_;
+  std::vector<std::string> search_path_;
+  sql::CatalogNameResolver object_names_{*this};
+  types::FormatOptions format_options_;
+
+  uint64_t reported_settings_version_ = 0;
+  std::map<Setting, std::string> reported_values_;
+
+  TransactionBlock transaction_block_{*this};
+  StatementRegistry statements_;
+  std::shared_ptr<const void> held_object_;
+};
+
+// Every context that the server passes to the SQL engine is a Session.
+inline Session& get_session(sql::SessionContext& context) { return static_cast<Session&>(context); }
+
+}  // namespace walshift::server

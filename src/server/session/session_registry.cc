@@ -1,0 +1,71 @@
+#include "server/session/session_registry.h"
+
+#include <limits>
+
+#include "common/crypto.h"
+
+namespace walshift::server {
+
+void SessionRegistry::add_session(SessionStatus& status, size_t max_session_count) {
+  status.cancel_key = generate_random_bytes(sizeof(int32_t));
+  const std::lock_guard lock(mutex_);
+  if (sessions_.size() >= max_session_count) {
+    throw Error(sql_state::kTooManyConnections, "sorry, too many clients already")
+        .with_detail(fmt::format("max_connections is {}.", max_session_count));
+  }
+  do {
+    last_process_id_ = last_process_id_ % std::numeric_limits<int32_t>::max() + 1;
+  } while (sessions_.contains(last_process_id_));
+  status.process_id = last_process_id_;
+  sessions_[status.process_id] = &status;
+}
+
+void SessionRegistry::remove_session(const SessionStatus& status) {
+  const std::lock_guard lock(mutex_);
+  sessions_.erase(status.process_id);
+}
+
+size_t SessionRegistry::get_session_count() const {
+  const std::lock_guard lock(mutex_);
+  return sessions_.size();
+}
+
+bool SessionRegistry::visit_session(int32_t process_id, const Visitor& visitor) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = sessions_.find(process_id);
+  if (entry == sessions_.end()) {
+    return false;
+  }
+  visitor(*entry->second);
+  return true;
+}
+
+void SessionRegistry::visit_sessions(const Visitor& visitor) const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [process_id, status] : sessions_) {
+    visitor(*status);
+  }
+}
+
+void cancel_statement(const SessionStatus& status) {
+  const std::lock_guard lock(status.mutex);
+  if (!status.is_cancellation_disabled) {
+    status.task->interrupt(
+        Error(sql_state::kQueryCanceled, "canceling statement due to user request"));
+  }
+}
+
+void terminate_session(const SessionStatus& status) {
+  status.task->interrupt(
+      Error(sql_state::kAdminShutdown, "terminating connection due to administrator command")
+          .mark_fatal());
+}
+
+Error make_demotion_error() {
+  return Error(sql_state::kAdminShutdown,
+               "terminating connection because this node is no longer the primary")
+      .with_hint("Reconnect with target_session_attrs=read-write to reach the new primary.")
+      .mark_fatal();
+}
+
+}  // namespace walshift::server

@@ -1,0 +1,239 @@
+#include "server/session/transaction_block.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "node/node.h"
+#include "server/session/session.h"
+#include "sql/executor/foreign_keys.h"
+#include "sql/executor/index_evaluator.h"
+#include "transaction/database.h"
+
+namespace walshift::server {
+namespace {
+
+using transaction::IsolationLevel;
+
+IsolationLevel parse_isolation_level(std::string_view level) {
+  return level.starts_with("read ") ? IsolationLevel::kReadCommitted
+                                    : IsolationLevel::kRepeatableRead;
+}
+
+// While no writer is SERIALIZABLE, PostgreSQL too runs such a reader exactly as REPEATABLE READ.
+void check_serializable_mode(bool is_serializable, bool is_read_only) {
+  if (is_serializable && !is_read_only) {
+    throw_unsupported("isolation level SERIALIZABLE without READ ONLY");
+  }
+}
+
+}  // namespace
+
+TransactionBlock::TransactionBlock(Session& session)
+    : session_(session), index_evaluator_(sql::make_index_evaluator(session)) {}
+
+void TransactionBlock::check_not_failed() const {
+  if (state_ == State::kFailed) {
+    throw Error(sql_state::kInFailedSqlTransaction,
+                "current transaction is aborted, commands ignored until end of transaction block");
+  }
+}
+
+transaction::TransactionOptions TransactionBlock::get_options() const {
+  if (transaction_) {
+    return transaction_->get_options();
+  }
+  const Settings& settings = session_.get_settings();
+  return {.term = session_.get_status().primary_term,
+          .isolation_level =
+              parse_isolation_level(settings.get_text(Setting::kDefaultTransactionIsolation)),
+          .is_read_only = settings.get_number(Setting::kDefaultTransactionReadOnly) != 0,
+          .is_waiting_for_lock = &session_.get_status().is_waiting_for_lock,
+          .lock_owner = advisory_locks_.get_owner(),
+          .index_evaluator = index_evaluator_.get()};
+}
+
+transaction::Transaction& TransactionBlock::get_transaction() {
+  if (!transaction_) {
+    transaction_ = session_.get_node().get_database().begin(get_options());
+    state_ = State::kImplicit;
+    apply_lock_timeout();
+    session_.get_status().transaction_start_time.store(session_.get_statement_start_time(),
+                                                       std::memory_order_relaxed);
+  }
+  return *transaction_;
+}
+
+void TransactionBlock::apply_lock_timeout() {
+  if (transaction_) {
+    transaction_->set_lock_timeout(session_.get_settings().get_duration(Setting::kLockTimeout));
+  }
+}
+
+void TransactionBlock::set_isolation_level(std::string_view level) {
+  const bool is_serializable = level == "serializable";
+  if (has_savepoints() && (is_serializable != is_serializable_ ||
+                           parse_isolation_level(level) != get_options().isolation_level)) {
+    throw Error(sql_state::kActiveSqlTransaction,
+                "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction");
+  }
+  check_serializable_mode(is_serializable, is_read_only());
+  get_transaction().set_isolation_level(parse_isolation_level(level));
+  is_serializable_ = is_serializable;
+}
+
+void TransactionBlock::set_read_only(bool is_read_only) {
+  if (has_savepoints() && !is_read_only && this->is_read_only()) {
+    throw Error(sql_state::kActiveSqlTransaction,
+                "cannot set transaction read-write mode inside a read-only transaction");
+  }
+  check_serializable_mode(is_serializable_, is_read_only);
+  if (!is_read_only && get_options().term == 0) {
+    throw Error(sql_state::kFeatureNotSupported,
+                "cannot set transaction read-write mode during recovery");
+  }
+  get_transaction().set_read_only(is_read_only);
+}
+
+std::string_view TransactionBlock::get_isolation_level() const {
+  if (get_options().isolation_level == IsolationLevel::kReadCommitted) {
+    return "read committed";
+  }
+  return is_serializable_ ? "serializable" : "repeatable read";
+}
+
+bool TransactionBlock::is_read_only() const {
+  const transaction::TransactionOptions options = get_options();
+  return options.is_read_only || options.term == 0;
+}
+
+void TransactionBlock::mark_multiple_statements() {
+  get_transaction();
+  has_multiple_statements_ = true;
+}
+
+void TransactionBlock::begin() {
+  get_transaction();
+  state_ = State::kExplicit;
+}
+
+void TransactionBlock::run_deferred_checks() {
+  try {
+    sql::check_deferred_violations(session_, /*is_commit=*/true);
+  } catch (const Error&) {
+    transaction_->rollback();
+    transaction_->wait_for_dependencies();
+    throw;
+  }
+}
+
+void TransactionBlock::commit() {
+  if (state_ == State::kIdle) {
+    return;
+  }
+  bool is_committed = false;
+  const absl::Cleanup cleanup = [&] { end_transaction(is_committed); };
+  session_.get_statements().close_all_portals();
+  if (!session_.get_deferred_checks().violations.empty()) {
+    run_deferred_checks();
+  }
+  session_.get_status().is_committing.store(true, std::memory_order_relaxed);
+  session_.get_status().task->set_urgent(false);
+  const TimePoint start_time = get_monotonic_time();
+  if (transaction_->commit() != kInvalidLsn) {
+    session_.get_server().commit_durations.record_duration(get_monotonic_time() - start_time);
+  }
+  is_committed = true;
+}
+
+void TransactionBlock::rollback() {
+  if (state_ != State::kIdle) {
+    session_.get_statements().close_all_portals();
+    end_transaction(false);
+  }
+}
+
+void TransactionBlock::end_transaction(bool is_committed) {
+  transaction_.reset();
+  session_.get_status().task->set_urgent(false);
+  savepoints_.clear();
+  session_.get_deferred_checks() = {};
+  has_multiple_statements_ = false;
+  is_serializable_ = false;
+  state_ = State::kIdle;
+  SessionStatus& status = session_.get_status();
+  status.is_committing.store(false, std::memory_order_relaxed);
+  status.transaction_start_time.store(0, std::memory_order_relaxed);
+  session_.get_settings().end_transaction(is_committed);
+  session_.apply_settings();
+}
+
+void TransactionBlock::fail() {
+  if (state_ == State::kIdle || state_ == State::kFailed) {
+    return;
+  }
+  const absl::Cleanup cleanup = [this] {
+    if (state_ == State::kImplicit) {
+      end_transaction(false);
+    } else {
+      state_ = State::kFailed;
+    }
+  };
+  // As in PostgreSQL, the failed work releases its locks before the client sends ROLLBACK.
+  if (savepoints_.empty()) {
+    session_.get_statements().close_all_portals();
+    transaction_->rollback();
+  } else {
+    rollback_to_savepoint(savepoints_.back().name);
+  }
+  transaction_->wait_for_dependencies();
+}
+
+void TransactionBlock::create_savepoint(std::string name) {
+  savepoints_.push_back({std::move(name), get_transaction().create_savepoint(),
+                         session_.get_settings().get_overrides(),
+                         session_.get_statements().get_added_portal_count(),
+                         get_options().is_read_only, session_.get_deferred_checks().modes});
+}
+
+size_t TransactionBlock::find_savepoint_index(std::string_view name) const {
+  for (size_t index = savepoints_.size(); index-- > 0;) {
+    if (savepoints_[index].name == name) {
+      return index;
+    }
+  }
+  throw Error(sql_state::kInvalidSavepointSpecification, "savepoint \"{}\" does not exist", name);
+}
+
+void TransactionBlock::release_savepoint(std::string_view name) {
+  release_savepoints_from(find_savepoint_index(name));
+}
+
+void TransactionBlock::release_all_savepoints() {
+  if (has_savepoints()) {
+    release_savepoints_from(0);
+  }
+}
+
+void TransactionBlock::release_savepoints_from(size_t index) {
+  // Unlike other settings, READ ONLY does not outlast the savepoint under which it was set.
+  transaction_->restore_read_only(savepoints_[index].is_read_only);
+  savepoints_.resize(index);
+}
+
+void TransactionBlock::rollback_to_savepoint(std::string_view name) {
+  savepoints_.resize(find_savepoint_index(name) + 1);
+  const NamedSavepoint& target = savepoints_.back();
+  session_.get_statements().close_portals_after(target.portal_count);
+  transaction_->rollback_to_savepoint(target.savepoint);
+  transaction_->restore_read_only(target.is_read_only);
+  session_.get_deferred_checks().modes = target.constraint_modes;
+  session_.get_settings().set_overrides(target.setting_overrides);
+  session_.apply_settings();
+  state_ = State::kExplicit;
+}
+
+Error make_no_block_error(std::string_view command) {
+  return Error(sql_state::kNoActiveSqlTransaction, "{} can only be used in transaction blocks",
+               command);
+}
+
+}  // namespace walshift::server

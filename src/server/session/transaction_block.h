@@ -1,0 +1,100 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "server/settings/settings.h"
+#include "sql/deferred_checks.h"
+#include "transaction/advisory_locks.h"
+#include "transaction/transaction.h"
+
+namespace walshift::server {
+
+class Session;
+
+// The transaction state of a session: BEGIN, COMMIT, savepoints, and the implicit transaction
+// around statements outside a block. Only the session's task uses it.
+class TransactionBlock {
+ public:
+  enum class State { kIdle, kImplicit, kExplicit, kFailed };
+
+  explicit TransactionBlock(Session& session);
+
+  transaction::AdvisoryLocks& get_advisory_locks() { return advisory_locks_; }
+
+  State get_state() const { return state_; }
+  bool is_explicit() const { return state_ == State::kExplicit || state_ == State::kFailed; }
+
+  // The statements of one Query message form an implicit block, in which cursors and SET LOCAL
+  // work.
+  void mark_multiple_statements();
+  bool is_in_block() const { return is_explicit() || has_multiple_statements_; }
+
+  // Throws 25P02 in a failed block.
+  void check_not_failed() const;
+
+  // Starts an implicit transaction if there is none.
+  transaction::Transaction& get_transaction();
+
+  // `level` is a value of the setting transaction_isolation. Both throw 0A000 if the result would
+  // be a SERIALIZABLE transaction that can write.
+  void set_isolation_level(std::string_view level);
+  void set_read_only(bool is_read_only);
+
+  // In state kIdle, these describe the next transaction.
+  std::string_view get_isolation_level() const;
+  bool is_read_only() const;
+
+  // Passes the setting lock_timeout to the current transaction.
+  void apply_lock_timeout();
+
+  // Makes the current transaction explicit.
+  void begin();
+
+  // Both close the transaction's portals and do nothing in state kIdle. The state is kIdle
+  // afterwards, also if commit throws.
+  void commit();
+  void rollback();
+
+  // Handles an error: an explicit block becomes failed, and an implicit transaction rolls back.
+  // Returns when the error may be sent to the client.
+  void fail();
+
+  // The last two throw 3B001 for an unknown name.
+  void create_savepoint(std::string name);
+  void release_savepoint(std::string_view name);
+  void rollback_to_savepoint(std::string_view name);
+  void release_all_savepoints();
+  bool has_savepoints() const { return !savepoints_.empty(); }
+
+ private:
+  struct NamedSavepoint {
+    std::string name;
+    transaction::Savepoint savepoint;
+    Settings::Overrides setting_overrides;
+    uint64_t portal_count;
+    bool is_read_only;
+    sql::ConstraintModes constraint_modes;
+  };
+
+  transaction::TransactionOptions get_options() const;
+  size_t find_savepoint_index(std::string_view name) const;
+  void release_savepoints_from(size_t index);
+  void run_deferred_checks();
+  void end_transaction(bool is_committed);
+
+  Session& session_;
+  transaction::AdvisoryLocks advisory_locks_;
+  const std::unique_ptr<transaction::IndexEvaluator> index_evaluator_;
+  State state_ = State::kIdle;
+  std::unique_ptr<transaction::Transaction> transaction_;
+  bool has_multiple_statements_ = false;
+  bool is_serializable_ = false;
+  std::vector<NamedSavepoint> savepoints_;
+};
+
+// Returns the 25P01 error for a `command` that needs a transaction block.
+Error make_no_block_error(std::string_view command);
+
+}  // namespace walshift::server

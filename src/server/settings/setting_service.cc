@@ -1,0 +1,148 @@
+#include "server/settings/setting_service.h"
+
+#include "common/crypto.h"
+#include "common/log.h"
+#include "runtime/socket.h"
+#include "slot/slot.h"
+
+namespace walshift::server {
+namespace {
+
+std::optional<runtime::TlsContext> load_tls_context(const Settings& settings) {
+  const std::string& certificate_path = settings.get_text(Setting::kSslCertFile);
+  const std::string& key_path = settings.get_text(Setting::kSslKeyFile);
+  if (certificate_path.empty() && key_path.empty() &&
+      settings.get_number(Setting::kRequireSsl) == 0) {
+    return std::nullopt;
+  }
+  if (certificate_path.empty() || key_path.empty()) {
+    throw Error(sql_state::kConfigFileError, "TLS needs both ssl_cert_file and ssl_key_file");
+  }
+  return runtime::TlsContext(certificate_path, key_path);
+}
+
+// Gives the settings that only a restart changes their `current` values, and logs each difference.
+void reconcile_snapshot(const Settings& current, SettingSnapshot& next) {
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    const Setting setting = resolve_setting(definition.name);
+    if (next.values.get_value(setting) == current.get_value(setting)) {
+      continue;
+    }
+    if (definition.context == SettingContext::kServer ||
+        (definition.context == SettingContext::kInternal && setting != Setting::kSsl)) {
+      log_warning("parameter \"{}\" cannot be changed without restarting the node",
+                  definition.name);
+      next.values.set_node_default(setting, current.get_value(setting));
+      next.pending_restart.insert(setting);
+    } else {
+      log_info(R"(parameter "{}" changed to "{}")", definition.name, next.values.get_text(setting));
+    }
+  }
+}
+
+// The keys of the configuration file that have no setting and that a reload does not apply.
+auto get_startup_keys(const Configuration& configuration) {
+  return std::tie(configuration.node_name, configuration.system_identifier,
+                  configuration.listen_address, configuration.http_address,
+                  configuration.peer_secret_file, configuration.certificate_directory);
+}
+
+}  // namespace
+
+SettingService::SettingService(const Path& configuration_path)
+    : configuration_path_(std::filesystem::absolute(configuration_path)),
+      configuration_(load_configuration(configuration_path)),
+      password_salt_(generate_random_bytes(kScramSaltSize)),
+      snapshot_(make_snapshot(configuration_)) {}
+
+std::shared_ptr<const SettingSnapshot> SettingService::get_snapshot() const {
+  const std::lock_guard lock(snapshot_mutex_);
+  return snapshot_;
+}
+
+std::shared_ptr<SettingSnapshot> SettingService::make_snapshot(
+    const Configuration& configuration) const {
+  auto snapshot = std::make_shared<SettingSnapshot>();
+  Settings& values = snapshot->values;
+  const auto assign_text = [&values](Setting setting, std::string_view text) {
+    values.set_node_default(setting, parse_setting_value(setting, text));
+  };
+  for (const auto& [path, texts] : {std::pair(configuration_path_, configuration.settings),
+                                    std::pair(get_override_path(), read_overrides())}) {
+    for (const auto& [name, text] : texts) {
+      const Setting setting = resolve_setting(name);
+      assign_text(setting, resolve_setting_path(setting, text, configuration_path_.parent_path()));
+      snapshot->source_files[setting] = path;
+    }
+  }
+  snapshot->tls = load_tls_context(values);
+  snapshot->superuser_verifier =
+      make_scram_verifier(read_secret_file(configuration.password_file), password_salt_);
+  assign_text(Setting::kClusterName, configuration.cluster_name);
+  assign_text(Setting::kDataDirectory, configuration.data_directory.string());
+  assign_text(Setting::kMaxReplicationSlots, std::to_string(slot::kMaxSlotCount));
+  assign_text(Setting::kPort,
+              std::to_string(runtime::parse_address(configuration.listen_address).port));
+  assign_text(Setting::kSsl, snapshot->tls ? "on" : "off");
+  return snapshot;
+}
+
+void SettingService::reload_files(const std::function<void(const Settings&)>& apply) {
+  const std::lock_guard file_lock(file_mutex_);
+  const Configuration configuration = load_configuration(configuration_path_);
+  const std::shared_ptr<SettingSnapshot> snapshot = make_snapshot(configuration);
+  reconcile_snapshot(get_snapshot()->values, *snapshot);
+  if (get_startup_keys(configuration) != get_startup_keys(configuration_)) {
+    log_warning(
+        "node_name, system_identifier, listen_address, http_address, peer_secret_file and "
+        "certificate_directory cannot be "
+        "changed without restarting the node");
+  }
+  apply(snapshot->values);
+  {
+    const std::lock_guard lock(snapshot_mutex_);
+    snapshot_ = snapshot;
+  }
+  ++version_;
+  log_info("reloaded the configuration");
+}
+
+void SettingService::validate_files() {
+  const std::lock_guard lock(file_mutex_);
+  make_snapshot(load_configuration(configuration_path_));
+}
+
+Path SettingService::get_override_path() const {
+  return configuration_.data_directory / "settings.auto.toml";
+}
+
+SettingTexts SettingService::read_overrides() const {
+  std::error_code error;
+  return std::filesystem::exists(get_override_path(), error) || error
+             ? load_setting_file(get_override_path())
+             : SettingTexts();
+}
+
+void SettingService::write_overrides(const SettingTexts& overrides) const {
+  write_file_atomically(get_override_path(),
+                        "# ALTER SYSTEM overwrites this file.\n" + format_setting_file(overrides));
+}
+
+void SettingService::store_override(std::string_view name, const std::optional<std::string>& text) {
+  const SettingDefinition& definition = get_definition(resolve_setting(name));
+  validate_setting(name, text ? *text : definition.default_text);
+  const std::lock_guard lock(file_mutex_);
+  SettingTexts overrides = read_overrides();
+  overrides.erase(std::string(definition.name));
+  if (text) {
+    overrides.emplace(definition.name, *text);
+  }
+  write_overrides(overrides);
+}
+
+void SettingService::remove_overrides() {
+  const std::lock_guard lock(file_mutex_);
+  write_overrides({});
+}
+
+}  // namespace walshift::server

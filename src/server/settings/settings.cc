@@ -1,0 +1,129 @@
+#include "server/settings/settings.h"
+
+#include "common/error.h"
+#include "types/text.h"
+
+namespace walshift::server {
+
+Settings::Settings() {
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    defaults_.push_back(
+        parse_setting_value(static_cast<Setting>(defaults_.size()), definition.default_text));
+  }
+}
+
+const SettingValue& Settings::get_value(Setting setting) const {
+  for (const auto* values : {&overrides_.local_values, &overrides_.session_values}) {
+    if (const auto entry = values->find(setting); entry != values->end()) {
+      return entry->second;
+    }
+  }
+  return get_default(setting);
+}
+
+const SettingValue& Settings::get_default(Setting setting) const {
+  return defaults_[static_cast<size_t>(setting)];
+}
+
+void Settings::set_default(Setting setting, std::string_view text) {
+  set_default_value(setting, parse_setting_value(setting, text));
+}
+
+void Settings::set_default_value(Setting setting, SettingValue value) {
+  session_defaults_.insert(setting);
+  set_node_default(setting, std::move(value));
+}
+
+void Settings::inherit_defaults(const Settings& node_settings) {
+  for (size_t index = 0; index < node_settings.defaults_.size(); ++index) {
+    if (const auto setting = static_cast<Setting>(index); !session_defaults_.contains(setting)) {
+      set_node_default(setting, node_settings.get_default(setting));
+    }
+  }
+}
+
+void Settings::set_node_default(Setting setting, SettingValue value) {
+  defaults_[static_cast<size_t>(setting)] = std::move(value);
+  ++version_;
+}
+
+void Settings::set_value(Setting setting, SettingValue value, bool is_local) {
+  begin_change();
+  overrides_.local_values.erase(setting);
+  (is_local ? overrides_.local_values : overrides_.session_values)[setting] = std::move(value);
+}
+
+void Settings::reset_value(Setting setting) {
+  begin_change();
+  overrides_.local_values.erase(setting);
+  overrides_.session_values.erase(setting);
+}
+
+std::string_view Settings::get_session_source(Setting setting) const {
+  if (&get_value(setting) != &get_default(setting)) {
+    return "session";
+  }
+  return session_defaults_.contains(setting) ? "client" : "";
+}
+
+std::optional<Setting> Settings::find_custom_setting(std::string_view name) const {
+  const auto entry = custom_settings_.find(types::convert_to_lower(name));
+  return entry != custom_settings_.end() ? std::optional(entry->second) : std::nullopt;
+}
+
+Setting Settings::define_custom_setting(std::string_view name) {
+  constexpr size_t kMaxCustomSettingCount = 1000;
+  if (const std::optional<Setting> setting = find_custom_setting(name)) {
+    return *setting;
+  }
+  if (custom_settings_.size() == kMaxCustomSettingCount) {
+    throw Error(sql_state::kProgramLimitExceeded,
+                "cannot set \"{}\": a session can have at most {} custom settings", name,
+                kMaxCustomSettingCount);
+  }
+  defaults_.emplace_back();
+  return custom_settings_[types::convert_to_lower(name)] =
+             static_cast<Setting>(defaults_.size() - 1);
+}
+
+void Settings::set_overrides(Overrides overrides) {
+  if (overrides != overrides_) {
+    begin_change();
+    overrides_ = std::move(overrides);
+  }
+}
+
+void Settings::begin_change() {
+  if (!overrides_before_transaction_) {
+    overrides_before_transaction_ = overrides_;
+  }
+  ++version_;
+}
+
+void Settings::end_transaction(bool is_committed) {
+  if (!overrides_before_transaction_) {
+    return;
+  }
+  if (!is_committed) {
+    overrides_ = std::move(*overrides_before_transaction_);
+  }
+  overrides_.local_values.clear();
+  overrides_before_transaction_.reset();
+  ++version_;
+}
+
+void check_user_setting(Setting setting) {
+  const SettingDefinition& definition = get_definition(setting);
+  if (definition.context == SettingContext::kReloadable) {
+    throw Error(sql_state::kCantChangeRuntimeParam, "parameter \"{}\" cannot be changed now",
+                definition.name)
+        .with_hint("Use ALTER SYSTEM, then pg_reload_conf().");
+  }
+  if (definition.context != SettingContext::kUser) {
+    throw Error(
+        sql_state::kCantChangeRuntimeParam, "parameter \"{}\" cannot be changed{}", definition.name,
+        definition.context == SettingContext::kServer ? " without restarting the server" : "");
+  }
+}
+
+}  // namespace walshift::server

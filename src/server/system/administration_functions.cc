@@ -1,0 +1,201 @@
+#include <future>
+#include <mutex>
+
+#include "common/log.h"
+#include "node/node.h"
+#include "server/session/node_settings.h"
+#include "server/session/session.h"
+#include "server/system/administration.h"
+#include "sql/access/privileges.h"
+#include "sql/functions/registry.h"
+#include "transaction/transaction.h"
+
+namespace walshift::server {
+namespace {
+
+using sql::FunctionCall;
+using types::Value;
+
+constexpr auto kVolatile = sql::Volatility::kVolatile;
+
+node::Node& get_node(const FunctionCall& call) { return get_session(call.session).get_node(); }
+
+// A session that has waited for the lease learns of a demotion before its node does.
+bool is_in_recovery(const FunctionCall& call) {
+  return get_session(call.session).get_status().primary_term == 0;
+}
+
+Lsn get_applied_lsn(node::Node& node) {
+  return node.get_database().get_applied_watermark().get_lsn();
+}
+Lsn get_flush_lsn(node::Node& node) { return node.get_wal().get_flush_watermark().get_lsn(); }
+Lsn get_insert_lsn(node::Node& node) { return node.get_wal().get_insert_watermark().get_lsn(); }
+
+void register_wal_functions(sql::FunctionRegistry& functions) {
+  const auto add_primary_function = [&functions](const std::string& name,
+                                                 Lsn (*get_lsn)(node::Node&)) {
+    const auto evaluate = [name, get_lsn](const FunctionCall& call) {
+      if (is_in_recovery(call)) {
+        throw Error(sql_state::kObjectNotInPrerequisiteState, "recovery is in progress")
+            .with_hint(name + "() cannot be executed on a standby.");
+      }
+      return Value::from_lsn(get_lsn(get_node(call)));
+    };
+    functions.add_scalar(name, {}, types::kPgLsn, evaluate, kVolatile);
+  };
+  // Clients wait for consumers to reach this position, so it must survive a failover.
+  add_primary_function("pg_current_wal_lsn", get_applied_lsn);
+  add_primary_function("pg_current_wal_flush_lsn", get_applied_lsn);
+  add_primary_function("pg_current_wal_insert_lsn", get_insert_lsn);
+
+  functions.add_scalar(
+      "pg_last_wal_receive_lsn", {}, types::kPgLsn,
+      [](const FunctionCall& call) { return Value::from_lsn(get_flush_lsn(get_node(call))); },
+      kVolatile);
+  functions.add_scalar(
+      "pg_last_wal_replay_lsn", {}, types::kPgLsn,
+      [](const FunctionCall& call) { return Value::from_lsn(get_applied_lsn(get_node(call))); },
+      kVolatile);
+}
+
+// Retries a promotion that outlasts its session. Thread-safe. Stop the node before destruction.
+class BackgroundPromotion {
+ public:
+  // Starts an attempt, or extends the current one to `deadline`.
+  void request_promotion(node::Node& node, TimePoint deadline) {
+    const std::lock_guard lock(mutex_);
+    deadline_ = std::max(deadline_, deadline);
+    if (!is_running_) {
+      attempt_ = std::async(std::launch::async, [this, &node] { run_attempt(node); });
+      is_running_ = true;
+    }
+  }
+
+ private:
+  void run_attempt(node::Node& node) {
+    std::unique_lock lock(mutex_);
+    bool is_promoted = false;
+    for (TimePoint deadline; !is_promoted && deadline < deadline_;) {
+      deadline = deadline_;
+      lock.unlock();
+      is_promoted = node.get_replicator().promote(deadline);
+      lock.lock();
+    }
+    if (!is_promoted) {
+      log_warning("the promotion that pg_promote requested did not complete");
+    }
+    deadline_ = {};
+    is_running_ = false;
+  }
+
+  std::mutex mutex_;
+  TimePoint deadline_;
+  bool is_running_ = false;
+  std::future<void> attempt_;  // Last, because its destructor joins the thread.
+};
+
+Value promote_node(const FunctionCall& call, BackgroundPromotion& background_promotion) {
+  node::Node& node = get_node(call);
+  const int64_t wait_seconds = call[1].get_integer();
+  if (node.get_writable_term() != 0) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState, "recovery is not in progress")
+        .with_hint("This node is already the primary.");
+  }
+  if (wait_seconds <= 0) {
+    throw Error(sql_state::kNumericValueOutOfRange, "\"wait_seconds\" must be positive, not {}",
+                wait_seconds);
+  }
+  const TimePoint deadline = make_deadline(wait_seconds * 1s);
+  if (!call[0].get_bool()) {
+    background_promotion.request_promotion(node, deadline);
+    return Value::from_bool(true);
+  }
+  bool is_promoted = node.get_replicator().promote(deadline);
+  while (is_promoted && node.get_writable_term() == 0) {
+    is_promoted = get_monotonic_time() < deadline;
+    runtime::sleep_for(1ms);
+  }
+  if (!is_promoted) {
+    call.session.send_notice(
+        sql::NoticeSeverity::kWarning,
+        Error(sql_state::kWarning, "server did not promote within {} seconds", wait_seconds));
+  }
+  return Value::from_bool(is_promoted);
+}
+
+template <void (*kSendSignal)(const SessionStatus&)>
+Value signal_session(const FunctionCall& call) {
+  const auto process_id = static_cast<int32_t>(call[0].get_integer());
+  const sql::Authorizer authorizer(call.session);
+  const auto send_signal = [&](const SessionStatus& status) {
+    if (!authorizer.has_privileges_of(status.user_oid) ||
+        sql::Authorizer(call.session, status.user_oid).is_superuser()) {
+      authorizer.check_superuser(fmt::format("signal a session of role \"{}\"", status.user_name));
+    }
+    kSendSignal(status);
+  };
+  const bool exists =
+      get_session(call.session).get_server().sessions.visit_session(process_id, send_signal);
+  if (!exists) {
+    call.session.send_notice(
+        sql::NoticeSeverity::kWarning,
+        Error(sql_state::kWarning, "PID {} is not a session of this node", process_id));
+  }
+  runtime::check_interrupts();  // A session can signal itself.
+  return Value::from_bool(exists);
+}
+
+Value reload_configuration(const FunctionCall& call) {
+  runtime::run_blocking([&call] { reload_settings(get_session(call.session).get_server()); });
+  return Value::from_bool(true);
+}
+
+Value export_snapshot(const FunctionCall& call) {
+  if (get_session(call.session).get_transaction_block().has_savepoints()) {
+    throw Error(sql_state::kActiveSqlTransaction, "cannot export a snapshot from a subtransaction");
+  }
+  return Value::from_text(call.session.get_transaction().export_snapshot());
+}
+
+}  // namespace
+
+void register_administration_functions(sql::FunctionRegistry& functions) {
+  register_wal_functions(functions);
+  functions.add_scalar(
+      "pg_promote",
+      {{types::kBool, "wait", Value::from_bool(true)},
+       {types::kInt4, "wait_seconds", Value::from_integer(60)}},
+      types::kBool,
+      [promotion = std::make_shared<BackgroundPromotion>()](const FunctionCall& call) {
+        return promote_node(call, *promotion);
+      },
+      kVolatile);
+  functions.add_scalar(
+      "pg_is_in_recovery", {}, types::kBool,
+      [](const FunctionCall& call) { return Value::from_bool(is_in_recovery(call)); }, kVolatile);
+  functions.add_scalar(
+      "pg_backend_pid", {}, types::kInt4,
+      [](const FunctionCall& call) { return Value::from_integer(call.session.get_process_id()); },
+      sql::Volatility::kStable);
+  functions.add_scalar(
+      "pg_postmaster_start_time", {}, types::kTimestamptz,
+      [start_time = get_wall_time()](const FunctionCall&) {
+        return Value::from_integer(start_time);
+      },
+      sql::Volatility::kStable);
+  functions.add_scalar("pg_cancel_backend", {{types::kInt4, "pid"}}, types::kBool,
+                       signal_session<cancel_statement>, kVolatile);
+  functions.add_scalar("pg_terminate_backend", {{types::kInt4, "pid"}}, types::kBool,
+                       signal_session<terminate_session>, kVolatile);
+  functions.add_scalar(
+      "session_user", {}, types::kName,
+      [](const FunctionCall& call) {
+        return Value::from_text(get_session(call.session).get_status().user_name);
+      },
+      sql::Volatility::kStable);
+  functions.add_scalar("pg_reload_conf", {}, types::kBool, reload_configuration, kVolatile);
+  functions.add_scalar("pg_export_snapshot", {}, types::kText, export_snapshot, kVolatile);
+  register_advisory_lock_functions(functions);
+}
+
+}  // namespace walshift::server

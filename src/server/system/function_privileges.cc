@@ -1,0 +1,80 @@
+#include "server/system/administration.h"
+#include "sql/access/privileges.h"
+#include "sql/functions/registry.h"
+#include "sql/session_context.h"
+#include "transaction/transaction.h"
+
+namespace walshift::server {
+namespace {
+
+using sql::Authorizer;
+using sql::FunctionCall;
+using namespace sql::privilege;
+
+constexpr std::string_view kSuperuserFunctions[] = {"injection_points_attach",
+                                                    "injection_points_detach",
+                                                    "injection_points_hit_count",
+                                                    "pg_promote",
+                                                    "pg_reload_conf",
+                                                    "walshift_add_node",
+                                                    "walshift_remove_node"};
+
+constexpr std::string_view kReplicationFunctions[] = {
+    "pg_copy_logical_replication_slot",   "pg_copy_physical_replication_slot",
+    "pg_create_logical_replication_slot", "pg_create_physical_replication_slot",
+    "pg_drop_replication_slot",           "pg_logical_slot_get_binary_changes",
+    "pg_logical_slot_get_changes",        "pg_logical_slot_peek_binary_changes",
+    "pg_logical_slot_peek_changes",       "pg_replication_slot_advance",
+    "pg_sync_replication_slots"};
+
+// The default of an identity column needs only `table_privileges`, on the column's table. The
+// function itself reports an `oid` that is not a sequence.
+void check_sequence_access(sql::SessionContext& session, Oid oid, sql::Privileges privileges,
+                           sql::Privileges table_privileges) {
+  if (session.get_role_oid() == sql::kInitialRoleOid) {
+    return;
+  }
+  const catalog::Catalog& catalog = *session.get_transaction().get_catalog();
+  const catalog::Sequence* sequence = catalog.find_sequence(oid);
+  if (sequence == nullptr) {
+    return;
+  }
+  const Authorizer authorizer(session);
+  const catalog::Table* table = catalog.find_table(sequence->owner_table_oid);
+  if (table == nullptr ||
+      table->get_column(sequence->owner_column).identity == catalog::Identity::kNone ||
+      !authorizer.has_privilege(table->oid, table_privileges)) {
+    authorizer.check_privilege(oid, privileges);
+  }
+}
+
+}  // namespace
+
+void restrict_privileged_functions(sql::FunctionRegistry& functions) {
+  for (const std::string_view name : kSuperuserFunctions) {
+    functions.add_precondition(name, [name](const FunctionCall& call) {
+      Authorizer(call.session).check_superuser(fmt::format("execute function {}", name));
+    });
+  }
+  for (const std::string_view name : kReplicationFunctions) {
+    functions.add_precondition(name, [](const FunctionCall& call) {
+      Authorizer(call.session).check_replication("use replication slots");
+    });
+  }
+  const auto restrict_sequence_function = [&](std::string_view name, sql::Privileges privileges,
+                                              sql::Privileges table_privileges) {
+    functions.add_precondition(name, [=](const FunctionCall& call) {
+      check_sequence_access(call.session, static_cast<Oid>(call[0].get_integer()), privileges,
+                            table_privileges);
+    });
+  };
+  restrict_sequence_function("nextval", kUsage | kUpdate, kInsert | kUpdate);
+  restrict_sequence_function("currval", kUsage | kSelect, kNone);
+  restrict_sequence_function("setval", kUpdate, kNone);
+  functions.add_precondition("lastval", [](const FunctionCall& call) {
+    check_sequence_access(call.session, call.session.get_sequence_values().last_advanced_oid,
+                          kUsage | kSelect, kNone);
+  });
+}
+
+}  // namespace walshift::server

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "common/error.h"
+#include "sql/session_context.h"
+
+namespace walshift::sql {
+
+// Returns `error`, which a write to `target_oid` raised, without its detail if that could show
+// rows that the session's role may not read.
+Error redact_row_values(const Error& error, Oid target_oid, SessionContext& session);
+
+}  // namespace walshift::sql

@@ -1,0 +1,212 @@
+#include "sql/engine/engine.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "sql/ddl/ddl.h"
+#include "sql/engine/literal_extraction.h"
+#include "sql/engine/plan_cache.h"
+#include "sql/functions/registry.h"
+#include "sql/session_context.h"
+#include "sql/system/system_catalog.h"
+#include "transaction/transaction.h"
+#include "types/format.h"
+
+namespace walshift::sql {
+namespace {
+
+// DDL resolves its names when it executes.
+class DdlPlan final : public Plan {
+ public:
+  DdlPlan(Statement statement, std::span<const Oid> parameter_oids)
+      : statement_(std::move(statement)),
+        parameter_types_(parameter_oids.begin(), parameter_oids.end()) {}
+
+  const Statement& get_statement() const override { return statement_; }
+  const std::vector<types::Type>& get_parameter_types() const override { return parameter_types_; }
+  bool is_ddl() const override { return true; }
+  bool returns_rows() const override { return false; }
+  const std::vector<ResultColumn>& get_result_columns() const override { return no_columns_; }
+
+ private:
+  const Statement statement_;
+  const std::vector<types::Type> parameter_types_;
+  const std::vector<ResultColumn> no_columns_;
+};
+
+bool is_permitted(const StatementPlan& plan, const transaction::Transaction& transaction) {
+  const transaction::TransactionOptions& options = transaction.get_options();
+  return !plan.needs_write_access() || (options.term != 0 && !options.is_read_only);
+}
+
+// Returns whether `plan` is current with its tables locked. A plan that the transaction may not
+// execute can still be prepared, without locks.
+bool validate_plan(const StatementPlan& plan, SessionContext& session) {
+  if (!plan.is_current(session)) {
+    return false;
+  }
+  if (transaction::Transaction& transaction = session.get_transaction();
+      is_permitted(plan, transaction)) {
+    plan.lock_tables(transaction);
+  }
+  return plan.is_current(session);
+}
+
+// True for errors in the statement's text, as opposed to cancellation or a failed lock wait.
+bool is_statement_error(const Error& error) {
+  const std::string_view error_class = error.get_state().substr(0, 2);
+  return error_class == "0A" || error_class == "22" || error_class == "3F" || error_class == "42" ||
+         error_class == "54";
+}
+
+// BEGIN and COMMIT have no plan to cache. Each thread has its own trees, so that their reference
+// counts are rarely shared. The functions are not inlined, because a coroutine can change threads.
+thread_local std::map<std::string, Statement, std::less<>> transaction_commands;
+
+[[gnu::noinline]] std::vector<Statement> find_transaction_command(std::string_view text) {
+  const auto entry = transaction_commands.find(text);
+  return entry == transaction_commands.end() ? std::vector<Statement>()
+                                             : std::vector(1, entry->second);
+}
+
+[[gnu::noinline]] void add_transaction_command(std::string_view text, const Statement& statement) {
+  constexpr size_t kMaxCommandCount = 16;
+  if (transaction_commands.size() == kMaxCommandCount) {
+    transaction_commands.clear();
+  }
+  if (text.size() <= PlanCache::kMaxTextSize) {
+    transaction_commands.emplace(text, statement);
+  }
+}
+
+}  // namespace
+
+Engine::Engine()
+    : functions_(std::make_unique<FunctionRegistry>()), plan_cache_(std::make_unique<PlanCache>()) {
+  add_system_catalog(virtual_tables_, *functions_);
+}
+
+Engine::~Engine() = default;
+
+PlanPtr Engine::prepare(const Statement& statement, std::span<const Oid> parameter_oids,
+                        SessionContext& session) {
+  if (is_ddl_statement(*statement.root)) {
+    return std::make_shared<DdlPlan>(statement, parameter_oids);
+  }
+  session.get_transaction().begin_statement(/*is_query=*/false);
+  return acquire_plan(statement, parameter_oids,
+                      plan_cache_->find_plan(statement.text, parameter_oids), session);
+}
+
+PlanPtr Engine::acquire_plan(const Statement& statement, std::span<const Oid> parameter_oids,
+                             std::shared_ptr<const StatementPlan> plan, SessionContext& session) {
+  while (!plan || !validate_plan(*plan, session)) {
+    const catalog::CatalogPtr catalog = session.get_transaction().get_catalog();
+    plan = std::make_shared<const StatementPlan>(
+        statement, parameter_oids,
+        BindEnvironment{*catalog, *functions_, &virtual_tables_, session.get_search_path(),
+                        session.get_format_options().object_names});
+    plan_cache_->add_plan(plan);
+  }
+  return plan;
+}
+
+std::shared_ptr<const Statement> Engine::find_cached_statement(std::string_view text) const {
+  const PlanCache::Entry plan = plan_cache_->find_any_plan(text);
+  return plan ? std::shared_ptr<const Statement>(plan, &plan->get_statement()) : nullptr;
+}
+
+std::vector<Statement> Engine::parse_statements(std::string_view text) const {
+  if (std::vector<Statement> statements = find_transaction_command(text); !statements.empty()) {
+    return statements;
+  }
+  const std::string_view cache_key = text.substr(0, text.size() - (text.ends_with(';') ? 1 : 0));
+  if (const auto statement = find_cached_statement(cache_key)) {
+    return std::vector(1, *statement);
+  }
+  std::vector<Statement> statements = parse_sql(text);
+  if (statements.size() == 1 && statements[0].root->has_type("TransactionStmt")) {
+    add_transaction_command(text, statements[0]);
+  }
+  return statements;
+}
+
+std::optional<ParameterizedPlan> Engine::prepare_template(std::string_view text,
+                                                          SessionContext& session) {
+  const auto extracted =
+      text.size() <= PlanCache::kMaxTextSize / 2 ? extract_literals(text) : std::nullopt;
+  if (!extracted) {
+    return std::nullopt;
+  }
+  session.get_transaction().begin_statement(/*is_query=*/false);
+  try {
+    const PlanCache::Entry cached =
+        plan_cache_->find_plan(extracted->text, extracted->literal_types);
+    const std::vector<Statement> parsed =
+        cached ? std::vector<Statement>() : parse_sql(extracted->text);
+    ParameterizedPlan result{acquire_plan(cached ? cached->get_statement() : parsed.at(0),
+                                          extracted->literal_types, cached, session)};
+    if (static_cast<const StatementPlan&>(*result.plan).needs_literals()) {
+      return std::nullopt;
+    }
+    result.parameters.reserve(extracted->literals.size());
+    for (size_t i = 0; i < extracted->literals.size(); ++i) {
+      result.parameters.push_back(types::parse_text(extracted->literals[i],
+                                                    result.plan->get_parameter_types()[i].oid,
+                                                    session.get_format_options()));
+    }
+    return result;
+  } catch (const Error& error) {
+    // The original text either is valid or reports the error at its own position.
+    if (is_statement_error(error)) {
+      return std::nullopt;
+    }
+    throw;
+  }
+}
+
+const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& session) {
+  transaction::Transaction& transaction = session.get_transaction();
+  transaction.begin_statement();
+  const auto& old_plan = static_cast<const StatementPlan&>(*plan);
+  if (old_plan.needs_write_access()) {
+    transaction.check_writable(old_plan.get_command_name());
+  }
+  if (validate_plan(old_plan, session)) {
+    return old_plan;
+  }
+  // The client already has the parameter types, so none is inferred again.
+  std::vector<Oid> parameter_oids;
+  std::ranges::transform(old_plan.get_parameter_types(), std::back_inserter(parameter_oids),
+                         &types::Type::oid);
+  const Statement& statement = old_plan.get_statement();
+  PlanPtr new_plan = acquire_plan(statement, parameter_oids,
+                                  plan_cache_->find_plan(statement.text, parameter_oids), session);
+  if (!std::ranges::equal(new_plan->get_result_columns(), old_plan.get_result_columns(), {},
+                          &ResultColumn::type, &ResultColumn::type)) {
+    throw Error(sql_state::kFeatureNotSupported, "cached plan must not change result type");
+  }
+  plan = std::move(new_plan);
+  return static_cast<const StatementPlan&>(*plan);
+}
+
+std::unique_ptr<Cursor> Engine::open_cursor(PlanPtr& plan, std::vector<types::Value> parameters,
+                                            SessionContext& session) {
+  WALSHIFT_CHECK(parameters.size() == plan->get_parameter_types().size());
+  if (plan->is_ddl()) {
+    const auto start_query = [&](const Statement& query, bool needs_rows) {
+      PlanPtr query_plan = prepare(query, {}, session);
+      return needs_rows ? open_cursor(query_plan, {}, session) : nullptr;
+    };
+    return std::make_unique<MaterializedCursor>(
+        execute_ddl(plan->get_statement(), session, start_query));
+  }
+  return begin_execution(plan, session).open_cursor(plan, std::move(parameters), session);
+}
+
+uint64_t Engine::insert_rows(PlanPtr& plan, const ParameterReader& read_parameters,
+                             SessionContext& session) {
+  return begin_execution(plan, session).insert_rows(read_parameters, session);
+}
+
+}  // namespace walshift::sql

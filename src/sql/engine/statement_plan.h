@@ -1,0 +1,99 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sql/binder/binder.h"
+#include "sql/engine/engine.h"
+#include "sql/engine/statement_privileges.h"
+#include "sql/executor/subquery.h"
+#include "sql/explain/plan_node.h"
+#include "transaction/lock_mode.h"
+
+namespace walshift::transaction {
+class Transaction;
+}
+
+namespace walshift::sql {
+
+class Planner;
+
+// The plan of a SELECT, INSERT, UPDATE or DELETE, or of its EXPLAIN, for one catalog and search
+// path. Immutable.
+class StatementPlan final : public Plan {
+ public:
+  StatementPlan(Statement statement, std::span<const Oid> parameter_oids,
+                const BindEnvironment& environment);
+
+  const Statement& get_statement() const override { return statement_; }
+  const std::vector<types::Type>& get_parameter_types() const override {
+    return bound_.parameter_types;
+  }
+  bool is_ddl() const override { return false; }
+  bool returns_rows() const override { return target_ == nullptr || !result_columns_.empty(); }
+  const std::vector<ResultColumn>& get_result_columns() const override { return result_columns_; }
+
+  // The `parameter_oids` of the constructor.
+  std::span<const Oid> get_declared_oids() const { return declared_oids_; }
+  // True if the plan was made for the session's current catalog and search path.
+  bool is_current(SessionContext& session) const;
+
+  bool needs_literals() const { return bound_.needs_literals; }
+
+  // True if the statement writes or locks rows.
+  bool needs_write_access() const {
+    return (target_ != nullptr || locks_rows_) && (!explain_ || explain_->analyzes);
+  }
+  // Returns the command as error messages name it, such as "SELECT FOR UPDATE".
+  std::string_view get_command_name() const;
+
+  // Can change the transaction's catalog, so check is_current afterward.
+  void lock_tables(transaction::Transaction& transaction) const;
+
+  // These require a current plan whose tables are locked. `self` owns this plan. They throw 42501
+  // if the session's role lacks a privilege.
+  std::unique_ptr<Cursor> open_cursor(const PlanPtr& self, types::Row parameters,
+                                      SessionContext& session) const;
+  uint64_t insert_rows(const Engine::ParameterReader& read_parameters,
+                       SessionContext& session) const;
+
+ private:
+  struct TableLock {
+    Oid table_oid;
+    transaction::LockMode mode;
+  };
+
+  void plan_body(const Query& query, Planner& planner);
+  void plan_body(const Insert& insert, Planner& planner);
+  template <typename UpdateOrDelete>
+  void plan_body(const UpdateOrDelete& body, Planner& planner);
+  void check_privileges(SessionContext& session) const;
+  void check_replica_identity(const catalog::Catalog& catalog) const;
+  std::unique_ptr<Cursor> execute_body(const PlanPtr& self, types::Row parameters,
+                                       SessionContext& session, PlanStatistics* statistics) const;
+  std::unique_ptr<Cursor> modify_table(Execution& execution) const;
+  std::unique_ptr<Cursor> explain_body(const PlanPtr& self, types::Row parameters,
+                                       SessionContext& session) const;
+  PlanNode describe_modification(Explainer& explainer) const;
+
+  const Statement statement_;
+  const std::vector<Oid> declared_oids_;
+  const std::vector<std::string> search_path_;
+  const uint64_t catalog_instance_id_;
+  const std::optional<ExplainOptions> explain_;
+  const BoundStatement bound_;
+
+  const ModifyTarget* target_ = nullptr;  // Null for SELECT.
+  FromItem target_item_;                  // The target of UPDATE or DELETE as an input of root_.
+  Operator root_;                         // Empty for INSERT ... VALUES.
+  VariableRange outputs_;                 // The result row of SELECT.
+  Subplans subplans_;
+  size_t variable_count_ = 0;
+  bool locks_rows_ = false;  // The statement has a locking clause.
+  std::vector<TableLock> table_locks_;
+  std::vector<RequiredPrivilege> required_privileges_;
+  std::vector<ResultColumn> result_columns_;
+};
+
+}  // namespace walshift::sql

@@ -1,0 +1,54 @@
+#include "sql/engine/statement_privileges.h"
+
+#include <algorithm>
+
+#include "sql/planner/usage.h"
+
+namespace walshift::sql {
+namespace {
+
+template <typename... Clauses>
+bool reads_target(const ModifyTarget& target, const Clauses&... clauses) {
+  VariableSet columns = make_variable_set(target.old_row);
+  columns.merge(make_variable_set(target.new_row));
+  return (Usage(target.returning).reads_any(columns) || ... || Usage(clauses).reads_any(columns));
+}
+
+}  // namespace
+
+std::vector<RequiredPrivilege> list_required_privileges(const BoundStatement& statement,
+                                                        const Usage& usage) {
+  std::vector<RequiredPrivilege> required;
+  required.reserve(statement.tables.size());
+  for (size_t i = 0; i < statement.tables.size(); ++i) {
+    required.push_back(
+        {statement.tables[i]->oid, privilege::kSelect, statement.enclosing_view_oids[i]});
+  }
+  const auto add_target = [&](const ModifyTarget& target, Privileges privilege, bool is_read) {
+    // Each reference to a table has its own entry, so any other reference still needs SELECT.
+    if (!is_read) {
+      required.erase(std::ranges::find(required, target.table->oid, &RequiredPrivilege::table_oid));
+    }
+    required.push_back({target.table->oid, privilege});
+  };
+  if (const auto* insert = std::get_if<Insert>(&statement.body)) {
+    const std::optional<OnConflict>& on_conflict = insert->on_conflict;
+    add_target(insert->target, privilege::kInsert,
+               reads_target(insert->target) || (on_conflict && on_conflict->has_target));
+    if (on_conflict && !on_conflict->assignments.empty()) {
+      required.push_back({insert->target.table->oid, privilege::kUpdate});
+    }
+  } else if (const auto* update = std::get_if<Update>(&statement.body)) {
+    add_target(update->target, privilege::kUpdate,
+               reads_target(update->target, update->where, update->assignments));
+  } else if (const auto* deletion = std::get_if<Delete>(&statement.body)) {
+    add_target(deletion->target, privilege::kDelete,
+               reads_target(deletion->target, deletion->where));
+  }
+  for (const Oid oid : usage.row_locked_tables) {
+    required.push_back({oid, privilege::kUpdate});
+  }
+  return required;
+}
+
+}  // namespace walshift::sql
