@@ -7,11 +7,13 @@ namespace {
 class CachingIterator final : public Iterator {
  public:
   CachingIterator(RangeCache& cache, Sequence sequence, KeyRange range,
-                  std::function<std::unique_ptr<Iterator>(KeyRange)> read_range)
+                  std::function<std::unique_ptr<Iterator>(KeyRange)> read_range,
+                  CacheFillCounter* fill_counter)
       : cache_(cache),
         sequence_(sequence),
         read_range_(std::move(read_range)),
-        unread_range_(std::move(range)) {
+        unread_range_(std::move(range)),
+        fill_counter_(fill_counter != nullptr ? *fill_counter : own_fill_counter_) {
     advance();
   }
 
@@ -71,8 +73,8 @@ class CachingIterator final : public Iterator {
     }
     PagePtr page = std::make_shared<const Page>(read_page());
     // One long scan may fill free space, but it displaces only a part of the cache.
-    read_size_ += page->entries.size();
-    cache_.insert_page(page, /*may_evict=*/read_size_ <= cache_.get_capacity() / 4);
+    const size_t fill_size = fill_counter_ += page->entries.size();
+    cache_.insert_page(page, /*may_evict=*/fill_size <= cache_.get_capacity() / 4);
     return page;
   }
 
@@ -107,7 +109,8 @@ class CachingIterator final : public Iterator {
   size_t page_index_ = 0;             // Of the next page of lookup_.
   std::string_view unfetched_bytes_;  // Of that page, which is prefetched while page_ is read.
   std::unique_ptr<Iterator> source_;  // Reads up to lookup_.next_key; null between misses.
-  size_t read_size_ = 0;
+  CacheFillCounter own_fill_counter_ = 0;
+  CacheFillCounter& fill_counter_;
 
   PagePtr page_;
   std::string_view entries_;  // Those of page_ that follow the current one.
@@ -119,9 +122,9 @@ class CachingIterator final : public Iterator {
 
 std::unique_ptr<Iterator> create_caching_iterator(
     RangeCache& cache, Sequence sequence, KeyRange range,
-    std::function<std::unique_ptr<Iterator>(KeyRange)> read_range) {
-  return std::make_unique<CachingIterator>(cache, sequence, std::move(range),
-                                           std::move(read_range));
+    std::function<std::unique_ptr<Iterator>(KeyRange)> read_range, CacheFillCounter* fill_counter) {
+  return std::make_unique<CachingIterator>(cache, sequence, std::move(range), std::move(read_range),
+                                           fill_counter);
 }
 
 }  // namespace walshift::storage

@@ -124,7 +124,8 @@ std::unique_ptr<Iterator> create_stored_iterator(rocksdb::DB& database, Snapshot
 }
 
 std::unique_ptr<Iterator> Store::create_iterator(SnapshotPtr snapshot, KeyRange range,
-                                                 Direction direction) const {
+                                                 Direction direction,
+                                                 CacheFillCounter* fill_counter) const {
   if (!snapshot) {
     snapshot = create_snapshot();
   }
@@ -135,7 +136,8 @@ std::unique_ptr<Iterator> Store::create_iterator(SnapshotPtr snapshot, KeyRange 
   if (direction == Direction::kBackward) {
     return read_range(std::move(range));
   }
-  return create_caching_iterator(*range_cache_, sequence, std::move(range), std::move(read_range));
+  return create_caching_iterator(*range_cache_, sequence, std::move(range), std::move(read_range),
+                                 fill_counter);
 }
 
 }  // namespace walshift::storage

@@ -130,9 +130,11 @@ class RangeCache {
 };
 
 // Returns a forward iterator over `range` in the state `sequence`. It reads what `cache` lacks with
-// the iterators of `read_range`, and inserts that. `cache` must outlive it.
+// the iterators of `read_range`, and inserts that. `cache` must outlive it, like `fill_counter` if
+// that is not null.
 std::unique_ptr<Iterator> create_caching_iterator(
     RangeCache& cache, Sequence sequence, KeyRange range,
-    std::function<std::unique_ptr<Iterator>(KeyRange)> read_range);
+    std::function<std::unique_ptr<Iterator>(KeyRange)> read_range,
+    CacheFillCounter* fill_counter = nullptr);
 
 }  // namespace walshift::storage

@@ -3,12 +3,11 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <atomic>
-#include <thread>
 
 #include "common/memory_budget.h"
 #include "runtime/background_job.h"
 #include "storage/rocksdb_adapter.h"
+#include "storage/scan_slot.h"
 
 namespace walshift::storage {
 namespace {
@@ -18,17 +17,13 @@ constexpr size_t kMaxChunkSize = kTargetChunkSize * 3 / 2;
 constexpr size_t kChunkCapacity = kMaxChunkSize + (size_t{32} << 10);  // With the last entry.
 constexpr size_t kMaxSegmentCount = 8;
 
-std::atomic<size_t> running_job_count = 0;  // Of all scans.
-
 // Returns true if a scan that has `segment_count` segments may start another.
-bool can_add_segment(size_t segment_count, bool is_write_rate_high) {
-  static const size_t core_count = std::thread::hardware_concurrency();
-  // Commits keep most of the cores, and operators that cannot spill keep most of the work memory.
-  const size_t max_job_count = is_write_rate_high ? core_count / 8 : core_count * 3 / 4;
+bool can_add_segment(size_t segment_count) {
+  // Operators that cannot spill keep most of the work memory.
   const size_t memory_limit = get_work_memory_limit();
   return segment_count == 0 ||
          (segment_count < std::min(kMaxSegmentCount, memory_limit / 16 / kChunkCapacity) &&
-          running_job_count < max_job_count && get_reserved_work_memory() < memory_limit / 2);
+          ScanSlot::get_free_count() > 0 && get_reserved_work_memory() < memory_limit / 2);
 }
 
 // Returns zero if `chunk` is too small to predict anything.
@@ -42,37 +37,12 @@ KeyDistance predict_segment_width(const Chunk& chunk) {
 
 }  // namespace
 
-KeyDistance KeyDistance::measure_keys(std::string_view first_key, std::string_view last_key,
-                                      double factor) {
-  constexpr size_t kSignificantByteCount = 7;
-  const size_t prefix_size = std::ranges::mismatch(first_key, last_key).in1 - first_key.begin();
-  const size_t key_size = prefix_size + kSignificantByteCount;
-  const auto read_number = [&](std::string_view key) {
-    uint64_t number = 0;
-    for (size_t index = prefix_size; index < key_size; ++index) {
-      number = number << 8 | (index < key.size() ? static_cast<uint8_t>(key[index]) : 0U);
-    }
-    return number;
-  };
-  const auto difference = static_cast<double>(read_number(last_key) - read_number(first_key));
-  return {static_cast<uint64_t>(difference * factor), key_size};
-}
-
-std::optional<std::string> KeyDistance::add_to_key(std::string key) const {
-  key.resize(key_size);
-  uint64_t carry = value;
-  for (auto byte = key.rbegin(); byte != key.rend(); ++byte, carry >>= 8) {
-    carry += static_cast<uint8_t>(*byte);
-    *byte = static_cast<char>(carry);
-  }
-  return value != 0 && carry == 0 ? std::optional(std::move(key)) : std::nullopt;
-}
-
 struct Readahead::Segment {
   KeyRange range;
   MemoryReservation reservation;
-  Chunk chunk;               // The first entries of `range`.
-  bool is_complete = false;  // True if `range` has no others.
+  Chunk chunk;                   // The first entries of `range`.
+  bool is_complete = false;      // True if `range` has no others.
+  std::optional<ScanSlot> slot;  // While `job` runs.
   // Uses the other members, so it is the last and ends first.
   std::optional<runtime::BackgroundJob> job;
 };
@@ -106,23 +76,10 @@ void Readahead::read_chunk(Chunk& chunk) {
   start_segments(direction_ == Direction::kForward ? predict_segment_width(chunk) : KeyDistance{});
 }
 
-void Readahead::sample_write_rate() {
-  constexpr Duration kSampleInterval = 5ms;
-  constexpr Duration kHighRateKeyInterval = 500us;  // 2,000 written keys per second.
-  const Duration elapsed_time = get_monotonic_time() - sample_time_;
-  if (elapsed_time >= kSampleInterval) {
-    const uint64_t key_count = database_.GetLatestSequenceNumber() - sample_sequence_;
-    is_write_rate_high_ = std::cmp_greater(key_count, elapsed_time / kHighRateKeyInterval);
-    sample_sequence_ += key_count;
-    sample_time_ += elapsed_time;
-  }
-}
-
 // With a `segment_width` of zero, one segment takes all of unassigned_range_.
 void Readahead::start_segments(KeyDistance segment_width) {
-  sample_write_rate();
   auto& [begin, end] = unassigned_range_;
-  while (begin < end && can_add_segment(segments_.size(), is_write_rate_high_)) {
+  while (begin < end && can_add_segment(segments_.size())) {
     Segment& segment = segments_.emplace_back();
     segment.range = {begin, std::min(end, segment_width.add_to_key(begin).value_or(end))};
     segment.reservation.force_add_bytes(kChunkCapacity);
@@ -134,9 +91,9 @@ void Readahead::start_segments(KeyDistance segment_width) {
 void Readahead::start_job(Segment& segment) {
   segment.chunk = std::exchange(spare_chunk_, {});
   segment.chunk.entries.reserve(kChunkCapacity);
-  ++running_job_count;
+  segment.slot.emplace();
   segment.job.emplace([this, &segment] {
-    const absl::Cleanup job_counter = [] { --running_job_count; };
+    const absl::Cleanup slot_release = [&] { segment.slot.reset(); };
     read_segment(segment);
   });
 }

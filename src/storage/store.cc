@@ -14,6 +14,7 @@
 #include "storage/range_cache.h"
 #include "storage/range_reclaimer.h"
 #include "storage/rocksdb_adapter.h"
+#include "storage/scan_slot.h"
 #include "storage/value_cache.h"
 #include "storage/waiting_file.h"
 #include "storage/write_pacer.h"
@@ -204,6 +205,7 @@ uint64_t Store::get_compaction_count() const { return compaction_counter_->count
 
 void Store::write_batch(Batch& batch, Lsn applied_lsn) {
   writer_->write_batch(batch, applied_lsn);
+  ScanSlot::record_written_keys(batch.get_mutations().size());
   batch.clear();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -63,6 +64,10 @@ class Iterator {
   virtual void advance() = 0;
 };
 
+// The bytes that a scan has offered to the range cache, which limit how much of it the scan
+// displaces.
+using CacheFillCounter = std::atomic<size_t>;
+
 // The ordered key-value store: RocksDB without its own WAL. After a crash it has the state after
 // some complete batch, at least the last one before `flush`. Thread-safe, with one writer at a
 // time. A read that needs the disk runs on the I/O pool. Failures throw 53100, 58030 or XX001.
@@ -87,9 +92,11 @@ class Store {
   std::optional<Lsn> read_value(const SnapshotPtr& snapshot, std::string_view key,
                                 std::string& value) const;
 
-  // `range` must not overlap a range that was erased before `snapshot`.
+  // `range` must not overlap a range that was erased before `snapshot`. The iterators of a parallel
+  // scan share a `fill_counter`, which must outlive them.
   std::unique_ptr<Iterator> create_iterator(SnapshotPtr snapshot, KeyRange range,
-                                            Direction direction = Direction::kForward) const;
+                                            Direction direction = Direction::kForward,
+                                            CacheFillCounter* fill_counter = nullptr) const;
 
   // Returns the approximate bytes of `range` in files and memtables.
   uint64_t estimate_size(const KeyRange& range) const;

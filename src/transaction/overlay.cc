@@ -144,8 +144,9 @@ std::optional<Lsn> read_value(const storage::Store& store, const Snapshot& snaps
 std::unique_ptr<storage::Iterator> create_iterator(const storage::Store& store,
                                                    const Snapshot& snapshot,
                                                    const storage::KeyRange& range,
-                                                   storage::Direction direction) {
-  auto iterator = store.create_iterator(snapshot.rows, range, direction);
+                                                   storage::Direction direction,
+                                                   storage::CacheFillCounter* fill_counter) {
+  auto iterator = store.create_iterator(snapshot.rows, range, direction, fill_counter);
   for (const Overlay& overlay : snapshot.overlays) {
     const catalog::StorageId storage_id = get_storage_id(range.begin);
     if (std::ranges::count(overlay.storage_ids, storage_id) == 0) {
@@ -157,7 +158,8 @@ std::unique_ptr<storage::Iterator> create_iterator(const storage::Store& store,
     const std::string prefix = make_staging_prefix(overlay.begin_lsn);
     iterator = std::make_unique<OverlayIterator>(
         overlay, std::move(iterator),
-        store.create_iterator(snapshot.rows, {prefix + begin, prefix + range.end}, direction),
+        store.create_iterator(snapshot.rows, {prefix + begin, prefix + range.end}, direction,
+                              fill_counter),
         direction);
   }
   return iterator;

@@ -25,6 +25,7 @@ std::optional<Lsn> read_value(const storage::Store& store, const Snapshot& snaps
                               std::string_view key, std::string& value);
 std::unique_ptr<storage::Iterator> create_iterator(
     const storage::Store& store, const Snapshot& snapshot, const storage::KeyRange& range,
-    storage::Direction direction = storage::Direction::kForward);
+    storage::Direction direction = storage::Direction::kForward,
+    storage::CacheFillCounter* fill_counter = nullptr);
 
 }  // namespace walshift::transaction

@@ -46,6 +46,10 @@ class Scan {
 
   // Overwrites `row`, reusing its memory. Returns false at the end. Calls yield_if_due.
   virtual bool read_row(TableRow& row) = 0;
+
+  // Moves the upper half of the unread key range to a new scan, or returns null if it cannot be
+  // divided. Requires a forward scan of a view without writes. Different threads may use the two.
+  virtual std::unique_ptr<Scan> split_range() = 0;
 };
 
 // Evaluates the SQL expressions of indexes.

@@ -133,13 +133,16 @@ catalog::CatalogPtr Transaction::get_newest_catalog() {
   return catalog_changes_.empty() ? newest : newest->apply_changes(catalog_changes_);
 }
 
-// Until its first use, the snapshot of REPEATABLE READ can still advance past a lock wait.
+// Until its first use, the snapshot of REPEATABLE READ can still advance past a lock wait. Later
+// uses change nothing, so the workers of a parallel scan may read at the same time.
 const Snapshot& Transaction::use_snapshot() {
   if (view_.snapshot == nullptr) {
     begin_statement();
   }
-  has_run_query_ = true;
-  is_snapshot_fixed_ = is_repeatable_read();
+  if (!has_run_query_ || is_snapshot_fixed_ != is_repeatable_read()) {
+    has_run_query_ = true;
+    is_snapshot_fixed_ = is_repeatable_read();
+  }
   return *view_.snapshot;
 }
 

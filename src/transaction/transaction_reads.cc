@@ -1,3 +1,4 @@
+#include "storage/key_distance.h"
 #include "transaction/database.h"
 #include "transaction/keys.h"
 #include "transaction/overlay.h"
@@ -36,14 +37,19 @@ struct ReadSource {
 class MergingScan final : public Scan {
  public:
   MergingScan(const ReadSource& source, const catalog::Table& table, const ScanRange& range)
+      : MergingScan(source, table, range, make_key_range(table, range), nullptr) {}
+
+  // `key_range` replaces the values and bounds of `range`.
+  MergingScan(const ReadSource& source, const catalog::Table& table, const ScanRange& range,
+              storage::KeyRange key_range, std::shared_ptr<storage::CacheFillCounter> fill_counter)
       : view_(source.view),
         source_{source.database, source.store, view_, source.workspace},
         table_(table),
         secondary_index_(range.index != nullptr && !is_primary_key(*range.index) ? range.index
                                                                                  : nullptr),
         is_forward_(range.direction == storage::Direction::kForward),
-        unused_columns_(range.unused_columns) {
-    storage::KeyRange key_range = make_key_range(table, range);
+        unused_columns_(range.unused_columns),
+        fill_counter_(std::move(fill_counter)) {
     if (range.first_key > key_range.begin) {
       key_range.begin = range.first_key;
     }
@@ -51,7 +57,8 @@ class MergingScan final : public Scan {
       writes_.emplace(source.workspace->share_write_set(), view_.write_count, key_range,
                       range.direction);
     }
-    stored_ = create_iterator(source.store, *view_.snapshot, key_range, range.direction);
+    stored_ = open_stored_range(key_range, range.direction);
+    end_key_ = std::move(key_range.end);
   }
 
   bool read_row(TableRow& row) override {
@@ -77,7 +84,35 @@ class MergingScan final : public Scan {
     return true;
   }
 
+  // The middle lies between two existing keys, so both halves have rows, whatever their
+  // distribution.
+  std::unique_ptr<Scan> split_range() override {
+    if (!stored_->is_valid()) {
+      return nullptr;
+    }
+    const std::string first_key(stored_->get_key());
+    const std::string last_key(
+        open_stored_range({first_key, end_key_}, storage::Direction::kBackward)->get_key());
+    const std::optional<std::string> middle_key =
+        storage::KeyDistance::measure_keys(first_key, last_key, 0.5).add_to_key(first_key);
+    if (!middle_key) {
+      return nullptr;
+    }
+    if (!fill_counter_) {
+      fill_counter_ = std::make_shared<storage::CacheFillCounter>();
+    }
+    stored_ = open_stored_range({first_key, *middle_key}, storage::Direction::kForward);
+    return std::make_unique<MergingScan>(
+        source_, table_, ScanRange{.index = secondary_index_, .unused_columns = unused_columns_},
+        storage::KeyRange{*middle_key, std::exchange(end_key_, *middle_key)}, fill_counter_);
+  }
+
  private:
+  std::unique_ptr<storage::Iterator> open_stored_range(const storage::KeyRange& range,
+                                                       storage::Direction direction) const {
+    return create_iterator(source_.store, *view_.snapshot, range, direction, fill_counter_.get());
+  }
+
   bool is_write_next() const {
     const Write* write = writes_ ? writes_->get_write() : nullptr;
     if (write == nullptr || !stored_->is_valid()) {
@@ -106,6 +141,8 @@ class MergingScan final : public Scan {
   const catalog::Index* const secondary_index_;
   const bool is_forward_;
   const types::ColumnMask unused_columns_;
+  std::string end_key_;
+  std::shared_ptr<storage::CacheFillCounter> fill_counter_;  // Null until the first split.
   std::unique_ptr<storage::Iterator> stored_;
   std::optional<WriteSet::Cursor> writes_;
 };

@@ -1,7 +1,10 @@
 #include "sql/executor/aggregate.h"
 
+#include <algorithm>
+
 #include "runtime/task.h"
 #include "sql/executor/evaluator.h"
+#include "sql/executor/parallel_scan.h"
 #include "sql/executor/sorter.h"
 #include "types/key_codec.h"
 
@@ -61,19 +64,36 @@ class AggregateState {
     }
   }
 
+  // Requires can_run_in_parallel.
+  void merge_state(AggregateState& other, Execution& execution, OperatorMemory& memory) {
+    if (sorter_) {
+      other.read_buffered_arguments(execution, [&](const CallArguments& arguments) {
+        add_arguments(arguments, execution, memory);
+      });
+    } else {
+      static_cast<MergeableAccumulator&>(*accumulator_).merge_state(*other.accumulator_);
+    }
+  }
+
   void store_result(Execution& execution) {
     if (sorter_) {
-      types::Row values;
-      while (const std::optional<PackedRow> row = sorter_->read_row()) {
-        row->unpack_values(values);
-        accumulator_->add_row(CallArguments(aggregate_.call, execution, values).get_call());
-      }
+      read_buffered_arguments(execution, [&](const CallArguments& arguments) {
+        accumulator_->add_row(arguments.get_call());
+      });
       sorter_.reset();
     }
     execution.get_variable(aggregate_.variable) = accumulator_->get_result();
   }
 
  private:
+  void read_buffered_arguments(Execution& execution, const auto& visit) {
+    types::Row values;
+    while (const std::optional<PackedRow> row = sorter_->read_row()) {
+      row->unpack_values(values);
+      visit(CallArguments(aggregate_.call, execution, values));
+    }
+  }
+
   void buffer_arguments(std::span<const types::Value> values, Execution& execution) {
     std::string distinct_key;
     if (seen_arguments_) {
@@ -105,19 +125,39 @@ class GroupTable {
         memory_(execution, "an aggregation"),
         group_indexes_(execution),
         key_rows_(execution, "an aggregation") {
+    key_values_.resize(aggregate.group_keys.size());
     for (const GroupKey& group_key : aggregate.group_keys) {
       key_variables_.push_back(group_key.variable);
     }
     if (key_variables_.empty()) {
-      add_group();
+      add_group({});
     }
   }
 
   size_t get_group_count() const { return key_rows_.size(); }
 
   void add_row() {
-    for (AggregateState& state : get_states(key_variables_.empty() ? 0 : find_or_add_group())) {
+    for (size_t i = 0; i < key_values_.size(); ++i) {
+      key_values_[i] = evaluate_expression(aggregate_.group_keys[i].expression, execution_);
+    }
+    for (AggregateState& state : find_or_add_group(key_values_)) {
       state.add_row(execution_, memory_);
+    }
+  }
+
+  // True if a worker should merge its groups into the leader's before it adds more.
+  bool is_full() const {
+    return execution_.get_memory_size() > ParallelScan::get_worker_memory_limit() ||
+           memory_.is_scarce();
+  }
+
+  // Leaves the frame unchanged, because workers read it.
+  void merge_groups(GroupTable& other) {
+    for (size_t group_index = 0; group_index < other.get_group_count(); ++group_index) {
+      const std::span<AggregateState> states = find_or_add_group(other.key_rows_[group_index]);
+      for (size_t i = 0; i < states.size(); ++i) {
+        states[i].merge_state(other.get_states(group_index)[i], execution_, memory_);
+      }
     }
   }
 
@@ -134,22 +174,24 @@ class GroupTable {
                                       aggregate_.calls.size());
   }
 
-  size_t find_or_add_group() {
+  std::span<AggregateState> find_or_add_group(std::span<const types::Value> key_values) {
+    if (key_values.empty()) {
+      return states_;
+    }
     key_.clear();
-    for (const auto& [expression, variable] : aggregate_.group_keys) {
-      execution_.get_variable(variable) = evaluate_expression(expression, execution_);
-      types::append_key(key_, execution_.get_variable(variable), expression.type.oid);
+    for (size_t i = 0; i < key_values.size(); ++i) {
+      types::append_key(key_, key_values[i], aggregate_.group_keys[i].expression.type.oid);
     }
     auto [group_index, is_new] = group_indexes_.insert_key(key_);
     if (is_new) {
       group_index = get_group_count();
-      add_group();
+      add_group(key_values);
     }
-    return group_index;
+    return get_states(group_index);
   }
 
-  void add_group() {
-    key_rows_.add_row(execution_.save_variables(key_variables_, key_values_));
+  void add_group(std::span<const types::Value> key_values) {
+    key_rows_.add_row(key_values);
     for (const AggregateCall& call : aggregate_.calls) {
       memory_.add_bytes(states_.emplace_back(call, execution_).get_initial_size());
     }
@@ -166,13 +208,48 @@ class GroupTable {
   std::vector<AggregateState> states_;
 };
 
+bool can_run_in_parallel(const AggregateCall& aggregate) {
+  return aggregate.order_by.empty() && is_parallel_safe(aggregate.call) &&
+         (!aggregate.filter || is_parallel_safe(*aggregate.filter)) &&
+         dynamic_cast<MergeableAccumulator*>(aggregate.call.function->make_accumulator().get()) !=
+             nullptr;
+}
+
+// Aggregates a worker's rows, and merges the results into the leader's `groups`.
+void add_worker_rows(const Aggregate& aggregate, GroupTable& groups, Execution& worker) {
+  for (RowStream rows = aggregate.input.open_stream(worker); rows.advance();) {
+    GroupTable partial_groups(aggregate, worker);
+    size_t memory_size = 0;
+    const auto has_grown = [&] {
+      return std::exchange(memory_size, worker.get_memory_size()) < worker.get_memory_size();
+    };
+    do {
+      partial_groups.add_row();
+    } while (!(has_grown() && partial_groups.is_full()) && rows.advance());
+    worker.get_parallel_scan()->update_result([&] { groups.merge_groups(partial_groups); });
+  }
+}
+
+void add_input_rows(const Aggregate& aggregate, GroupTable& groups, Execution& execution) {
+  const auto consume_input = [&](Execution& worker) { add_worker_rows(aggregate, groups, worker); };
+  ParallelScan parallel_scan(aggregate.pipeline, execution, consume_input);
+  for (RowStream rows = aggregate.input.open_stream(execution); rows.advance();) {
+    groups.add_row();
+  }
+}
+
 }  // namespace
+
+std::optional<Pipeline> Aggregate::find_parallel_input() const {
+  return std::ranges::all_of(group_keys, is_parallel_safe, &GroupKey::expression) &&
+                 std::ranges::all_of(calls, can_run_in_parallel)
+             ? find_pipeline(input)
+             : std::nullopt;
+}
 
 RowStream Aggregate::open_stream(Execution& execution) const {
   GroupTable groups(*this, execution);
-  for (RowStream rows = input.open_stream(execution); rows.advance();) {
-    groups.add_row();
-  }
+  add_input_rows(*this, groups, execution);
   for (size_t i = 0; i < groups.get_group_count(); ++i) {
     runtime::yield_if_due();
     groups.store_results(i);

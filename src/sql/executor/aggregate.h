@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "sql/executor/operator.h"
+#include "sql/executor/pipeline.h"
 
 namespace walshift::sql {
 
@@ -11,9 +11,13 @@ struct Aggregate {
   Operator input;
   std::span<const GroupKey> group_keys;
   std::span<const AggregateCall> calls;
+  std::optional<Pipeline> pipeline = find_parallel_input();
 
   RowStream open_stream(Execution& execution) const;
   void describe_step(Explainer& explainer, PlanNode& node) const;
+
+  // Returns nullopt unless workers can aggregate parts of `input`.
+  std::optional<Pipeline> find_parallel_input() const;
 };
 
 }  // namespace walshift::sql

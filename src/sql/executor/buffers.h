@@ -99,7 +99,8 @@ class KeyMap {
     }
     return {entries_[hashed_key], true};
   }
-  T* find_key(std::string_view key) {
+  T* find_key(std::string_view key) { return const_cast<T*>(std::as_const(*this).find_key(key)); }
+  const T* find_key(std::string_view key) const {
     const auto entry = entries_.find(hash_key(key));
     return entry == entries_.end() ? nullptr : &entry->second;
   }

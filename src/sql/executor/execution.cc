@@ -9,6 +9,15 @@ namespace walshift::sql {
 
 using transaction::SpillFile;
 
+Execution::Execution(const Execution& leader, PlanStatistics& statistics)
+    : session_(leader.session_),
+      subplans_(leader.subplans_),
+      frame_(leader.frame_),
+      parameters_(leader.parameters_),
+      statistics_(leader.statistics_ != nullptr ? &statistics : nullptr),
+      leader_(&leader),
+      parallel_scan_(leader.parallel_scan_) {}
+
 void Execution::copy_to_variables(VariableRange range, std::span<const types::Value> values) {
   std::copy_n(values.begin(), range.count, get_variables(range).begin());
 }

@@ -18,6 +18,7 @@ class SpillFile;
 
 namespace walshift::sql {
 
+class ParallelScan;
 struct Subplans;
 
 // The mutable state of one execution of a plan. Not thread-safe. It must outlive its streams, and
@@ -30,6 +31,8 @@ class Execution {
         subplans_(subplans),
         frame_(variable_count),
         parameters_(std::move(parameters)) {}
+  // For a worker of the leader's ParallelScan. It updates `statistics` instead of the leader's.
+  Execution(const Execution& leader, PlanStatistics& statistics);
   Execution(const Execution&) = delete;
   Execution& operator=(const Execution&) = delete;
 
@@ -55,6 +58,14 @@ class Execution {
   void set_statistics(PlanStatistics* statistics) { statistics_ = statistics; }
   PlanStatistics* get_statistics() const { return statistics_; }
 
+  // Null except in a worker.
+  const Execution* get_leader() const { return leader_; }
+  // That of the innermost aggregation or sort that is reading its input, or null.
+  ParallelScan* get_parallel_scan() const { return parallel_scan_; }
+  void set_parallel_scan(ParallelScan* scan) { parallel_scan_ = scan; }
+
+  size_t get_memory_size() const { return memory_.get_size(); }
+
   // All operators that spill at the same time share one file, which bounds the open files.
   std::shared_ptr<transaction::SpillFile> share_spill_file();
 
@@ -74,6 +85,11 @@ class Execution {
     }
     return *static_cast<State*>(entry->second.get());
   }
+  template <typename State>
+  const State* find_state(const void* key) const {
+    const auto entry = states_.find(key);
+    return entry == states_.end() ? nullptr : static_cast<const State*>(entry->second.get());
+  }
   void discard_state(const void* key) { states_.erase(key); }
 
  private:
@@ -86,6 +102,8 @@ class Execution {
   types::Row parameters_;
   std::optional<transaction::LockedRow> locked_row_;
   PlanStatistics* statistics_ = nullptr;
+  const Execution* leader_ = nullptr;
+  ParallelScan* parallel_scan_ = nullptr;
   std::weak_ptr<transaction::SpillFile> spill_file_;
   MemoryReservation memory_;  // Declared before states_, whose destructors update it.
   absl::flat_hash_map<const void*, std::shared_ptr<void>> states_;

@@ -1,84 +1,21 @@
 #include "sql/executor/join.h"
 
 #include "runtime/task.h"
-#include "sql/executor/buffers.h"
 #include "sql/executor/evaluator.h"
+#include "sql/executor/join_table.h"
+#include "sql/executor/parallel_scan.h"
 
 namespace walshift::sql {
 namespace {
 
-constexpr size_t kNoRow = SIZE_MAX;
-
-// The rows with one key.
-struct Chain {
-  size_t first_index = kNoRow;
-  size_t last_index = kNoRow;
-};
-
-// The rows of each key are linked in input order.
-class JoinTable {
- public:
-  JoinTable(const Expressions& keys, const Variables& variables, Execution& execution)
-      : keys_(keys),
-        variables_(variables),
-        execution_(execution),
-        memory_(execution, "a hash join"),
-        rows_(execution, "a hash join"),
-        chains_(execution) {}
-
-  size_t get_row_count() const { return rows_.size(); }
-
-  // True if a table that only saves time should be abandoned.
-  bool is_too_large() const {
-    const size_t size = rows_.get_memory_size() + chains_.get_memory_size() + memory_.get_size();
-    return size > get_statement_memory_limit() / 4 || memory_.is_scarce();
-  }
-
-  // Adds the row that is in the frame.
-  void add_row() {
-    memory_.add_bytes(2 * sizeof(size_t));
-    next_indexes_.push_back(kNoRow);
-    if (evaluate_key(keys_, execution_, key_)) {
-      const auto [chain, is_new] = chains_.insert_key(key_);
-      (is_new ? chain.first_index : next_indexes_[chain.last_index]) = rows_.size();
-      chain.last_index = rows_.size();
-    }
-    rows_.add_row(execution_.save_variables(variables_, values_));
-  }
-
-  Chain find_rows(const Expressions& probes) {
-    const Chain* chain = evaluate_key(probes, execution_, key_) ? chains_.find_key(key_) : nullptr;
-    return chain != nullptr ? *chain : Chain();
-  }
-
-  // Removes the first row from `chain`, and returns its index.
-  size_t pop_row(Chain& chain) const {
-    const size_t index = chain.first_index;
-    chain.first_index = index == chain.last_index ? kNoRow : next_indexes_[index];
-    return index;
-  }
-
-  void restore_row(size_t index) const {
-    runtime::yield_if_due();
-    execution_.restore_variables(variables_, rows_[index]);
-  }
-
- private:
-  const Expressions& keys_;
-  const Variables& variables_;
-  Execution& execution_;
-  OperatorMemory memory_;
-  RowBuffer rows_;
-  KeyMap<Chain> chains_;
-  std::vector<size_t> next_indexes_;
-  std::string key_;
-  types::Row values_;
-};
+using Chain = JoinTable::Chain;
 
 struct LookupState {
   size_t scan_count = 0;
   std::optional<JoinTable> table;
   std::optional<RowStream> unhashed_rows;  // Set while `table` is incomplete.
+
+  bool is_complete() const { return table && !unhashed_rows; }
 
   void hash_rows(size_t max_row_count) {
     while (unhashed_rows && max_row_count-- > 0) {
@@ -94,11 +31,44 @@ struct LookupState {
   }
 };
 
-RowStream open_lookup_stream(const CachedLookup& lookup, JoinTable& table) {
-  for (Chain chain = table.find_rows(lookup.probes); chain.first_index != kNoRow;) {
-    table.restore_row(table.pop_row(chain));
+RowStream open_lookup_stream(const CachedLookup& lookup, const JoinTable& table,
+                             Execution& execution) {
+  std::string key;
+  for (Chain chain = table.find_rows(lookup.probes, execution, key); chain.has_rows();) {
+    table.restore_row(table.pop_row(chain), execution);
     co_yield RowReady{};
   }
+}
+
+// Counts one scan of `lookup`, and hashes its share of the rows.
+const LookupState& advance_lookup_state(const CachedLookup& lookup, Execution& execution) {
+  constexpr size_t kUncachedScanCount = 2;
+  constexpr size_t kUncachedLookupCount = 2048;
+  constexpr size_t kHashedRowsPerLookup = 4;
+  LookupState& state = execution.get_state(&lookup, [] { return LookupState(); });
+  if (state.scan_count++ == (lookup.index_lookup ? kUncachedLookupCount : kUncachedScanCount)) {
+    state.table.emplace(lookup.keys, lookup.saved_variables, execution);
+    state.unhashed_rows = lookup.input.open_stream(execution);
+  }
+  state.hash_rows(lookup.index_lookup ? kHashedRowsPerLookup : SIZE_MAX);
+  return state;
+}
+
+// Returns the leader's table in a worker. Otherwise builds `own_table`.
+const JoinTable& prepare_table(const HashJoin& join, Execution& execution,
+                               std::optional<JoinTable>& own_table) {
+  ParallelScan* parallel_scan = execution.get_parallel_scan();
+  if (execution.get_leader() != nullptr) {
+    return parallel_scan->get_table(join);
+  }
+  JoinTable& table = own_table.emplace(join.right_keys, join.right_variables, execution);
+  for (RowStream rows = join.right.open_stream(execution); rows.advance();) {
+    table.add_row();
+  }
+  if (parallel_scan != nullptr) {
+    parallel_scan->share_table(join, table);
+  }
+  return table;
 }
 
 }  // namespace
@@ -125,19 +95,20 @@ RowStream HashJoin::open_stream(Execution& execution) const {
   if (!has_left_row && kind != JoinKind::kFull) {
     co_return;
   }
-  JoinTable table(right_keys, right_variables, execution);
-  for (RowStream right_rows = right.open_stream(execution); right_rows.advance();) {
-    table.add_row();
-  }
-  std::vector<bool> is_matched(table.get_row_count());
+  std::optional<JoinTable> own_table;
+  const JoinTable& table = prepare_table(*this, execution, own_table);
+  std::vector<bool> is_matched(kind == JoinKind::kFull ? table.get_row_count() : 0);
+  std::string key;
   for (; has_left_row; has_left_row = left_rows.advance()) {
     bool has_match = false;
-    for (Chain chain = table.find_rows(left_keys); chain.first_index != kNoRow;) {
+    for (Chain chain = table.find_rows(left_keys, execution, key); chain.has_rows();) {
       const size_t index = table.pop_row(chain);
-      table.restore_row(index);
+      table.restore_row(index, execution);
       if (evaluate_conditions(conditions, execution)) {
         has_match = true;
-        is_matched[index] = true;
+        if (kind == JoinKind::kFull) {
+          is_matched[index] = true;
+        }
         co_yield RowReady{};
       }
     }
@@ -153,24 +124,23 @@ RowStream HashJoin::open_stream(Execution& execution) const {
   for (size_t index = 0; index < table.get_row_count(); ++index) {
     runtime::yield_if_due();
     if (!is_matched[index]) {
-      table.restore_row(index);
+      table.restore_row(index, execution);
       co_yield RowReady{};
     }
   }
 }
 
+bool CachedLookup::is_hashing(const Execution& execution) const {
+  const auto* state = execution.find_state<LookupState>(this);
+  return state != nullptr && state->unhashed_rows;
+}
+
 RowStream CachedLookup::open_stream(Execution& execution) const {
-  constexpr size_t kUncachedScanCount = 2;
-  constexpr size_t kUncachedLookupCount = 2048;
-  constexpr size_t kHashedRowsPerLookup = 4;
-  LookupState& state = execution.get_state(this, [] { return LookupState(); });
-  if (state.scan_count++ == (index_lookup ? kUncachedLookupCount : kUncachedScanCount)) {
-    state.table.emplace(keys, saved_variables, execution);
-    state.unhashed_rows = input.open_stream(execution);
-  }
-  state.hash_rows(index_lookup ? kHashedRowsPerLookup : SIZE_MAX);
-  if (state.table && !state.unhashed_rows) {
-    return open_lookup_stream(*this, *state.table);
+  const Execution* leader = execution.get_leader();
+  const LookupState* state = leader != nullptr ? leader->find_state<LookupState>(this)
+                                               : &advance_lookup_state(*this, execution);
+  if (state != nullptr && state->is_complete()) {
+    return open_lookup_stream(*this, *state->table, execution);
   }
   return (index_lookup ? index_lookup : input).open_stream(execution);
 }

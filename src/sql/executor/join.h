@@ -13,6 +13,7 @@ struct NestedLoopJoin {
 
   RowStream open_stream(Execution& execution) const;
   void describe_step(Explainer& explainer, PlanNode& node) const;
+  bool extend_pipeline(Pipeline& pipeline) const;
 };
 
 // Buffers `right` and streams `left`. Without keys, it compares every pair of rows.
@@ -28,6 +29,7 @@ struct HashJoin {
 
   RowStream open_stream(Execution& execution) const;
   void describe_step(Explainer& explainer, PlanNode& node) const;
+  bool extend_pipeline(Pipeline& pipeline) const;
 };
 
 // For an `input` that a join or a correlated subquery reads repeatedly, and that is the same each
@@ -46,6 +48,10 @@ struct CachedLookup {
 
   RowStream open_stream(Execution& execution) const;
   void describe_step(Explainer& explainer, PlanNode& node) const;
+  bool extend_pipeline(Pipeline& pipeline) const;
+
+  // True while `execution` has an incomplete hash table.
+  bool is_hashing(const Execution& execution) const;
 };
 
 }  // namespace walshift::sql

@@ -23,6 +23,14 @@ RowStream measure_stream(RowStream rows, OperatorStatistics& statistics) {
 
 }  // namespace
 
+OperatorStatistics& OperatorStatistics::operator+=(const OperatorStatistics& other) {
+  loop_count += other.loop_count;
+  row_count += other.row_count;
+  startup_time += other.startup_time;
+  total_time += other.total_time;
+  return *this;
+}
+
 RowStream Operator::open_stream(Execution& execution) const {
   if (PlanStatistics* statistics = execution.get_statistics()) [[unlikely]] {
     return measure_stream(step_->open_stream(execution), (*statistics)[this]);

@@ -13,6 +13,7 @@ namespace walshift::sql {
 class Execution;
 class Explainer;
 class Operator;
+struct Pipeline;
 struct PlanNode;
 
 // What EXPLAIN ANALYZE measures: the totals of all streams of an operator, including its inputs.
@@ -21,6 +22,8 @@ struct OperatorStatistics {
   uint64_t row_count = 0;
   Duration startup_time{};
   Duration total_time{};
+
+  OperatorStatistics& operator+=(const OperatorStatistics& other);
 };
 using PlanStatistics = std::map<const Operator*, OperatorStatistics>;
 
@@ -37,7 +40,8 @@ inline Variables list_variables(VariableRange range) {
 }
 
 // An immutable node of a plan. It holds any struct with the methods open_stream and describe_step
-// (sql/explain/operator_descriptions.cc), and must outlive its streams.
+// (sql/explain/operator_descriptions.cc), and optionally extend_pipeline. It must outlive its
+// streams.
 class Operator {
  public:
   Operator() = default;
@@ -52,11 +56,15 @@ class Operator {
     step_->describe_step(explainer, node);
   }
 
+  // Adds this operator and its inputs to `pipeline`. Returns false if workers cannot run them.
+  bool extend_pipeline(Pipeline& pipeline) const { return step_->extend_pipeline(pipeline); }
+
  private:
   struct Interface {
     virtual ~Interface() = default;
     virtual RowStream open_stream(Execution& execution) const = 0;
     virtual void describe_step(Explainer& explainer, PlanNode& node) const = 0;
+    virtual bool extend_pipeline(Pipeline& pipeline) const = 0;
   };
 
   template <typename Step>
@@ -67,6 +75,12 @@ class Operator {
     }
     void describe_step(Explainer& explainer, PlanNode& node) const override {
       step.describe_step(explainer, node);
+    }
+    bool extend_pipeline(Pipeline& pipeline) const override {
+      if constexpr (requires { step.extend_pipeline(pipeline); }) {
+        return step.extend_pipeline(pipeline);
+      }
+      return false;
     }
     Step step;
   };

@@ -2,6 +2,7 @@
 
 #include "runtime/task.h"
 #include "sql/executor/evaluator.h"
+#include "sql/executor/parallel_scan.h"
 #include "sql/executor/sorter.h"
 
 namespace walshift::sql {
@@ -59,6 +60,49 @@ RowStream open_matching_stream(const SetOperation& operation, Execution& executi
   }
 }
 
+// Encodes a worker's rows, and adds them in batches to the leader's `sorter`.
+void add_worker_rows(const Sort& sort, Sorter& sorter, Execution& worker) {
+  constexpr size_t kBatchSize = size_t{32} << 10;
+  std::string batch;
+  std::optional<std::string> cutoff_key;
+  const auto flush_batch = [&] {
+    worker.get_parallel_scan()->update_result([&] {
+      for (ByteReader reader(batch); !reader.is_at_end();) {
+        sorter.add_row(PackedRow(reader.read_string()));
+      }
+      cutoff_key = sorter.get_cutoff_key();
+    });
+    batch.clear();
+  };
+  flush_batch();
+  std::string key;
+  std::string buffer;
+  types::Row values;
+  for (RowStream rows = sort.input.open_stream(worker); rows.advance();) {
+    if (encode_key(sort.keys, worker, key); cutoff_key && key >= *cutoff_key) {
+      continue;
+    }
+    const PackedRow row(key, worker.save_variables(sort.saved_variables, values), buffer);
+    ByteWriter(batch).write_string(row.get_bytes());
+    if (batch.size() >= kBatchSize) {
+      flush_batch();
+    }
+  }
+  flush_batch();
+}
+
+void add_input_rows(const Sort& sort, Sorter& sorter, Execution& execution) {
+  const auto consume_input = [&](Execution& worker) { add_worker_rows(sort, sorter, worker); };
+  ParallelScan parallel_scan(sort.pipeline, execution, consume_input);
+  std::string key;
+  types::Row values;
+  for (RowStream rows = sort.input.open_stream(execution); rows.advance();) {
+    if (sorter.accepts_key(encode_key(sort.keys, execution, key))) {
+      sorter.add_row(key, execution.save_variables(sort.saved_variables, values));
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<KeyColumn> list_output_columns(const Query& query, VariableRange outputs) {
@@ -99,13 +143,8 @@ RowStream Sort::open_stream(Execution& execution) const {
   Sorter sorter(execution, row_count_variable
                                ? execution.get_variable(*row_count_variable).get_integer()
                                : SIZE_MAX);
-  std::string key;
+  add_input_rows(*this, sorter, execution);
   types::Row values;
-  for (RowStream rows = input.open_stream(execution); rows.advance();) {
-    if (sorter.accepts_key(encode_key(keys, execution, key))) {
-      sorter.add_row(key, execution.save_variables(saved_variables, values));
-    }
-  }
   while (const std::optional<PackedRow> row = sorter.read_row()) {
     row->unpack_values(values);
     for (size_t i = 0; i < values.size(); ++i) {

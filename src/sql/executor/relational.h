@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "sql/executor/operator.h"
+#include "sql/executor/pipeline.h"
 #include "types/key_codec.h"
 
 // The operators for WHERE, the select list, ORDER BY, DISTINCT, LIMIT and set operations.
@@ -28,6 +28,7 @@ struct Filter {
 
   RowStream open_stream(Execution& execution) const;
   void describe_step(Explainer& explainer, PlanNode& node) const;
+  bool extend_pipeline(Pipeline& pipeline) const;
 };
 
 // Stores expressions[i] in outputs[i].
@@ -38,6 +39,7 @@ struct Project {
 
   RowStream open_stream(Execution& execution) const;
   void describe_step(Explainer& explainer, PlanNode& node) const;
+  bool extend_pipeline(Pipeline& pipeline) const;
 };
 
 struct Sort {
@@ -46,6 +48,7 @@ struct Sort {
   Variables saved_variables;
   // The row_count_variable of a Limit that reads every row of this operator.
   std::optional<VariableIndex> row_count_variable;
+  std::optional<Pipeline> pipeline;  // Of `input`.
 
   RowStream open_stream(Execution& execution) const;
   void describe_step(Explainer& explainer, PlanNode& node) const;

@@ -73,11 +73,11 @@ Sorter::Sorter(Execution& execution, size_t max_row_count)
 
 Sorter::~Sorter() = default;
 
-void Sorter::add_row(std::string_view key, std::span<const types::Value> values) {
+void Sorter::add_row(PackedRow row) {
   constexpr size_t kMinBatchSize = 128;
   // Shorter runs would need too many merge passes.
   constexpr size_t kMinRunSize = size_t{512} << 10;
-  const std::string_view bytes = PackedRow(key, values, buffer_).get_bytes();
+  const std::string_view bytes = row.get_bytes();
   const size_t size = 2 * sizeof(Entry) + bytes.size();
   if (memory_.get_size() < kMinRunSize) {
     memory_.force_add_bytes(size);
@@ -87,7 +87,7 @@ void Sorter::add_row(std::string_view key, std::span<const types::Value> values)
     memory_.force_add_bytes(size);
   }
   uint64_t key_prefix = 0;
-  key.copy(reinterpret_cast<char*>(&key_prefix), sizeof(key_prefix));
+  row.get_key().copy(reinterpret_cast<char*>(&key_prefix), sizeof(key_prefix));
   entries_.push_back({swap_bytes(key_prefix), input_count_++, PackedRow(rows_.copy_bytes(bytes))});
   if (entries_.size() / 2 >= std::max(max_row_count_, kMinBatchSize)) {
     sort_entries();

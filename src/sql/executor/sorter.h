@@ -21,7 +21,12 @@ class Sorter {
 
   // False if a row with `key` is already known to be past max_row_count.
   bool accepts_key(std::string_view key) const { return !cutoff_key_ || key < *cutoff_key_; }
-  void add_row(std::string_view key, std::span<const types::Value> values);
+  const std::optional<std::string>& get_cutoff_key() const { return cutoff_key_; }
+
+  void add_row(PackedRow row);
+  void add_row(std::string_view key, std::span<const types::Value> values) {
+    add_row(PackedRow(key, values, buffer_));
+  }
 
   // Returns the next row in order, valid until the next call. No row may be added afterward.
   std::optional<PackedRow> read_row();

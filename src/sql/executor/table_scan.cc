@@ -4,6 +4,7 @@
 
 #include "runtime/task.h"
 #include "sql/executor/evaluator.h"
+#include "sql/executor/parallel_scan.h"
 #include "sql/executor/sorter.h"
 #include "sql/executor/subquery.h"
 #include "types/column_mask.h"
@@ -117,6 +118,18 @@ RowStream TableScan::open_stream(Execution& execution) const {
   transaction::Transaction& transaction = execution.get_transaction();
   const catalog::Table& table = *item->table;
   transaction::TableRow row;
+  if (ParallelScan* parallel_scan = execution.get_parallel_scan();
+      parallel_scan != nullptr && parallel_scan->is_driven_by(*this) &&
+      !path.has_whole_primary_key) {
+    ParallelScan::Reader reader(*parallel_scan, execution.get_leader() == nullptr
+                                                    ? transaction.open_scan(table, range)
+                                                    : nullptr);
+    while (reader.read_row(row)) {
+      store_row(*this, row, execution);
+      co_yield RowReady{};
+    }
+    co_return;
+  }
   for (bool has_key = !has_list || list_values.advance(); has_key;
        has_key = list_values.advance()) {
     runtime::yield_if_due();

@@ -50,6 +50,7 @@ struct TableScan {
 
   RowStream open_stream(Execution& execution) const;
   void describe_step(Explainer& explainer, PlanNode& node) const;
+  bool extend_pipeline(Pipeline& pipeline) const;
 };
 
 }  // namespace walshift::sql

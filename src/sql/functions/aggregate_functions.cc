@@ -13,16 +13,22 @@ namespace {
 
 using namespace types;
 
-class CountAccumulator : public Accumulator {
+class CountAccumulator : public MergeableAccumulator {
  public:
   void add_row(const FunctionCall&) override { ++row_count_; }
+
+  void merge_state(const Accumulator& accumulator) override {
+    const auto& other = static_cast<const CountAccumulator&>(accumulator);
+    row_count_ += other.row_count_;
+  }
+
   Value get_result() const override { return Value::from_integer(row_count_); }
 
  private:
   int64_t row_count_ = 0;
 };
 
-class SumAccumulator : public Accumulator {
+class SumAccumulator : public MergeableAccumulator {
  public:
   SumAccumulator(Oid result_type, bool is_average)
       : result_type_(result_type), is_average_(is_average) {}
@@ -34,7 +40,18 @@ class SumAccumulator : public Accumulator {
     } else if (result_type_ == kNumeric) {
       numeric_sum_.add_value(call[0]);
     } else {
-      sum_ = sum_.is_null() ? call[0] : add_values(sum_, call[0], result_type_);
+      add_to_sum(call[0]);
+    }
+  }
+
+  void merge_state(const Accumulator& accumulator) override {
+    const auto& other = static_cast<const SumAccumulator&>(accumulator);
+    row_count_ += other.row_count_;
+    integer_sum_ += other.integer_sum_;
+    if (result_type_ == kNumeric) {
+      numeric_sum_.add_value(other.numeric_sum_.get_result());
+    } else if (!other.sum_.is_null()) {
+      add_to_sum(other.sum_);
     }
   }
 
@@ -58,6 +75,10 @@ class SumAccumulator : public Accumulator {
   }
 
  private:
+  void add_to_sum(const Value& value) {
+    sum_ = sum_.is_null() ? value : add_values(sum_, value, result_type_);
+  }
+
   Oid result_type_;
   bool is_average_;
   int64_t row_count_ = 0;
@@ -71,7 +92,7 @@ struct VarianceOptions {
   bool is_standard_deviation;
 };
 
-class NumericVarianceAccumulator : public Accumulator {
+class NumericVarianceAccumulator : public MergeableAccumulator {
  public:
   explicit NumericVarianceAccumulator(VarianceOptions options) : options_(options) {}
 
@@ -81,6 +102,13 @@ class NumericVarianceAccumulator : public Accumulator {
     ++row_count_;
     sum_ = add_numerics(sum_, value);
     sum_of_squares_ = add_numerics(sum_of_squares_, multiply_numerics(value, value));
+  }
+
+  void merge_state(const Accumulator& accumulator) override {
+    const auto& other = static_cast<const NumericVarianceAccumulator&>(accumulator);
+    row_count_ += other.row_count_;
+    sum_ = add_numerics(sum_, other.sum_);
+    sum_of_squares_ = add_numerics(sum_of_squares_, other.sum_of_squares_);
   }
 
   Value get_result() const override {
@@ -108,7 +136,7 @@ class NumericVarianceAccumulator : public Accumulator {
 };
 
 // Uses the Youngs-Cramer algorithm, so that its rounding errors equal PostgreSQL's.
-class FloatVarianceAccumulator : public Accumulator {
+class FloatVarianceAccumulator : public MergeableAccumulator {
  public:
   explicit FloatVarianceAccumulator(VarianceOptions options) : options_(options) {}
 
@@ -122,9 +150,20 @@ class FloatVarianceAccumulator : public Accumulator {
       const double deviation = value * row_count_ - sum_.get_float();
       squared_deviations_ += deviation * deviation / (row_count_ * previous_count);
     }
-    if (std::isinf(squared_deviations_)) {
-      throw Error(sql_state::kNumericValueOutOfRange, "value out of range: overflow");
+    check_overflow();
+  }
+
+  void merge_state(const Accumulator& accumulator) override {
+    const auto& other = static_cast<const FloatVarianceAccumulator&>(accumulator);
+    squared_deviations_ += other.squared_deviations_;
+    if (row_count_ > 0 && other.row_count_ > 0) {
+      const double distance = get_mean().get_float() - other.get_mean().get_float();
+      squared_deviations_ +=
+          row_count_ * other.row_count_ * distance * distance / (row_count_ + other.row_count_);
     }
+    row_count_ += other.row_count_;
+    sum_ = add_values(sum_, other.sum_, kFloat8);
+    check_overflow();
   }
 
   Value get_result() const override {
@@ -142,6 +181,12 @@ class FloatVarianceAccumulator : public Accumulator {
   }
 
  private:
+  void check_overflow() const {
+    if (std::isinf(squared_deviations_)) {
+      throw Error(sql_state::kNumericValueOutOfRange, "value out of range: overflow");
+    }
+  }
+
   VarianceOptions options_;
   double row_count_ = 0;
   Value sum_ = Value::from_float(0);
@@ -157,34 +202,57 @@ class FloatAverageAccumulator : public FloatVarianceAccumulator {
 };
 
 // Keeps the greatest value if `direction` is 1, and the least if it is -1.
-class ExtremumAccumulator : public Accumulator {
+class ExtremumAccumulator : public MergeableAccumulator {
  public:
   explicit ExtremumAccumulator(int direction) : direction_(direction) {}
 
   void add_row(const FunctionCall& call) override {
-    if (extremum_.is_null() ||
-        direction_ * compare_values(call[0], extremum_, call.argument_types[0].oid) >= 0) {
-      extremum_ = call[0];
+    add_value(call[0], call.argument_types[0].oid);
+  }
+
+  void merge_state(const Accumulator& accumulator) override {
+    const auto& other = static_cast<const ExtremumAccumulator&>(accumulator);
+    if (!other.extremum_.is_null()) {
+      add_value(other.extremum_, other.type_);
     }
   }
+
   Value get_result() const override { return extremum_; }
 
  private:
+  void add_value(const Value& value, Oid type) {
+    if (extremum_.is_null() || direction_ * compare_values(value, extremum_, type) >= 0) {
+      extremum_ = value;
+      type_ = type;
+    }
+  }
+
   int direction_;
+  Oid type_ = kInvalidOid;
   Value extremum_;
 };
 
 template <typename Operation>
-class BitwiseAccumulator : public Accumulator {
+class BitwiseAccumulator : public MergeableAccumulator {
  public:
-  void add_row(const FunctionCall& call) override {
-    result_ = result_.is_null()
-                  ? call[0]
-                  : Value::from_integer(Operation()(result_.get_integer(), call[0].get_integer()));
+  void add_row(const FunctionCall& call) override { add_value(call[0]); }
+
+  void merge_state(const Accumulator& accumulator) override {
+    const auto& other = static_cast<const BitwiseAccumulator&>(accumulator);
+    if (!other.result_.is_null()) {
+      add_value(other.result_);
+    }
   }
+
   Value get_result() const override { return result_; }
 
  private:
+  void add_value(const Value& value) {
+    result_ = result_.is_null()
+                  ? value
+                  : Value::from_integer(Operation()(result_.get_integer(), value.get_integer()));
+  }
+
   Value result_;
 };
 

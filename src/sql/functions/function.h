@@ -43,6 +43,13 @@ class Accumulator {
   virtual bool retains_rows() const { return false; }
 };
 
+// An accumulator whose rows can be aggregated in parts, in any order.
+class MergeableAccumulator : public Accumulator {
+ public:
+  // Adds the rows of `accumulator`, which belongs to the same call.
+  virtual void merge_state(const Accumulator& accumulator) = 0;
+};
+
 enum class Volatility { kImmutable, kStable, kVolatile };
 
 struct FunctionParameter {
@@ -76,6 +83,8 @@ struct Function {
   bool is_variadic = false;
   // An untyped literal that matches kAny keeps the type unknown instead of becoming text.
   bool accepts_unknown = false;
+  // Several threads may call it at once for one session.
+  bool is_parallel_safe = false;
 
   std::function<types::Value(const FunctionCall&)> evaluate;
   std::function<RowGenerator(const FunctionCall&)> generate;

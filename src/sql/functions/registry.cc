@@ -86,9 +86,15 @@ FunctionRegistry::FunctionRegistry() {
   add_number_formatting(*this);
   add_pattern_operators(*this);
   add_regexp_functions(*this);
-  add_sequence_functions(*this);
   add_series_functions(*this);
   add_string_functions(*this);
+  // The functions above at most read the session. Later ones may change it.
+  for (auto& [name, overloads] : overloads_) {
+    for (Function& function : overloads) {
+      function.is_parallel_safe = function.volatility != Volatility::kVolatile;
+    }
+  }
+  add_sequence_functions(*this);
   add_system_functions(*this);
 }
 

@@ -155,6 +155,7 @@ Operator Planner::plan_outputs(const Query& query, const Variables& outputs,
   if (!locks_rows && !Usage(query.outputs).is_volatile) {
     sort.input = add_projection(std::move(input), query, outputs, select_all);
     sort.saved_variables = outputs;
+    sort.pipeline = find_pipeline(sort.input);
     return sort;
   }
   // Locks and volatile calls follow the sort, so they happen in result order and stop at the LIMIT.

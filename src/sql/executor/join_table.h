@@ -1,0 +1,55 @@
+#pragma once
+
+#include "sql/executor/buffers.h"
+
+namespace walshift::sql {
+
+// The buffered side of a join. The rows of each key are linked in input order. The const methods
+// are thread-safe. The constructor's arguments must outlive it.
+class JoinTable {
+ public:
+  static constexpr size_t kNoRow = SIZE_MAX;
+
+  // The rows with one key.
+  struct Chain {
+    size_t first_index = kNoRow;
+    size_t last_index = kNoRow;
+
+    bool has_rows() const { return first_index != kNoRow; }
+  };
+
+  JoinTable(const Expressions& keys, const Variables& variables, Execution& execution);
+
+  size_t get_row_count() const { return rows_.size(); }
+
+  // True if a table that only saves time should be abandoned.
+  bool is_too_large() const;
+
+  // Adds the row that is in the frame.
+  void add_row();
+
+  // Overwrites `key_buffer`.
+  Chain find_rows(const Expressions& probes, Execution& execution, std::string& key_buffer) const;
+
+  // Removes the first row from `chain`, and returns its index.
+  size_t pop_row(Chain& chain) const {
+    const size_t index = chain.first_index;
+    chain.first_index = index == chain.last_index ? kNoRow : next_indexes_[index];
+    return index;
+  }
+
+  void restore_row(size_t index, Execution& execution) const;
+
+ private:
+  const Expressions& keys_;
+  const Variables& variables_;
+  Execution& execution_;
+  OperatorMemory memory_;
+  RowBuffer rows_;
+  KeyMap<Chain> chains_;
+  std::vector<size_t> next_indexes_;
+  std::string key_;
+  types::Row values_;
+};
+
+}  // namespace walshift::sql
