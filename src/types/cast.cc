@@ -233,6 +233,12 @@ bool is_identity_cast(Type source, Type target) {
   }
 }
 
+bool have_same_encoding(Oid left, Oid right) {
+  const auto is_text = [](Oid type) { return type == kText || type == kVarchar; };
+  return left == right || (is_text(left) && is_text(right)) ||
+         (is_integer_type(left) && is_integer_type(right));
+}
+
 bool is_immutable_cast(Oid source, Oid target) {
   const auto is_text = [](Oid type) { return is_string_type(type) || type == kUnknown; };
   source = get_scalar_type(source);

@@ -18,6 +18,8 @@ bool can_cast(Oid source, Oid target, CastContext context);
 // Returns true if cast_value returns every value unchanged, as for int4 to int8 or varchar to text.
 bool is_identity_cast(Type source, Type target);
 
+// Returns true if rows and keys store a value of either type as they would for the other.
+bool have_same_encoding(Oid left, Oid right);
 // Returns false if the result depends on FormatOptions.
 bool is_immutable_cast(Oid source, Oid target);
 

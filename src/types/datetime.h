@@ -20,6 +20,12 @@ inline constexpr int64_t kMicrosecondsPerHour = 60 * kMicrosecondsPerMinute;
 inline constexpr int64_t kMicrosecondsPerDay = 24 * kMicrosecondsPerHour;
 inline constexpr absl::CivilDay kEpochDay(2000, 1, 1);
 
+inline constexpr std::string_view kMonthNames[] = {"January",   "February", "March",    "April",
+                                                   "May",       "June",     "July",     "August",
+                                                   "September", "October",  "November", "December"};
+inline constexpr std::string_view kWeekdayNames[] = {"Monday", "Tuesday",  "Wednesday", "Thursday",
+                                                     "Friday", "Saturday", "Sunday"};
+
 constexpr bool is_finite_timestamp(int64_t time) { return time != INT64_MIN && time != INT64_MAX; }
 constexpr bool is_finite_date(int64_t date) { return date != INT32_MIN && date != INT32_MAX; }
 

@@ -10,16 +10,11 @@
 namespace walshift::types {
 namespace {
 
-constexpr std::string_view kMonthNames[] = {"january",   "february", "march",    "april",
-                                            "may",       "june",     "july",     "august",
-                                            "september", "october",  "november", "december"};
-constexpr std::string_view kWeekdayNames[] = {"sunday",   "monday", "tuesday", "wednesday",
-                                              "thursday", "friday", "saturday"};
-
 // Returns the 1-based index of the name that `word` spells or abbreviates, or 0.
 int find_name(std::span<const std::string_view> names, std::string_view word) {
   const auto name = std::ranges::find_if(names, [&](std::string_view candidate) {
-    return word.size() >= 3 && candidate.starts_with(word);
+    return word.size() >= 3 &&
+           std::ranges::equal(candidate.substr(0, word.size()), word, {}, absl::ascii_tolower);
   });
   return name == names.end() ? 0 : static_cast<int>(name - names.begin()) + 1;
 }

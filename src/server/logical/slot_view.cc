@@ -2,14 +2,14 @@
 #include "server/logical/registration.h"
 #include "server/session/session.h"
 #include "sql/access/privileges.h"
+#include "sql/system/relation_builder.h"
 #include "transaction/database.h"
 
 namespace walshift::server {
 namespace {
 
+using sql::system::make_nullable;
 using types::Value;
-
-Value make_nullable(bool has_value, Value value) { return has_value ? std::move(value) : Value(); }
 
 std::string_view get_wal_status(const slot::Slot& slot, int64_t retained_size,
                                 const Settings& settings) {

@@ -92,4 +92,31 @@ types::Type resolve_type_name(const Node& type_name, const BindEnvironment& envi
                              modifiers, !type_name["arrayBounds"].empty());
 }
 
+const catalog::Column& require_column(const catalog::Table& table, std::string_view name) {
+  const catalog::Column* column = table.find_column(name);
+  if (column == nullptr) {
+    throw make_missing_column_error(table, name);
+  }
+  return *column;
+}
+
+Error make_missing_column_error(const catalog::Table& table, std::string_view name) {
+  return {sql_state::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist", name,
+          table.name};
+}
+
+void check_collation(const Node& collation, Oid type) {
+  if (!collation) {
+    return;
+  }
+  const std::string& name = get_builtin_name(collation, sql_state::kUndefinedObject);
+  if (name != "default" && name != "C" && name != "POSIX") {
+    throw_unsupported(fmt::format("collation \"{}\"", name));
+  }
+  if (type != types::kUnknown && !types::is_string_type(types::get_scalar_type(type))) {
+    throw Error(sql_state::kDatatypeMismatch, "collations are not supported by type {}",
+                types::format_type(type));
+  }
+}
+
 }  // namespace walshift::sql

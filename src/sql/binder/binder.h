@@ -59,16 +59,12 @@ StandaloneExpression bind_table_expression(const Node& expression, const catalog
 // Resolves a TypeName node with its modifiers and array bounds. Throws 42704 for an unknown type.
 types::Type resolve_type_name(const Node& type_name, const BindEnvironment& environment);
 
-struct Renaming {
-  std::string_view old_column_name;
-  std::string_view new_column_name;
-  // If set, types get the names that they have in this catalog.
-  const catalog::Catalog* new_catalog = nullptr;
-};
+// Returns the column `name` of `table`. Throws make_missing_column_error (42703) if there is none.
+const catalog::Column& require_column(const catalog::Table& table, std::string_view name);
+Error make_missing_column_error(const catalog::Table& table, std::string_view name);
 
-// Returns SQL text that parse_expression reads back as `expression`, with unqualified column
-// names and with type names that do not depend on the search path.
-std::string format_expression(const Node& expression, const BindEnvironment& environment,
-                              const Renaming& renaming = {});
+// Throws 0A000 unless the qualified name `collation` is absent or means the C collation, and 42804
+// if it is present for a `type` without collations.
+void check_collation(const Node& collation, Oid type);
 
 }  // namespace walshift::sql

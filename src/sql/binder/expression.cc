@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/functions/function.h"
+
 namespace walshift::sql {
 namespace {
 
@@ -31,6 +33,12 @@ bool compare_nodes(const Expression& left, const Expression& right, VariablePair
 bool are_expressions_equal(const Expression& left, const Expression& right) {
   VariablePairs temporaries;
   return compare_nodes(left, right, temporaries);
+}
+
+bool is_volatile(const Expression& expression) {
+  return contains_node(expression, [](const Expression& node) {
+    return node.function != nullptr && node.function->volatility == Volatility::kVolatile;
+  });
 }
 
 }  // namespace walshift::sql

@@ -83,4 +83,15 @@ bool contains_node(const Expression& expression, const Predicate& predicate) {
   return false;
 }
 
+// Calls `visit` with each node of `expression`, without entering subqueries.
+void visit_nodes(const Expression& expression, const auto& visit) {
+  visit(expression);
+  for (const Expression& argument : expression.arguments) {
+    visit_nodes(argument, visit);
+  }
+}
+
+// Returns whether `expression` calls a volatile function outside its subqueries.
+bool is_volatile(const Expression& expression);
+
 }  // namespace walshift::sql

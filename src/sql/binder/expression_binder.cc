@@ -267,17 +267,8 @@ Expression bind_cast(const Node& node, Scope& scope) {
 }
 
 Expression bind_collation(const Node& node, Scope& scope) {
-  const std::string& name = get_builtin_name(node["collname"], sql_state::kUndefinedObject);
-  if (name != "default" && name != "C" && name != "POSIX") {
-    throw_unsupported(fmt::format("collation \"{}\"", name));
-  }
   Expression operand = bind_expression(node["arg"], scope);
-  const Oid type = operand.type.oid;
-  if (type != types::kUnknown && !types::is_string_type(type) &&
-      !types::is_string_type(types::get_element_type(type))) {
-    throw Error(sql_state::kDatatypeMismatch, "collations are not supported by type {}",
-                types::format_type(type));
-  }
+  check_collation(node["collname"], operand.type.oid);
   return operand;
 }
 

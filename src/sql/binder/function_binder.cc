@@ -128,12 +128,6 @@ bool are_windows_equal(const WindowCall& left, const WindowCall& right) {
          are_bounds_equal(left.frame_end, right.frame_end);
 }
 
-bool is_volatile(const Expression& expression) {
-  return contains_node(expression, [](const Expression& node) {
-    return node.function != nullptr && node.function->volatility == Volatility::kVolatile;
-  });
-}
-
 // Not inlined, because bind_function_call recurses and its stack frame must stay small.
 [[gnu::noinline]] Expression bind_aggregate(const Node& node, Scope& scope) {
   const Clause enclosing_clause = scope.clause;

@@ -18,11 +18,10 @@ bool contains_kind(const Expression& expression, ExpressionKind kind) {
 Expression bind_stored_expression(const std::string& text, types::Type type, Scope& scope) {
   Expression expression = *bind_clause(*parse_expression(text), kIndexClause, scope, type);
   if (contains_kind(expression, ExpressionKind::kConstant)) {
-    contains_node(expression, [&](const Expression& node) {
+    visit_nodes(expression, [&](const Expression& node) {
       if (node.kind == ExpressionKind::kVariable) {
         scope.state.index_constant_operands.push_back(node.index);
       }
-      return false;
     });
   }
   return expression;

@@ -13,19 +13,11 @@ namespace {
 using catalog::Column;
 using catalog::Table;
 
-const Column& get_table_column(const Table& table, const std::string& name) {
-  if (const Column* column = table.find_column(name)) {
-    return *column;
-  }
-  throw Error(sql_state::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist", name,
-              table.name);
-}
-
 const Column& get_inserted_column(const Table& table, const Node& target) {
   if (target["indirection"]) {
     throw_unsupported("INSERT into an array element or a field");
   }
-  return get_table_column(table, target["name"].get_string());
+  return require_column(table, target["name"].get_string());
 }
 
 Expression bind_stored_default(const Column& column, Scope& scope) {
@@ -88,7 +80,6 @@ void bind_new_row(ModifyTarget& target, Scope& scope) {
     target.checks.push_back(
         {check.name, *bind_clause(*parse_expression(check.expression), {"CHECK"}, check_scope)});
   }
-  std::ranges::sort(target.checks, {}, &BoundCheck::name);  // PostgreSQL's evaluation order.
 }
 
 void bind_returning(const Node& node, ModifyTarget& target, Scope& scope) {
@@ -139,7 +130,7 @@ std::vector<Assignment> bind_assignments(const Node& list, const Table& table, S
   std::vector<Assignment> assignments;
   std::vector<bool> has_element_assignment(table.columns.size());
   for (const Node& target : list) {
-    const Column& column = get_table_column(table, target["name"].get_string());
+    const Column& column = require_column(table, target["name"].get_string());
     const size_t column_index = column.number - 1;
     if (target["indirection"] && has_element_assignment[column_index]) {
       throw_unsupported("assignment to several elements of one array");

@@ -26,15 +26,14 @@ bool can_inline(const Query& query) {
       !query.order_by.empty() || !query.distinct_outputs.empty()) {
     return false;
   }
-  const auto can_be_volatile = [](const Expression& node) {
-    return node.query != nullptr ||
-           (node.function != nullptr && node.function->volatility == Volatility::kVolatile);
+  const auto can_be_volatile = [](const OutputColumn& output) {
+    return is_volatile(output.expression) ||
+           contains_node(output.expression,
+                         [](const Expression& node) { return node.query != nullptr; });
   };
   return (query.from->kind == FromKind::kJoin && std::ranges::all_of(query.outputs, is_variable)) ||
          (query.from->kind == FromKind::kTable &&
-          std::ranges::none_of(query.outputs, [&](const OutputColumn& output) {
-            return contains_node(output.expression, can_be_volatile);
-          }));
+          std::ranges::none_of(query.outputs, can_be_volatile));
 }
 
 // Exposes the tables of `query` to the enclosing query, whose conditions can then use their

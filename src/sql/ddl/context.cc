@@ -226,19 +226,6 @@ void check_constraint_name(const catalog::Table& table, std::string_view name) {
   }
 }
 
-Error make_missing_column_error(const catalog::Table& table, std::string_view name) {
-  return {sql_state::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist", name,
-          table.name};
-}
-
-const catalog::Column& require_column(const catalog::Table& table, std::string_view name) {
-  const catalog::Column* column = table.find_column(name);
-  if (column == nullptr) {
-    throw make_missing_column_error(table, name);
-  }
-  return *column;
-}
-
 std::vector<catalog::AttributeNumber> resolve_columns(const catalog::Table& table,
                                                       const std::vector<std::string>& names) {
   std::vector<catalog::AttributeNumber> columns;

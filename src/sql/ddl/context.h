@@ -114,10 +114,8 @@ std::string generate_name(std::string_view table_name, std::string_view column_n
 // Throws 42710 if `table` has a constraint named `name`.
 void check_constraint_name(const catalog::Table& table, std::string_view name);
 
-// Throws 42703 if `table` has no such column.
-const catalog::Column& require_column(const catalog::Table& table, std::string_view name);
+// Throws 42703 if `table` lacks one of the columns.
 std::vector<catalog::AttributeNumber> resolve_columns(const catalog::Table& table,
                                                       const std::vector<std::string>& names);
-Error make_missing_column_error(const catalog::Table& table, std::string_view name);
 
 }  // namespace walshift::sql::ddl

@@ -67,7 +67,7 @@ std::string execute_vacuum(const Node& statement, Context& context) {
     const catalog::Table& table =
         context.open_table(relation["relation"], LockMode::kAccessShare, privilege::kNone);
     for (const Node& column : relation["va_cols"]) {
-      ddl::require_column(table, column.get_string());
+      require_column(table, column.get_string());
     }
   }
   return statement["is_vacuumcmd"] ? "VACUUM" : "ANALYZE";

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "sql/binder/deparse.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/view.h"
 #include "sql/parser/parser.h"
@@ -211,8 +212,8 @@ void rename_enum(catalog::Enum type, const std::string& new_name, Context& conte
     if (const Table* locked_table = context.get_catalog().find_table(oid)) {
       Table table = *locked_table;
       for (std::string* expression : list_stored_expressions(table)) {
-        *expression = format_expression(*parse_expression(*expression), old_environment,
-                                        {.new_catalog = &context.get_catalog()});
+        *expression = deparse_expression(*parse_expression(*expression), old_environment,
+                                         {.new_catalog = &context.get_catalog()});
       }
       context.put_object(std::move(table));
     }

@@ -41,9 +41,7 @@ const catalog::Index& resolve_parent_index(const Table& parent, const Columns& c
 
 // Requires types whose values can be compared and used as each other's keys without a conversion.
 void check_key_types(const ForeignKey& key, Oid child_type, Oid parent_type) {
-  const auto is_text = [](Oid oid) { return oid == types::kText || oid == types::kVarchar; };
-  if (child_type == parent_type || (is_text(child_type) && is_text(parent_type)) ||
-      (types::is_integer_type(child_type) && types::is_integer_type(parent_type))) {
+  if (types::have_same_encoding(child_type, parent_type)) {
     return;
   }
   const std::string type_names =

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/access/privileges.h"
+#include "sql/binder/deparse.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/parser/options.h"
@@ -67,7 +68,7 @@ PublicationTable read_table_entry(const Node& specification, Context& context) {
           .with_detail("Mutable functions and casts, and user-defined types, are not allowed.");
     }
     entry.row_filter =
-        resolve_time_literals(format_expression(filter, context.make_bind_environment()),
+        resolve_time_literals(deparse_expression(filter, context.make_bind_environment()),
                               bound.expression, context.get_session());
     entry.row_filter_columns = bound.columns;
   }

@@ -1,5 +1,6 @@
 #include <absl/strings/str_replace.h>
 
+#include "sql/binder/deparse.h"
 #include "sql/ddl/access_statements.h"
 #include "sql/ddl/statements.h"
 #include "sql/parser/options.h"
@@ -153,7 +154,7 @@ void collect_sequence_calls(const Node& node, Context& context,
     const catalog::Relation relation =
         context.open_relation(make_qualified_name(names), RelationKind::kSequence,
                               LockMode::kAccessShare, false, privilege::kNone);
-    replacements[format_expression(node, context.make_bind_environment())] =
+    replacements[deparse_expression(node, context.make_bind_environment())] =
         format_sequence_reference(*relation.sequence, context.get_catalog());
   }
 }
@@ -169,7 +170,7 @@ std::string format_sequence_reference(const catalog::Sequence& sequence,
 std::string format_default(const Node& expression, Context& context) {
   std::map<std::string, std::string> replacements;
   collect_sequence_calls(expression, context, replacements);
-  return absl::StrReplaceAll(format_expression(expression, context.make_bind_environment()),
+  return absl::StrReplaceAll(deparse_expression(expression, context.make_bind_environment()),
                              replacements);
 }
 

@@ -45,11 +45,4 @@ void check_storage_parameters(const Node& options) {
   }
 }
 
-void check_collation(const Node& collation) {
-  const std::string name = collation ? collation.get_strings().back() : "default";
-  if (name != "C" && name != "POSIX" && name != "default") {
-    throw_unsupported(fmt::format("collation \"{}\"", name));
-  }
-}
-
 }  // namespace walshift::sql::ddl

@@ -28,9 +28,6 @@ void require_permanent_relation(const Node& range_variable);
 // Accepts the WITH parameters that only tune PostgreSQL's heap, and throws 0A000 for others.
 void check_storage_parameters(const Node& options);
 
-// Throws 0A000 unless the qualified name `collation` is absent or means the C collation.
-void check_collation(const Node& collation);
-
 inline bool has_cascade(const Node& statement) {
   return statement["behavior"].get_string() == "DROP_CASCADE";
 }

@@ -2,11 +2,11 @@
 
 #include <set>
 
+#include "sql/binder/deparse.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/ddl/view.h"
-#include "sql/functions/function.h"
 #include "sql/parser/parser.h"
 #include "types/cast.h"
 #include "types/identifier.h"
@@ -34,7 +34,6 @@ types::Type resolve_column_type(std::string_view column_name, const Node& defini
                                 Context& context) {
   reject_fields(definition, {{"compression", "COMPRESSION"}, {"fdwoptions", "column OPTIONS"}});
   reject_fields(definition["typeName"], {{"setof", "a SETOF column"}});
-  check_collation(definition["collClause"]["collname"]);
   if (const std::optional<Oid> serial_type = find_serial_type(definition["typeName"]);
       serial_type && definition["colname"]) {
     return *serial_type;
@@ -42,25 +41,18 @@ types::Type resolve_column_type(std::string_view column_name, const Node& defini
   const types::Type type =
       resolve_type_name(definition["typeName"], context.make_bind_environment());
   check_column_type(column_name, type);
+  check_collation(definition["collClause"]["collname"], type.oid);
   return type;
 }
 
-bool is_volatile(const Expression& expression) {
-  return contains_node(expression, [](const Expression& node) {
-    return node.function != nullptr && node.function->volatility == Volatility::kVolatile;
-  });
-}
-
 // True if the stored rows and keys of a column of type `source` are also valid for `target`.
-bool has_same_encoding(types::Type source, types::Type target) {
-  const auto is_text = [](Oid oid) { return oid == types::kText || oid == types::kVarchar; };
+bool keeps_stored_values(types::Type source, types::Type target) {
   if (source.oid == types::kVarchar && target.oid == types::kVarchar &&
       source.typmod != types::kNoTypmod && target.typmod >= source.typmod) {
     return true;
   }
   return types::is_identity_cast(source, target) &&
-         (source.oid == target.oid || (is_text(source.oid) && is_text(target.oid)) ||
-          (types::is_integer_type(source.oid) && types::is_integer_type(target.oid)));
+         types::have_same_encoding(source.oid, target.oid);
 }
 
 // True if the column list or the row filter that `publication` has for the table names the column.
@@ -256,8 +248,8 @@ void TableEditor::rename_column(const std::string& old_name, const std::string& 
   }
   column.name = new_name;
   const auto rename_references = [&](std::string& expression) {
-    expression = format_expression(*parse_expression(expression), context_.make_bind_environment(),
-                                   {old_name, new_name});
+    expression = deparse_expression(*parse_expression(expression), context_.make_bind_environment(),
+                                    {old_name, new_name});
   };
   for (std::string* expression : list_stored_expressions(table_)) {
     rename_references(*expression);
@@ -323,7 +315,7 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
                 "{}column \"{}\" cannot be cast automatically to type {}",
                 using_expression ? "default for " : "", name, types::format_type(type.oid));
   }
-  if (using_expression || !has_same_encoding(column.type, type)) {
+  if (using_expression || !keeps_stored_values(column.type, type)) {
     const auto old_value = parse_expression(types::quote_identifier(name));
     conversions_.push_back(
         {column.number,

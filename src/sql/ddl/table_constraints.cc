@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "sql/binder/column_name.h"
+#include "sql/binder/deparse.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/ddl/view.h"
@@ -63,7 +64,7 @@ void TableEditor::add_check(const Node& constraint) {
   const StandaloneExpression bound = bind_check(expression);
   catalog::CheckConstraint check{
       context_.allocate_oid(), constraint["conname"].get_string(),
-      resolve_time_literals(format_expression(expression, context_.make_bind_environment()),
+      resolve_time_literals(deparse_expression(expression, context_.make_bind_environment()),
                             bound.expression, context_.get_session()),
       bound.columns, original_ == nullptr || !constraint["skip_validation"]};
   if (check.name.empty()) {

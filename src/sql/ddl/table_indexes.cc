@@ -1,6 +1,7 @@
 #include <set>
 
 #include "sql/binder/column_name.h"
+#include "sql/binder/deparse.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/parser/parser.h"
@@ -67,7 +68,7 @@ void TableEditor::add_index(const Node& statement) {
   const auto make_stored_text = [&](const Node& expression) {
     const BindEnvironment environment = context_.make_bind_environment();
     bind_table_expression(expression, table_, types::kUnknown, "index expressions", environment);
-    return format_expression(expression, environment);
+    return deparse_expression(expression, environment);
   };
   for (const Node& element : statement["indexParams"]) {
     const Node& expression = element["expr"];
@@ -81,7 +82,6 @@ void TableEditor::add_index(const Node& statement) {
                                   .number);
       index.elements.push_back({.order = read_order(element)});
     }
-    check_collation(element["collation"]);
   }
   for (const Node& element : statement["indexIncludingParams"]) {
     reject_fields(element, {{"expr", "an expression in INCLUDE"}});
@@ -92,7 +92,9 @@ void TableEditor::add_index(const Node& statement) {
   }
   bind_index_expressions(index);
   for (size_t position = 0; const Node& element : statement["indexParams"]) {
-    check_operator_class(element, table_.get_key_type(index, position++));
+    const types::Type type = table_.get_key_type(index, position++);
+    check_collation(element["collation"], type.oid);
+    check_operator_class(element, type);
   }
   assign_index_identifiers(index, "idx");
   table_.indexes.push_back(std::move(index));

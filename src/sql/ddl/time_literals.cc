@@ -28,7 +28,7 @@ std::string resolve_time_literals(const std::string& text, const Expression& exp
                                   const SessionContext& session) {
   std::map<std::string, std::string> replacements;
   int literal_count = 0;
-  contains_node(expression, [&](const Expression& node) {
+  visit_nodes(expression, [&](const Expression& node) {
     if (is_time_literal(node)) {
       const std::string_view literal = node.arguments[0].value.get_text();
       const std::string resolved = types::format_text(
@@ -38,7 +38,6 @@ std::string resolve_time_literals(const std::string& text, const Expression& exp
         ++literal_count;
       }
     }
-    return false;
   });
   std::string result = text;
   if (absl::StrReplaceAll(replacements, &result) != literal_count) {

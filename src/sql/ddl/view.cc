@@ -58,7 +58,7 @@ std::vector<catalog::Column> define_columns(const Query& query, const Node& alia
 // resolved at each use of a view.
 void collect_literals(Query& query, Expression& literals) {
   visit_query_expressions(query, [&](const Expression& root) {
-    contains_node(root, [&](const Expression& node) {
+    visit_nodes(root, [&](const Expression& node) {
       if (node.query) {
         collect_literals(get_mutable_query(node.query), literals);
       } else if (is_time_literal(node)) {
@@ -67,7 +67,6 @@ void collect_literals(Query& query, Expression& literals) {
                  node.arguments[0].type.oid == types::kUnknown) {
         throw_unsupported(fmt::format("a {} constant in a view", types::format_type(node.type)));
       }
-      return false;
     });
   });
 }

@@ -128,7 +128,7 @@ transaction::ScanRange choose_scan_range(const Table& table, const Columns& colu
       }
       range.equal_values.push_back(row[number - 1]);
     }
-    if (index->predicate.empty() && range.equal_values.size() > best_range.equal_values.size()) {
+    if (range.equal_values.size() > best_range.equal_values.size()) {
       best_range = std::move(range);
     }
   }

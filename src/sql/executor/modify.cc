@@ -3,6 +3,7 @@
 #include "runtime/task.h"
 #include "sql/executor/evaluator.h"
 #include "types/format.h"
+#include "types/text.h"
 
 namespace walshift::sql {
 namespace {
@@ -11,15 +12,9 @@ namespace {
 std::string format_detail_value(const types::Value& value, Oid type,
                                 const types::FormatOptions& options) {
   constexpr size_t kMaxSize = 64;
-  std::string text = value.is_null() ? "null" : types::format_text(value, type, options);
-  if (text.size() <= kMaxSize) {
-    return text;
-  }
-  size_t size = kMaxSize;
-  while ((text[size] & 0xC0) == 0x80) {
-    --size;
-  }
-  return text.substr(0, size) + "...";
+  const std::string text = value.is_null() ? "null" : types::format_text(value, type, options);
+  return std::string(types::get_byte_prefix(text, kMaxSize)) +
+         (text.size() > kMaxSize ? "..." : "");
 }
 
 }  // namespace

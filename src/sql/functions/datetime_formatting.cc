@@ -16,11 +16,6 @@ constexpr std::string_view kKeywords[] = {
     "IDDD", "ID",    "IW",  "IYYY", "IYY",  "IY",  "I",     "J",    "MI",    "MM",   "MONTH", "MON",
     "MS",   "Month", "Mon", "OF",   "P.M.", "PM",  "Q",     "RM",   "SSSSS", "SSSS", "SS",    "TM",
     "TZH",  "TZM",   "TZ",  "US",   "WW",   "W",   "Y,YYY", "YYYY", "YYY",   "YY",   "Y"};
-constexpr std::string_view kMonthNames[] = {"January",   "February", "March",    "April",
-                                            "May",       "June",     "July",     "August",
-                                            "September", "October",  "November", "December"};
-constexpr std::string_view kWeekdayNames[] = {"Monday", "Tuesday",  "Wednesday", "Thursday",
-                                              "Friday", "Saturday", "Sunday"};
 
 struct FormatToken {
   std::string keyword;    // In upper case, with one spelling for synonyms. Empty for a literal.

@@ -51,9 +51,7 @@ RowGenerator generate_numerics(const FunctionCall& call) {
 
 RowGenerator generate_timestamps(const FunctionCall& call) {
   const Interval step = Interval::from_value(call[2]);
-  const TimeZone zone = call.result_type.oid == kTimestamptz
-                            ? call.session.get_format_options().time_zone
-                            : TimeZone();
+  const TimeZone zone = get_zone(call, call.result_type.oid);
   return make_series(call, get_direction(step.get_total_microseconds()), [=](const Value& current) {
     return Value::from_integer(add_interval_to_timestamp(current.get_integer(), step, zone));
   });
@@ -63,12 +61,11 @@ RowGenerator generate_timestamps(const FunctionCall& call) {
 
 void add_series_functions(FunctionRegistry& registry) {
   const auto add_series = [&](Oid type, FunctionParameter step, auto generate) {
-    registry.add_function(
-        {.name = "generate_series",
-         .parameters = {type, type, std::move(step)},
-         .result_type = type,
-         .volatility = type == kTimestamptz ? Volatility::kStable : Volatility::kImmutable,
-         .generate = generate});
+    registry.add_function({.name = "generate_series",
+                           .parameters = {type, type, std::move(step)},
+                           .result_type = type,
+                           .volatility = get_volatility(type),
+                           .generate = generate});
   };
   add_series(kInt4, {kInt4, "", Value::from_integer(1)}, generate_integers);
   add_series(kInt8, {kInt8, "", Value::from_integer(1)}, generate_integers);

@@ -1,7 +1,7 @@
 // The functions that clients call on the rows of the system catalogs.
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_replace.h>
 
+#include "sql/binder/deparse.h"
 #include "sql/functions/object_names.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/lexer.h"
@@ -222,11 +222,8 @@ std::string format_visible_default(const catalog::Column& column, SessionContext
   const auto expression = parse_expression(text);
   const bool has_enum_cast = is_user_type(column.type.oid) && expression->has_type("TypeCast");
   if (const Node& literal = (has_enum_cast ? (*expression)["arg"] : *expression)["sval"]) {
-    const std::string type_name = catalog.format_type(column.type.oid, session.get_search_path());
-    // Without a length, "character" would be read back as character(1).
-    const bool is_padded = get_scalar_type(column.type.oid) == kBpchar;
-    return quote_literal(literal["sval"].get_string()) + "::" +
-           (is_padded ? absl::StrReplaceAll(type_name, {{"character", "bpchar"}}) : type_name);
+    return quote_literal(literal["sval"].get_string()) +
+           "::" + deparse_type(column.type.oid, catalog, session.get_search_path());
   }
   const Node& sequence_name = (*expression)["args"].at(0)["arg"]["sval"]["sval"];
   if (!text.starts_with("nextval(") || !sequence_name) {

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "runtime/fiber.h"
+#include "sql/binder/deparse.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
 #include "tests/unit/common/test_support.h"
@@ -136,7 +137,7 @@ TEST_F(BinderTest, FormattedExpressionsBindToTheSameTree) {
         "trim(both 'x' from label) COLLATE \"C\" < substring(label from 2)",
         "CURRENT_TIMESTAMP(0) > CURRENT_DATE AND USER = 'a'"}) {
     const auto original = parse_expression(text);
-    const std::string formatted = format_expression(*original, environment_);
+    const std::string formatted = deparse_expression(*original, environment_);
     EXPECT_TRUE(are_expressions_equal(bind_check(*original).expression,
                                       bind_check(*parse_expression(formatted)).expression))
         << formatted;
@@ -146,7 +147,7 @@ TEST_F(BinderTest, FormattedExpressionsBindToTheSameTree) {
 TEST_F(BinderTest, ListsAndRenamesColumnsOfStoredExpressions) {
   const auto expression = parse_expression("t.amount > id AND label <> 'amount'");
   EXPECT_THAT(bind_check(*expression).columns, ElementsAre(1, 3, 4));
-  EXPECT_EQ(format_expression(*expression, environment_, {"amount", "order"}),
+  EXPECT_EQ(deparse_expression(*expression, environment_, {"amount", "order"}),
             "((\"order\" > id) AND (label <> 'amount'))");
 }
 

@@ -1,3 +1,5 @@
+#include "sql/binder/deparse.h"
+
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
@@ -5,7 +7,6 @@
 #include <map>
 
 #include "common/error.h"
-#include "sql/binder/binder.h"
 #include "sql/binder/column_name.h"
 #include "sql/stack_guard.h"
 #include "types/identifier.h"
@@ -22,13 +23,13 @@ std::string format_qualified_name(const Node& names) {
 }
 
 // Writes parentheses around every operator, so that precedence never matters.
-class ExpressionFormatter {
+class Deparser {
  public:
-  ExpressionFormatter(const BindEnvironment& environment, const Renaming& renaming)
+  Deparser(const BindEnvironment& environment, const Renaming& renaming)
       : environment_(environment), renaming_(renaming) {}
 
   std::string format_node(const Node& node) const {
-    using Self = ExpressionFormatter;
+    using Self = Deparser;
     static const std::map<std::string_view, std::string (Self::*)(const Node&) const> kFormatters{
         {"A_ArrayExpr", &Self::format_array},
         {"A_Const", &Self::format_constant},
@@ -190,14 +191,10 @@ class ExpressionFormatter {
   std::string format_cast(const Node& node) const {
     const types::Type type = resolve_type_name(node["typeName"], environment_);
     const std::string operand = format_node(node["arg"]);
-    std::string type_name =
-        (renaming_.new_catalog != nullptr ? *renaming_.new_catalog : environment_.catalog)
-            .format_type(type);
-    // Without a length, these would be read back as character(1).
-    if (type_name == "character" || type_name == "character[]") {
-      absl::StrReplaceAll({{"character", "bpchar"}}, &type_name);
-    }
-    return (node["arg"]["sval"] ? operand : "(" + operand + ")") + "::" + type_name;
+    const catalog::Catalog& catalog =
+        renaming_.new_catalog != nullptr ? *renaming_.new_catalog : environment_.catalog;
+    return (node["arg"]["sval"] ? operand : "(" + operand + ")") +
+           "::" + deparse_type(type, catalog);
   }
 
   const BindEnvironment& environment_;
@@ -207,9 +204,18 @@ class ExpressionFormatter {
 
 }  // namespace
 
-std::string format_expression(const Node& expression, const BindEnvironment& environment,
-                              const Renaming& renaming) {
-  return ExpressionFormatter(environment, renaming).format_node(expression);
+std::string deparse_expression(const Node& expression, const BindEnvironment& environment,
+                               const Renaming& renaming) {
+  return Deparser(environment, renaming).format_node(expression);
+}
+
+std::string deparse_type(types::Type type, const catalog::Catalog& catalog,
+                         std::span<const std::string> search_path) {
+  // Without a length, "character" would be read back as character(1).
+  if (types::get_scalar_type(type.oid) == types::kBpchar && type.typmod == types::kNoTypmod) {
+    return type.oid == types::kBpchar ? "bpchar" : "bpchar[]";
+  }
+  return catalog.format_type(type, search_path);
 }
 
 }  // namespace walshift::sql

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "sql/binder/binder.h"
+
+// Turns parse trees back into SQL text, which is how the catalog stores expressions. Thread-safe.
+namespace walshift::sql {
+
+struct Renaming {
+  std::string_view old_column_name;
+  std::string_view new_column_name;
+  // If set, types get the names that they have in this catalog.
+  const catalog::Catalog* new_catalog = nullptr;
+};
+
+// Returns SQL text that parse_expression reads back as `expression`, with unqualified column
+// names and with type names that do not depend on the search path.
+std::string deparse_expression(const Node& expression, const BindEnvironment& environment,
+                               const Renaming& renaming = {});
+
+// Returns the name of `type` for a cast, qualified unless `search_path` finds it.
+std::string deparse_type(types::Type type, const catalog::Catalog& catalog,
+                         std::span<const std::string> search_path = {});
+
+}  // namespace walshift::sql
