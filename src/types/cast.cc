@@ -82,6 +82,30 @@ int64_t convert_to_integer(const Value& value, Oid source, Oid target) {
   return check_integer_range(value.get_integer(), target);
 }
 
+Value convert_to_float(const Value& value, Oid source, Oid target) {
+  if (source == kNumeric) {
+    return parse_text(value.get_text(), target);
+  }
+  if (source == kFloat8) {
+    return Value::from_float(round_to_float_type(value.get_float(), target));
+  }
+  return Value::from_float(target == kFloat4 ? static_cast<float>(value.get_integer())
+                                             : static_cast<double>(value.get_integer()));
+}
+
+// `target` is boolean or a number type.
+Value convert_jsonb_scalar(const Value& value, Oid target) {
+  const JsonKind kind = get_json_kind(value.get_text());
+  if (kind == JsonKind::kNull) {
+    return {};
+  }
+  if (kind != (target == kBool ? JsonKind::kBoolean : JsonKind::kNumber)) {
+    throw Error(sql_state::kInvalidParameterValue, "cannot cast jsonb value {} to type {}",
+                value.get_text(), format_type(target));
+  }
+  return cast_value(value, target == kBool ? kText : kNumeric, target, CastContext::kExplicit);
+}
+
 int64_t convert_datetime(int64_t value, Oid source, Oid target, const TimeZone& zone) {
   const int64_t local_time = source == kDate          ? convert_date_to_timestamp(value)
                              : source == kTimestamptz ? zone.convert_to_local(value)
@@ -119,15 +143,7 @@ Value convert_scalar(const Value& value, Oid source, Oid target, const FormatOpt
     return parse_text(value.get_text(), target, options);
   }
   if (source == kJsonb) {
-    if (get_json_kind(value.get_text()) == JsonKind::kNull) {
-      return {};
-    }
-    if (get_json_kind(value.get_text()) !=
-        (target == kBool ? JsonKind::kBoolean : JsonKind::kNumber)) {
-      throw Error(sql_state::kInvalidParameterValue, "cannot cast jsonb value {} to type {}",
-                  value.get_text(), format_type(target));
-    }
-    return convert_scalar(value, target == kBool ? kText : kNumeric, target, options);
+    return convert_jsonb_scalar(value, target);
   }
   switch (target) {
     case kInt2:
@@ -136,14 +152,7 @@ Value convert_scalar(const Value& value, Oid source, Oid target, const FormatOpt
       return Value::from_integer(convert_to_integer(value, source, target));
     case kFloat4:
     case kFloat8:
-      if (source == kNumeric) {
-        return parse_text(value.get_text(), target);
-      }
-      if (source == kFloat8) {
-        return Value::from_float(round_to_float_type(value.get_float(), target));
-      }
-      return Value::from_float(target == kFloat4 ? static_cast<float>(value.get_integer())
-                                                 : static_cast<double>(value.get_integer()));
+      return convert_to_float(value, source, target);
     case kNumeric:
       return is_float_type(source)
                  ? parse_numeric(format_text(value, source, {.extra_float_digits = 0}))

@@ -1,9 +1,6 @@
 #include "types/compare.h"
 
-#include <absl/hash/hash.h>
-
 #include "common/error.h"
-#include "types/key_codec.h"
 #include "types/sort_form.h"
 
 namespace walshift::types {
@@ -58,12 +55,6 @@ int compare_values(const Value& left, const Value& right, Oid type) {
         .compare(get_sort_bytes(right, type, right_buffer));
   }
   return compare_composites({left, type}, {right, type});
-}
-
-size_t hash_value(const Value& value, Oid type) {
-  std::string key;
-  append_key(key, value, type);
-  return absl::Hash<std::string>()(key);
 }
 
 }  // namespace walshift::types

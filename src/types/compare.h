@@ -14,7 +14,4 @@ void check_comparable_type(Oid type);
 // in ORDER BY. Strings use the C collation.
 int compare_values(const Value& left, const Value& right, Oid type);
 
-// Values that compare equal have the same hash within one process.
-size_t hash_value(const Value& value, Oid type);
-
 }  // namespace walshift::types

@@ -11,7 +11,7 @@
 namespace walshift::types {
 namespace {
 
-constexpr size_t kMaximumDepth = 100;
+constexpr size_t kMaxDepth = 100;
 
 // Checks syntax and finds the extent of values. simdjson's DOM rejects numbers beyond 64 bits and
 // does not keep the source text.
@@ -61,9 +61,9 @@ class JsonReader {
   }
 
   void read_members(char closing_bracket, size_t depth, std::vector<JsonMember>* members) {
-    if (depth > kMaximumDepth) {
+    if (depth > kMaxDepth) {
       throw Error(sql_state::kStatementTooComplex, "JSON value is nested more than {} levels deep",
-                  kMaximumDepth);
+                  kMaxDepth);
     }
     skip_whitespace();
     if (scanner_.consume(closing_bracket)) {

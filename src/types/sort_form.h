@@ -10,7 +10,7 @@
 #include "types/text.h"
 #include "types/type.h"
 
-// The one definition of order that comparison, hashing and key encoding share. A non-NULL scalar
+// The one definition of order that comparison and key encoding share. A non-NULL scalar
 // sorts as an integer or as a byte string.
 namespace walshift::types {
 

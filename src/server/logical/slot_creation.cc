@@ -21,8 +21,8 @@ void check_slot_options(slot::Scope scope, bool is_temporary, SlotOptions option
 slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOptions options) {
   if (session.get_settings().get_text(Setting::kLogicalSlotScope) == "local") {
     creation.scope = slot::Scope::kLocal;
-    session
-        .wait_for_lease();  // A deposed primary would start the slot before acknowledged commits.
+    // A deposed primary would start the slot before acknowledged commits.
+    session.wait_for_lease();
   }
   check_slot_options(creation.scope, creation.is_temporary, options);
   decoding::check_plugin_exists(creation.plugin);

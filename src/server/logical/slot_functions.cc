@@ -97,34 +97,6 @@ void add_position_function(sql::FunctionRegistry& registry, std::string name,
        }});
 }
 
-[[maybe_unused]] void register_injection_functions(sql::FunctionRegistry& registry) {
-  const auto attach_point = [](const FunctionCall& call) {
-    static const std::map<std::string_view, injection::Action> kActions = {
-        {"count", injection::Action::kCount},
-        {"hold", injection::Action::kHold},
-        {"crash", injection::Action::kCrash}};
-    if (!kActions.contains(call[1].get_text())) {
-      throw Error(sql_state::kInvalidParameterValue, "action \"{}\" is not count, hold or crash",
-                  call[1].get_text());
-    }
-    injection::attach_point(call[0].get_text(), kActions.at(call[1].get_text()));
-    return Value::from_text("");
-  };
-  const auto detach_point = [](const FunctionCall& call) {
-    injection::detach_point(call[0].get_text());
-    return Value::from_text("");
-  };
-  const auto get_hit_count = [](const FunctionCall& call) {
-    return Value::from_integer(static_cast<int64_t>(injection::get_hit_count(call[0].get_text())));
-  };
-  registry.add_scalar("injection_points_attach", {types::kText, types::kText}, types::kVoid,
-                      attach_point, kVolatile);
-  registry.add_scalar("injection_points_detach", {types::kText}, types::kVoid, detach_point,
-                      kVolatile);
-  registry.add_scalar("injection_points_hit_count", {types::kText}, types::kInt8, get_hit_count,
-                      kVolatile);
-}
-
 }  // namespace
 
 void register_slot_functions(sql::FunctionRegistry& registry) {
@@ -164,9 +136,6 @@ void register_slot_functions(sql::FunctionRegistry& registry) {
                          {message_type, "message"},
                          make_flag("flush")},
                         types::kPgLsn, emit_message, kVolatile);
-  }
-  if constexpr (injection::kEnabled) {
-    register_injection_functions(registry);
   }
 }
 

@@ -13,6 +13,9 @@ void register_administration_functions(sql::FunctionRegistry& functions);
 // The part of register_administration_functions that adds pg_advisory_lock and its variants.
 void register_advisory_lock_functions(sql::FunctionRegistry& functions);
 
+// The part that adds injection_points_attach and its relatives, in a build that has such points.
+void register_injection_functions(sql::FunctionRegistry& registry);
+
 // Adds walshift_members and the functions that change the membership.
 void register_membership_functions(sql::Engine& engine);
 

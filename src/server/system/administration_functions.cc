@@ -1,6 +1,7 @@
 #include <future>
 #include <mutex>
 
+#include "common/injection.h"
 #include "common/log.h"
 #include "node/node.h"
 #include "server/session/node_settings.h"
@@ -174,10 +175,6 @@ void register_administration_functions(sql::FunctionRegistry& functions) {
       "pg_is_in_recovery", {}, types::kBool,
       [](const FunctionCall& call) { return Value::from_bool(is_in_recovery(call)); }, kVolatile);
   functions.add_scalar(
-      "pg_backend_pid", {}, types::kInt4,
-      [](const FunctionCall& call) { return Value::from_integer(call.session.get_process_id()); },
-      sql::Volatility::kStable);
-  functions.add_scalar(
       "pg_postmaster_start_time", {}, types::kTimestamptz,
       [start_time = get_wall_time()](const FunctionCall&) {
         return Value::from_integer(start_time);
@@ -196,6 +193,9 @@ void register_administration_functions(sql::FunctionRegistry& functions) {
   functions.add_scalar("pg_reload_conf", {}, types::kBool, reload_configuration, kVolatile);
   functions.add_scalar("pg_export_snapshot", {}, types::kText, export_snapshot, kVolatile);
   register_advisory_lock_functions(functions);
+  if constexpr (injection::kEnabled) {
+    register_injection_functions(functions);
+  }
 }
 
 }  // namespace walshift::server

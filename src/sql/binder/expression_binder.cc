@@ -17,7 +17,7 @@ namespace {
 using types::CastContext;
 using types::Value;
 
-constexpr int64_t kMaximumParameterCount = 65535;
+constexpr int64_t kMaxParameterCount = 65535;
 
 Expression bind_constant(const Node& node, Scope&) {
   if (node["ival"]) {
@@ -45,7 +45,7 @@ Expression bind_constant(const Node& node, Scope&) {
 
 Expression bind_parameter(const Node& node, Scope& scope) {
   const int64_t number = node["number"].get_integer();
-  if (!scope.state.allows_parameters || number < 1 || number > kMaximumParameterCount) {
+  if (!scope.state.allows_parameters || number < 1 || number > kMaxParameterCount) {
     throw Error(sql_state::kUndefinedParameter, "there is no parameter ${}", number);
   }
   std::vector<types::Type>& parameter_types = scope.state.parameter_types;
@@ -456,10 +456,10 @@ bool is_star_expansion(const Node& node) {
 }
 
 void check_column_count(size_t column_count) {
-  constexpr size_t kMaximumColumnCount = 1664;
-  if (column_count > kMaximumColumnCount) {
+  constexpr size_t kMaxColumnCount = 1664;
+  if (column_count > kMaxColumnCount) {
     throw Error(sql_state::kTooManyColumns, "target lists can have at most {} entries",
-                kMaximumColumnCount);
+                kMaxColumnCount);
   }
 }
 

@@ -24,10 +24,10 @@ std::vector<Expression> bind_arguments(const Node& node, Scope& scope) {
 
 // Returns an empty list if all arguments are positional.
 std::vector<std::string> list_argument_names(const Node& node) {
-  constexpr size_t kMaximumArgumentCount = 100;
-  if (node["args"].size() > kMaximumArgumentCount) {
+  constexpr size_t kMaxArgumentCount = 100;
+  if (node["args"].size() > kMaxArgumentCount) {
     throw Error(sql_state::kProgramLimitExceeded,
-                "cannot pass more than {} arguments to a function", kMaximumArgumentCount);
+                "cannot pass more than {} arguments to a function", kMaxArgumentCount);
   }
   std::vector<std::string> names;
   bool has_names = false;
@@ -290,10 +290,10 @@ Expression bind_value_function(const Node& node, Scope& scope) {
   Expression call =
       make_call(scope.state.environment.functions.resolve_function(name, {}), {}, scope);
   if (time_type != kInvalidOid) {
-    constexpr int32_t kMaximumPrecision = 6;
-    coerce_expression(
-        call, {time_type, std::min<int32_t>(node["typmod"].get_integer(), kMaximumPrecision)},
-        scope, types::CastContext::kExplicit);
+    constexpr int32_t kMaxPrecision = 6;
+    coerce_expression(call,
+                      {time_type, std::min<int32_t>(node["typmod"].get_integer(), kMaxPrecision)},
+                      scope, types::CastContext::kExplicit);
   }
   return call;
 }

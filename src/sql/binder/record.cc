@@ -8,7 +8,7 @@ namespace {
 using types::Value;
 
 // The expansion of a row comparison nests by up to four levels per field.
-constexpr size_t kMaximumComparedFieldCount = 100;
+constexpr size_t kMaxComparedFieldCount = 100;
 
 // The last argument is the array of field names.
 const Function kMakeRecord{
@@ -52,9 +52,9 @@ void check_field_counts(size_t left_count, size_t right_count) {
   if (left_count == 0) {
     throw_unsupported("comparison of rows of zero length");
   }
-  if (left_count > kMaximumComparedFieldCount) {
+  if (left_count > kMaxComparedFieldCount) {
     throw Error(sql_state::kTooManyColumns, "row comparison has {} fields, the maximum is {}",
-                left_count, kMaximumComparedFieldCount);
+                left_count, kMaxComparedFieldCount);
   }
 }
 

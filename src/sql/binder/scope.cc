@@ -5,8 +5,8 @@
 namespace walshift::sql {
 namespace {
 
-constexpr size_t kMaximumJoinCount = 250;
-constexpr intptr_t kMaximumStackSize = 512 << 10;
+constexpr size_t kMaxJoinCount = 250;
+constexpr intptr_t kMaxStackSize = 512 << 10;
 
 [[noreturn]] void throw_ambiguous_column(std::string_view name) {
   throw Error(sql_state::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name);
@@ -129,13 +129,13 @@ const OutputColumn* Scope::find_column(std::string_view name) const {
   return match;
 }
 
-void Scope::check_stack_depth() const { state.stack_guard.check_depth(kMaximumStackSize); }
+void Scope::check_stack_depth() const { state.stack_guard.check_depth(kMaxStackSize); }
 
 void Scope::count_join() const {
-  if (++state.join_count > kMaximumJoinCount) {
+  if (++state.join_count > kMaxJoinCount) {
     throw Error(sql_state::kStatementTooComplex,
                 "statement has more than {} joins, WITH queries and mixed set operations",
-                kMaximumJoinCount);
+                kMaxJoinCount);
   }
 }
 

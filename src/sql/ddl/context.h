@@ -17,7 +17,7 @@ using transaction::LockMode;
 
 enum class RelationKind { kTable, kIndex, kSequence, kView };
 
-// Name resolution, locking and catalog updates for one DDL statement.
+// Name resolution, locking and catalog updates for one DDL statement. Not thread-safe.
 //
 // A change replaces a whole object, so a statement must hold a self-conflicting lock on an object
 // before it copies it. Every lock and every change can replace the catalog; the context keeps the

@@ -9,7 +9,8 @@ namespace walshift::sql::ddl {
 
 // Edits a copy of a locked or new table. apply_edits stores it, and converts, validates and
 // indexes the existing rows as the edits require.
-// The Node arguments are the parse nodes of the matching clauses.
+// The Node arguments are the parse nodes of the matching clauses. They and `context` must outlive
+// the editor. Not thread-safe.
 class TableEditor {
  public:
   TableEditor(Context& context, catalog::Table table);

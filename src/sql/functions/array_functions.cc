@@ -242,9 +242,9 @@ RowGenerator generate_subscripts(const FunctionCall& call) {
   });
 }
 
-}  // namespace
+const FunctionParameter kNullString(kText, "", Value());
 
-void add_array_functions(FunctionRegistry& registry) {
+void add_strict_functions(FunctionRegistry& registry) {
   add_dimension_function(registry, "array_length",
                          [](const Array& array) { return std::ssize(array.elements); });
   add_dimension_function(registry, "array_lower",
@@ -265,7 +265,9 @@ void add_array_functions(FunctionRegistry& registry) {
   registry.add_scalar("&&", {kAnyArray, kAnyArray}, kBool, [](const FunctionCall& call) {
     return Value::from_bool(count_shared_elements(call, 0) > 0);
   });
+}
 
+void add_non_strict_functions(FunctionRegistry& registry) {
   const auto add_non_strict = [&](const char* name, std::vector<FunctionParameter> parameters,
                                   Oid result_type, auto evaluate,
                                   Volatility volatility = Volatility::kImmutable) {
@@ -294,18 +296,19 @@ void add_array_functions(FunctionRegistry& registry) {
                  replace_elements);
   add_non_strict("array_replace", {kAnyCompatibleArray, kAnyCompatible, kAnyCompatible},
                  kAnyCompatibleArray, replace_elements);
-  const FunctionParameter null_string(kText, "", Value());
-  add_non_strict("array_to_string", {kAnyArray, kText, null_string}, kText, join_elements,
+  add_non_strict("array_to_string", {kAnyArray, kText, kNullString}, kText, join_elements,
                  Volatility::kStable);
-  add_non_strict("string_to_array", {kText, kText, null_string}, kTextArray, split_into_array);
+  add_non_strict("string_to_array", {kText, kText, kNullString}, kTextArray, split_into_array);
+}
 
+void add_set_returning_functions(FunctionRegistry& registry) {
   registry.add_function(
       {.name = "unnest",
        .parameters = {kAnyArray},
        .result_type = kAnyElement,
        .generate = [](const FunctionCall& call) { return generate_elements(call[0]); }});
   registry.add_function({.name = "string_to_table",
-                         .parameters = {kText, kText, null_string},
+                         .parameters = {kText, kText, kNullString},
                          .result_type = kText,
                          .is_strict = false,
                          .generate = [](const FunctionCall& call) {
@@ -319,6 +322,14 @@ void add_array_functions(FunctionRegistry& registry) {
                          .parameters = {kAnyArray},
                          .output_columns = {{"x", kAnyElement}, {"n", kInt4}},
                          .generate = generate_numbered_elements});
+}
+
+}  // namespace
+
+void add_array_functions(FunctionRegistry& registry) {
+  add_strict_functions(registry);
+  add_non_strict_functions(registry);
+  add_set_returning_functions(registry);
 }
 
 }  // namespace walshift::sql

@@ -134,8 +134,7 @@ Value convert_unix_time(const FunctionCall& call) {
 }
 
 Value get_transaction_time(const FunctionCall& call) {
-  return cast_value(Value::from_integer(call.session.get_transaction_start_time()), kTimestamptz,
-                    call.result_type, CastContext::kAssignment, call.session.get_format_options());
+  return Value::from_integer(call.session.get_transaction_start_time());
 }
 
 Value get_statement_time(const FunctionCall& call) {
@@ -295,14 +294,8 @@ absl::CivilDay get_week_start(absl::CivilDay day) {
 
 void add_datetime_functions(FunctionRegistry& registry) {
   add_arithmetic_operators(registry);
-  const std::pair<const char*, Oid> transaction_time_functions[] = {
-      {"now", kTimestamptz},
-      {"transaction_timestamp", kTimestamptz},
-      {"localtimestamp", kTimestamp},
-      {"localtime", kTime},
-      {"current_date", kDate}};
-  for (const auto& [name, type] : transaction_time_functions) {
-    registry.add_scalar(name, {}, type, get_transaction_time, Volatility::kStable);
+  for (const char* name : {"now", "transaction_timestamp"}) {
+    registry.add_scalar(name, {}, kTimestamptz, get_transaction_time, Volatility::kStable);
   }
   registry.add_scalar("statement_timestamp", {}, kTimestamptz, get_statement_time,
                       Volatility::kStable);

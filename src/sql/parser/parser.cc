@@ -17,17 +17,17 @@ namespace walshift::sql {
 namespace {
 
 // libpg_query recurses over the tree without a stack check, so an estimate guards the call.
-constexpr size_t kMaximumEstimatedDepth = 5000;
-constexpr size_t kMaximumTreeDepth = 1000;
-constexpr intptr_t kMaximumStackSize = 512 << 10;
+constexpr size_t kMaxEstimatedDepth = 5000;
+constexpr size_t kMaxTreeDepth = 1000;
+constexpr intptr_t kMaxStackSize = 512 << 10;
 // A tree level takes up to three JSON levels, as in {"List": {"items": [...]}}.
-constexpr size_t kMaximumJsonDepth = 3 * kMaximumTreeDepth + kMaximumEstimatedDepth;
+constexpr size_t kMaxJsonDepth = 3 * kMaxTreeDepth + kMaxEstimatedDepth;
 // A JSON parser keeps its buffers, so larger documents do not use the thread's parser.
-constexpr size_t kMaximumReusedJsonBytes = 16 << 10;
+constexpr size_t kMaxReusedJsonBytes = 16 << 10;
 
 [[noreturn]] void throw_too_deep() {
   throw Error(sql_state::kStatementTooComplex, "statement is nested more than {} levels deep",
-              kMaximumTreeDepth);
+              kMaxTreeDepth);
 }
 
 // libpg_query 15 omits a negative integer constant from its JSON, as it does a zero. Reads that
@@ -80,8 +80,8 @@ simdjson::padded_string parse_to_json(std::string_view text) {
     throw Error(sql_state::kCharacterNotInRepertoire,
                 "invalid byte sequence for encoding \"UTF8\"");
   }
-  if (text.size() > kMaximumTreeDepth &&
-      estimate_nesting_depth(text, kMaximumEstimatedDepth) > kMaximumEstimatedDepth) {
+  if (text.size() > kMaxTreeDepth &&
+      estimate_nesting_depth(text, kMaxEstimatedDepth) > kMaxEstimatedDepth) {
     throw_too_deep();
   }
   const PgQueryParseResult result = pg_query_parse(std::string(text).c_str());
@@ -115,10 +115,10 @@ class TreeBuilder {
   }
 
   void build_node(simdjson::dom::element element, size_t depth, Node& node) const {
-    if (depth > kMaximumTreeDepth) {
+    if (depth > kMaxTreeDepth) {
       throw_too_deep();
     }
-    stack_guard_.check_depth(kMaximumStackSize);
+    stack_guard_.check_depth(kMaxStackSize);
     node.is_present_ = true;
     if (element.is_object()) {
       build_object(element.get_object().value_unsafe(), depth, node);
@@ -229,10 +229,10 @@ std::vector<Statement> parse_sql(std::string_view text) {
   const simdjson::padded_string json = parse_to_json(text);
   thread_local simdjson::dom::parser reused_parser;
   simdjson::dom::parser temporary_parser;
-  auto& parser = json.size() <= kMaximumReusedJsonBytes ? reused_parser : temporary_parser;
+  auto& parser = json.size() <= kMaxReusedJsonBytes ? reused_parser : temporary_parser;
   simdjson::dom::element document;
   simdjson::error_code error =
-      parser.allocate(std::max(json.size(), kMaximumReusedJsonBytes), kMaximumJsonDepth);
+      parser.allocate(std::max(json.size(), kMaxReusedJsonBytes), kMaxJsonDepth);
   if (error == simdjson::SUCCESS) {
     error = parser.parse(json).get(document);
   }

@@ -38,7 +38,7 @@ inline types::Value make_nullable(bool condition, const Cell& cell) {
   return condition ? cell.value : types::Value();
 }
 
-// Collects the rows of one read of a relation.
+// Collects the rows of one read of a relation. The constructor's arguments must outlive it.
 class RowBuilder {
  public:
   struct Assignment {
