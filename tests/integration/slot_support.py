@@ -8,7 +8,9 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+import psycopg2
 import pytest
+from psycopg2.extras import LogicalReplicationConnection
 
 from bench.system import wait_until
 
@@ -46,6 +48,22 @@ def list_slots(node):
 def get_slot_column(node, name, column):
     return node.fetch_value(f"SELECT {column} FROM pg_replication_slots WHERE slot_name = %s",
                             [name])
+
+
+@contextlib.contextmanager
+def open_cursor(node, **options):
+    connection = psycopg2.connect(node.dsn, connection_factory=LogicalReplicationConnection,
+                                  **options)
+    with contextlib.closing(connection):
+        yield connection.cursor()
+
+
+@contextlib.contextmanager
+def open_stream(node, start_lsn=0, **options):
+    with open_cursor(node, **options) as cursor:
+        wait_until(lambda: not get_slot_column(node, "orders", "active"), "the slot's release")
+        cursor.start_replication("orders", start_lsn=start_lsn, decode=True)
+        yield cursor
 
 
 def drop_all_slots(cluster):

@@ -1,8 +1,18 @@
 """Reads and compares everything that a server reports about a statement."""
 
+import psycopg
 from psycopg.pq import DiagnosticField, ExecStatus, Format
 
 FIRST_USER_OID = 16384
+
+
+def capture_outcome(session, statement, describe_error=lambda error: error.sqlstate):
+    """Returns the parsed rows, the command tag or the error's description."""
+    try:
+        cursor = session.execute(statement)
+    except psycopg.Error as error:
+        return describe_error(error)
+    return cursor.fetchall() if cursor.description else cursor.statusmessage
 
 
 def mask_type(oid):

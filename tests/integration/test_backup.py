@@ -11,6 +11,7 @@ import pytest
 
 from bench.cluster import Cluster
 from bench.system import run_command, wait_until
+from tests.integration.node_support import flip_bit
 
 WRITER_COUNT = 4
 ROWS_PER_COMMIT = 5
@@ -131,12 +132,6 @@ def intact_backup(shared_node, tmp_path_factory):
     directory = tmp_path_factory.mktemp("backup")
     run_command(*format_create_command(shared_node, directory))
     return directory
-
-
-def flip_bit(path):
-    contents = bytearray(path.read_bytes())
-    contents[len(contents) // 2] ^= 1
-    path.write_bytes(contents)
 
 
 @pytest.mark.parametrize("damage_file", [

@@ -5,9 +5,9 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from slot_support import SUCCESS, capture_sql_state, hold_injection_point
 
 from bench.system import wait_until
+from tests.integration.slot_support import SUCCESS, capture_sql_state, hold_injection_point
 
 ROW_COUNT = 5000
 CREATE_INDEX = "CREATE UNIQUE INDEX CONCURRENTLY items_code ON items (code)"

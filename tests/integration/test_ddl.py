@@ -6,6 +6,8 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from tests.integration.sql_outcome import capture_outcome
+
 CASES = {case.splitlines()[0].removeprefix("-- "): case.splitlines()[1:]
          for case in Path(__file__).with_name("ddl_cases.sql").read_text().split("\n\n")}
 RESET_STATEMENTS = ["DROP SCHEMA public CASCADE", "CREATE SCHEMA public"]
@@ -20,20 +22,11 @@ CATALOG_QUERIES = [
 ]
 
 
-def get_outcome(session, statement):
-    """Returns the rows, the command tag or the SQLSTATE."""
-    try:
-        cursor = session.execute(statement)
-    except psycopg.Error as error:
-        return error.sqlstate
-    return cursor.fetchall() if cursor.description else cursor.statusmessage
-
-
 @pytest.mark.parametrize("name", CASES)
 def test_outcomes_equal_postgres(connection, postgres, name):
     statements = RESET_STATEMENTS + CASES[name] + CATALOG_QUERIES
     with postgres.connect() as reference:
-        outcomes = [(text, get_outcome(connection, text), get_outcome(reference, text))
+        outcomes = [(text, capture_outcome(connection, text), capture_outcome(reference, text))
                     for text in statements]
     differences = [f"{text}: got {actual}, expected {expected}"
                    for text, actual, expected in outcomes if actual != expected]
@@ -64,7 +57,7 @@ def test_outcomes_equal_postgres(connection, postgres, name):
 ])
 def test_unsupported_clause_is_refused(connection, statement):
     connection.execute("CREATE TABLE IF NOT EXISTS parent (a int PRIMARY KEY)")
-    assert get_outcome(connection, statement) == "0A000"
+    assert capture_outcome(connection, statement) == "0A000"
 
 
 @pytest.mark.parametrize("construct, statement", [
@@ -123,8 +116,9 @@ def test_index_builds_and_rewrites_miss_no_concurrent_write(node):
         for type_name in ["numeric", "int"] * 10:
             session.execute(f"ALTER TABLE t ALTER b TYPE {type_name}")
             session.execute("CREATE INDEX i ON t (b)")
-            assert get_outcome(session, "SELECT count(*) - (SELECT count(*) FROM t WHERE b >= 0) "
-                                        "FROM t") == [(0,)]
+            assert capture_outcome(
+                session, "SELECT count(*) - (SELECT count(*) FROM t WHERE b >= 0) "
+                "FROM t") == [(0,)]
             session.execute("DROP INDEX i")
         for writer in writers:
             writer.result()
@@ -139,7 +133,7 @@ def test_repeatable_read_validates_rows_newer_than_its_snapshot(node):
         with node.connect() as session:
             session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
             node.execute(concurrent_statement)
-            assert get_outcome(session, "ALTER TABLE t ALTER a SET NOT NULL") == expected_state
+            assert capture_outcome(session, "ALTER TABLE t ALTER a SET NOT NULL") == expected_state
 
 
 def test_schema_survives_crash_before_and_after_checkpoint(node):
@@ -150,6 +144,6 @@ def test_schema_survives_crash_before_and_after_checkpoint(node):
     node.kill()
     node.start()
     with node.connect() as session:
-        assert get_outcome(session, "SELECT * FROM t") == [(1, 5, "x")]
-        assert get_outcome(session, "INSERT INTO t DEFAULT VALUES") == "23505"
-        assert get_outcome(session, "UPDATE t SET b = 0") == "23514"
+        assert capture_outcome(session, "SELECT * FROM t") == [(1, 5, "x")]
+        assert capture_outcome(session, "INSERT INTO t DEFAULT VALUES") == "23505"
+        assert capture_outcome(session, "UPDATE t SET b = 0") == "23514"

@@ -5,9 +5,10 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from slot_support import SUCCESS, capture_sql_state, create_slot, hold_injection_point
 
 from bench.system import run_command, wait_until
+from tests.integration.slot_support import (SUCCESS, capture_sql_state, create_slot,
+                                            hold_injection_point)
 
 ROW_COUNT = 3000
 SETTINGS = {"transaction_spill_threshold": "16kB", "max_transaction_size": "8MB"}

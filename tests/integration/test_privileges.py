@@ -13,6 +13,7 @@ from psycopg import errors
 
 from bench.cluster import REPOSITORY
 from bench.system import run_command, wait_until
+from tests.integration.sql_outcome import capture_outcome
 
 PASSWORD = "correct-horse-17"
 ROLES = ("keeper", "reader", "guest")
@@ -95,14 +96,11 @@ def reference_sessions(postgres):
         yield result
 
 
-def capture_outcome(session, statement):
-    try:
-        cursor = session.execute(statement)
-    except errors.IntegrityError as error:
-        return error.sqlstate, "hidden" in (error.diag.message_detail or "")
-    except psycopg.Error as error:
-        return error.sqlstate
-    return cursor.fetchall() if cursor.description else cursor.statusmessage
+def capture_redacted_outcome(session, statement):
+    """For a constraint violation, also returns whether its detail shows a hidden value."""
+    return capture_outcome(session, statement, lambda error: (
+        error.sqlstate, isinstance(error, errors.IntegrityError)
+        and "hidden" in (error.diag.message_detail or "")))
 
 
 def list_functions(session, condition="true"):
@@ -158,8 +156,8 @@ def test_privilege_cases_match_postgres(sessions, reference_sessions):
     for line in Path(__file__).with_name("privilege_cases.sql").read_text().splitlines():
         if not line.startswith("--"):
             role, statement = line.split(": ", 1)
-            actual = capture_outcome(sessions[role], statement)
-            expected = capture_outcome(reference_sessions[role], statement)
+            actual = capture_redacted_outcome(sessions[role], statement)
+            expected = capture_redacted_outcome(reference_sessions[role], statement)
             if actual != expected:
                 differences.append(f"{line}: expected {expected}, got {actual}")
     assert not differences, "\n".join(differences)

@@ -10,6 +10,7 @@ import psycopg
 import pytest
 
 from bench.system import wait_until
+from tests.integration.node_support import flip_bit
 
 PEEK_CHANGES = "SELECT lsn::text, data FROM pg_logical_slot_peek_changes('orders', NULL, NULL)"
 
@@ -66,13 +67,6 @@ def remove_first_segment(cluster):
             return not (node.directory / "wal/0000000001000000.wal").exists()
 
         wait_until(is_segment_removed, f"{node.name} to remove its first segment")
-
-
-def flip_bit(path, offset):
-    with path.open("r+b") as file:
-        original_byte = file.read(offset + 1)[offset]
-        file.seek(offset)
-        file.write(bytes([original_byte ^ 1]))
 
 
 def test_failovers_and_switchovers_lose_no_commit(cluster):
@@ -168,7 +162,7 @@ def test_single_node_keeps_its_corrupt_files(node):
 def corrupt_table_file(node):
     node.execute("CHECKPOINT")
     path = max(node.directory.glob("store/*.sst"), key=lambda path: path.stat().st_size)
-    flip_bit(path, path.stat().st_size // 2)
+    flip_bit(path)
 
 
 def create_numbers(cluster):

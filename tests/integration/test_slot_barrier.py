@@ -9,10 +9,10 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from slot_support import (DROP_SLOT, PEEK_CHANGES, USE_FULL_COUNTS, both_scopes, create_slot,
-                          hold_injection_point)
 
 from bench.system import wait_until
+from tests.integration.slot_support import (DROP_SLOT, PEEK_CHANGES, USE_FULL_COUNTS, both_scopes,
+                                            create_slot, hold_injection_point)
 
 WRITER_COUNT = 800 if USE_FULL_COUNTS else 50
 MAX_COMMIT_LATENCY_MS = 200

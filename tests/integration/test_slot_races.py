@@ -12,12 +12,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from psycopg.pq import DiagnosticField
-from slot_support import (CREATE_SLOT, DROP_SLOT, PEEK_CHANGES, SUCCESS, USE_FULL_COUNTS, Writers,
-                          both_scopes, capture_sql_state, check_lean_mode_and_wal_removal,
-                          connect_with_scope, create_slot, drop_all_slots, get_slot_column,
-                          hold_injection_point, list_slots)
 
 from bench.system import wait_until
+from tests.integration.slot_support import (CREATE_SLOT, DROP_SLOT, PEEK_CHANGES, SUCCESS,
+                                            USE_FULL_COUNTS, Writers, both_scopes,
+                                            capture_sql_state, check_lean_mode_and_wal_removal,
+                                            connect_with_scope, create_slot, drop_all_slots,
+                                            get_slot_column, hold_injection_point, list_slots)
 
 ROUND_COUNT = 100 if USE_FULL_COUNTS else 1
 STANDBY_EVENTS = ["off", "off_then_on", "promotion", "other_promotion"]

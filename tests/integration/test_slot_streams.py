@@ -1,31 +1,13 @@
 """The replication protocol, through psycopg2."""
 
-import contextlib
-
 import psycopg2
 import psycopg2.errors
 import pytest
-from psycopg2.extras import LogicalReplicationConnection
-from slot_support import DROP_SLOT, capture_sql_state, create_slot, get_slot_column, list_slots
 
 from bench.server import format_lsn, parse_lsn
 from bench.system import run_command, wait_until
-
-
-@contextlib.contextmanager
-def open_cursor(node, **options):
-    connection = psycopg2.connect(node.dsn, connection_factory=LogicalReplicationConnection,
-                                  **options)
-    with contextlib.closing(connection):
-        yield connection.cursor()
-
-
-@contextlib.contextmanager
-def open_stream(node, start_lsn=0, **options):
-    with open_cursor(node, **options) as cursor:
-        wait_until(lambda: not get_slot_column(node, "orders", "active"), "the slot's release")
-        cursor.start_replication("orders", start_lsn=start_lsn, decode=True)
-        yield cursor
+from tests.integration.slot_support import (DROP_SLOT, capture_sql_state, create_slot,
+                                            get_slot_column, list_slots, open_cursor, open_stream)
 
 
 def read_transaction(cursor):

@@ -1,12 +1,13 @@
 """The SQL interface of slots, their durability and their limits."""
 
 import pytest
-from slot_support import (CREATE_SLOT, DROP_SLOT, PEEK_CHANGES, both_scopes, capture_sql_state,
-                          check_lean_mode_and_wal_removal, connect_with_scope, create_slot,
-                          get_slot_column, hold_injection_point, list_slots)
 
 from bench.server import format_lsn, parse_lsn
 from bench.system import wait_until
+from tests.integration.slot_support import (CREATE_SLOT, DROP_SLOT, PEEK_CHANGES, both_scopes,
+                                            capture_sql_state, check_lean_mode_and_wal_removal,
+                                            connect_with_scope, create_slot, get_slot_column,
+                                            hold_injection_point, list_slots)
 
 CREATE_TABLE = "CREATE TABLE items (id int PRIMARY KEY)"
 

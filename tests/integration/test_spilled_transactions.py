@@ -9,9 +9,10 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from slot_support import SUCCESS, capture_sql_state, create_slot, hold_injection_point
 
 from tests.integration import test_isolation as isolation
+from tests.integration.slot_support import (SUCCESS, capture_sql_state, create_slot,
+                                            hold_injection_point)
 from tests.integration.sql_outcome import describe_difference, read_outcome
 
 SETTINGS = {"transaction_spill_threshold": "1kB"}
