@@ -78,6 +78,40 @@ no consumers). "8 cores" is the same VM under `taskset`; its first round had 2% 
   adds 0.4 ms to the median, and gains nothing at the peak, where groups are large anyway. It would limit one
   session to 1,000 commits/s. Not kept.
 
+## How many threads a burst wakes
+
+With `worker_threads = 12` on 32 cores, the mix reached 95,000-103,000 commits/s instead of 82,000-84,000, and
+the session threads no longer waited in run queues (0.02 cores against 1.6). One group commit readies 300
+sessions, which woke every thread for a few short jobs each. A lower limit would slow parallel queries, so
+the backlog that wakes thread n + 1 became the larger of 8n and qn². Three interleaved runs, as above:
+
+| q | Mix, 32 cores | Scan, 32 cores | Mix, 8 cores |
+|---|---|---|---|
+| 0 (before) | 92, 87, 87 | 186, 207, 162 | 57, 50, 47 |
+| 2 (chosen) | 95, 100, 91 | 214, 193, 178 | 50, 56, 55 |
+| 8 | 99, 94, 90 | 190, 154, 150 | 59, 55, 49 |
+| 32 | 92, 89, 93 | 180, 153, 186 | |
+
+The mix gains about 8% on 32 cores, with ranges that just overlap. The other columns show no difference
+beyond their noise.
+
+## Sessions that end together
+
+T1's p99.9 was 49 ms, and all of its slow commits were in the last 100 ms, when pgbench's sessions
+disconnect. We suspected the session registry and the slot service. A profile of those 100 ms showed one
+core's worth of `munmap`: each stack cost about 130 µs in TLB shootdowns, under a lock of the address space,
+so every session thread ended up waiting there.
+
+Released stacks are now reused, or unmapped by a background thread at 500 per second (dd25b4f). The
+slowest of the last 1,200 commits took 53, 49 and 55 ms before, and 5, 5 and 11 ms after.
+
+## 5,000 sessions
+
+Most of them queue for the busiest row, for longer than `deadlock_timeout`. Each then searched for a cycle
+once a second with all 32 shards locked: about 4,000 stops of the lock table per second. A waiter now first
+checks, under its own shard, whether any holder waits at all (dd25b4f). The mix went from 57,000, 62,000 and
+56,000 commits/s to 88,000, 84,000 and 85,000, in alternating runs on 32 cores.
+
 ## Noise
 
 A second series on the 8-core VM had to be discarded: the host took 1% to 30% of its CPU time, and the

@@ -5,13 +5,16 @@
 namespace walshift::runtime {
 namespace {
 
-// The ready jobs for each thread that is awake, above which another one is woken.
-constexpr size_t kMaxBacklogPerThread = 8;
-
 // Under a backlog, sockets are still polled this often, to find the input of urgent coroutines.
 constexpr Duration kPollInterval = 50us;
 
 constexpr Duration kWatchdogTimeout = 500us;
+
+// Returns the number of ready jobs above which another thread is woken. It grows quadratically,
+// because a group commit readies hundreds of short jobs. The watchdog adds threads for long ones.
+size_t get_max_backlog(size_t awake_count) {
+  return awake_count * std::max<size_t>(8, 2 * awake_count);
+}
 
 }  // namespace
 
@@ -182,7 +185,7 @@ void Scheduler::wake_thread_for_backlog(Guard& guard) {
   const size_t awake_count = threads_.size() - sleepers_.size() - (is_poll_blocked ? 1 : 0);
   // Without a watchdog, nothing else would notice that the threads that are awake are stalled.
   const size_t max_backlog =
-      is_poll_blocked && watchdog_ == nullptr ? 0 : kMaxBacklogPerThread * awake_count;
+      is_poll_blocked && watchdog_ == nullptr ? 0 : get_max_backlog(awake_count);
   if (get_job_count() <= max_backlog) {
     return;
   }
