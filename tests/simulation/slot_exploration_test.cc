@@ -264,7 +264,9 @@ INSTANTIATE_TEST_SUITE_P(Scopes, SlotExploration,
                                          std::array{Scope::kCluster, Scope::kCluster}));
 
 TEST_P(SlotExploration, InvariantsHoldInEveryState) {
-  fmt::print("{:>10}  states\n", explore_states());
+  const size_t state_count = explore_states();
+  fmt::print("{:>10}  states\n", state_count);
+  EXPECT_GT(state_count, 10'000) << "the search has ended early";
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <array>
 #include <future>
 #include <latch>
+#include <set>
+#include <thread>
 
 #include "runtime/socket.h"
 #include "runtime/wait.h"
@@ -32,18 +34,26 @@ TEST(Scheduler, RunsAnUrgentCoroutineFirst) {
 
 TEST(Scheduler, ReplacesStalledThreadsUpToTheLimit) {
   constexpr int kThreadCount = 4;
+  std::mutex mutex;
+  std::set<std::thread::id> thread_ids;
   EventLoop loop("test");
   loop.set_max_thread_count(kThreadCount);
   for (int round = 0; round < 20; ++round) {
     // Each job blocks its thread until all of them have started.
     const auto latch = std::make_shared<std::latch>(kThreadCount);
     for (int index = 0; index < kThreadCount; ++index) {
-      loop.post([latch] { latch->arrive_and_wait(); });
+      loop.post([&, latch] {
+        {
+          const std::lock_guard lock(mutex);
+          thread_ids.insert(std::this_thread::get_id());
+        }
+        latch->arrive_and_wait();
+      });
     }
     latch->wait();
-    EXPECT_TRUE(latch->try_wait());
     sleep_for(round * 100us);
   }
+  EXPECT_EQ(thread_ids.size(), kThreadCount);
 }
 
 TEST(Scheduler, ServesSocketsAndTimersWhileAThreadIsStalled) {

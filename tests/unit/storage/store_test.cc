@@ -188,8 +188,7 @@ TEST_F(StoreTest, ReadsBlocksThatLeftThePageCache) {
   reopen_store();
   write_key(MutationType::kPatch, "k12345", "+");
   evict_page_cache();
-  runtime::EventLoop loop("test");
-  loop.spawn([&] {
+  runtime::run_concurrently(1, [&](runtime::EventLoop&, size_t) {
     EXPECT_EQ(read_key("k12345"), "12345+");
     EXPECT_EQ(read_key("k5000x"), std::nullopt);
   });
@@ -341,9 +340,11 @@ TEST_F(StoreTest, FreesErasedRangeAfterItsLastSnapshot) {
     std::error_code error;  // The file may have been deleted.
     return std::filesystem::file_size(path, error) > value.size();
   };
+  const TimePoint deadline = make_deadline(60s);
   while (std::ranges::any_of(std::filesystem::directory_iterator(directory.get_path() / "store"),
                              is_large)) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    ASSERT_LT(get_monotonic_time(), deadline);
+    std::this_thread::sleep_for(10ms);
   }
   EXPECT_EQ(read_key("other"), "x");
 }

@@ -43,6 +43,9 @@ TEST_F(ConcurrencyTest, PrimaryReadWaitsForCommittedRecords) {
     EXPECT_TRUE(is_blocked(reads.back()));
   }
   is_apply_paused = false;
+  for (auto& read : reads) {
+    EXPECT_EQ(read.get(), "00000");
+  }
 }
 
 TEST_F(ConcurrencyTest, TermChangeFailsOnlyTruncatedCommitsAndTheirDependents) {
