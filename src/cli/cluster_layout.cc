@@ -153,7 +153,7 @@ void create_missing_clusters(const Path& data_directory, const ClusterOptions& o
     }
     const Path temporary_directory = data_directory / (name + ".tmp");
     fs::remove_all(temporary_directory);
-    fs::create_directories(temporary_directory);
+    create_directories_durably(temporary_directory);
     fs::permissions(temporary_directory, fs::perms::owner_all);
     write_cluster_files(temporary_directory, name, index, options);
     fs::rename(temporary_directory, data_directory / name);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "consensus/messages.h"
+#include "consensus/replay_progress.h"
 
 namespace walshift::consensus {
 
@@ -42,6 +43,7 @@ class Environment {
 
   // Returns when the current bounded write to the log began, or kNoDeadline if there is none.
   virtual TimePoint get_disk_wait_start() const = 0;
+  virtual ReplayProgress get_replay_progress() const = 0;
 
   // Appends the term-start record and lets writers append until end_term.
   virtual void begin_term(Term term) = 0;
@@ -157,6 +159,9 @@ class Consensus {
   bool is_removed() const { return is_removed_; }
   std::string_view get_election_cause() const { return election_cause_; }
 
+  // Returns the stall that this node's latest check as a primary found, or an empty string.
+  std::string_view get_stall_cause() const { return stall_cause_; }
+
   // Returns the primary's membership, or the newest one that this node has heard of.
   const Membership& get_membership() const { return announced_membership_; }
 
@@ -182,6 +187,7 @@ class Consensus {
   MemberState& get_member(NodeId id);
   const Member& get_own_member() const;
   Duration get_lease_duration() const { return 3 * configuration_.heartbeat_interval; }
+  Duration get_stall_timeout() const { return 4 * configuration_.election_timeout; }
   void save_state();
   void send_message(NodeId recipient_id, Message message);
   void broadcast_message(const Message& message);
@@ -234,6 +240,7 @@ class Consensus {
   void run_primary_timer(TimePoint now);
   void begin_transfer_if_needed(TimePoint now);
   void update_lag(MemberState::Progress& progress, TimePoint now) const;
+  void update_replay_stall(TimePoint now);
   void send_heartbeats(TimePoint now);
   void evaluate_quorum(TimePoint now);
   bool is_commit_current(TimePoint now) const;
@@ -282,6 +289,10 @@ class Consensus {
   TimePoint lease_expiry_ = kNever;
   Term announced_term_ = 0;  // The latest term whose first commit this node has announced.
   std::optional<Transfer> transfer_;
+  ReplayProgress replay_progress_;
+  TimePoint replay_stall_start_ = kNever;
+  bool is_replay_stalled_ = false;
+  std::string_view stall_cause_;
   bool is_forced_primary_ = false;
   bool declines_leadership_ = false;
 

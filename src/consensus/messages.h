@@ -87,9 +87,10 @@ struct Acknowledgment {
   wal::LogPosition flush_position;
   NodeId upstream_id = kNoNode;
   bool is_voter = false;  // If false, it counts toward neither commit nor lease.
+  Lsn applied_lsn = kInvalidLsn;
 
   auto get_fields() {
-    return std::tie(term, heartbeat_sent_at, flush_position, upstream_id, is_voter);
+    return std::tie(term, heartbeat_sent_at, flush_position, upstream_id, is_voter, applied_lsn);
   }
 };
 

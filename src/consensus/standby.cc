@@ -78,8 +78,8 @@ void Consensus::process_message(MemberState& /*sender*/, const Resignation& resi
 }
 
 Acknowledgment Consensus::make_acknowledgment() const {
-  return {state_.term, heartbeat_sent_at_, environment_.get_flush_position(), get_upstream_id(),
-          is_voter_};
+  return {state_.term,       heartbeat_sent_at_, environment_.get_flush_position(),
+          get_upstream_id(), is_voter_,          environment_.get_replay_progress().applied_lsn};
 }
 
 void Consensus::request_leadership() {

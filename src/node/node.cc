@@ -94,7 +94,9 @@ void Node::stop() {
   storage::set_waiting_for_space(false);
   disk_monitor_.reset();
   checkpointer_.reset();
-  replayer_.reset();
+  if (replayer_) {
+    replayer_->stop();
+  }
   slot_service_.stop();
   replicator_.stop();
 }
@@ -135,6 +137,11 @@ void Node::on_leadership_changed(const replication::Leadership& leadership) {
 
 void Node::on_message_received(NodeId, std::string_view payload) {
   slot_service_.on_message_received(payload);
+}
+
+consensus::ReplayProgress Node::get_replay_progress() const {
+  return {database_.get_applied_watermark().get_lsn(),
+          replayer_->get_record_count() + store_->get_write_step_count()};
 }
 
 // The checkpoint is read first, so the seed is what a crash of this node would leave.

@@ -51,6 +51,7 @@ void Replayer::replay_records(Lsn redo_lsn) {
 
     while (const std::optional<wal::Record> record = reader.read_record(limit_lsn)) {
       runtime::check_interrupts();
+      record_count_.store(get_record_count() + 1, std::memory_order_relaxed);
       if (wal::is_control_record(record->type) || wal::is_chunked_begin(record->type) ||
           wal::is_chunked_end(record->type)) {
         apply_control_record(*record);

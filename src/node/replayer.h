@@ -10,7 +10,7 @@
 namespace walshift::node {
 
 // Applies the WAL that is both quorum-committed and locally durable (I2), on its own thread, until
-// it is destroyed. The primary, the standbys and crash recovery all use this one path.
+// it is stopped. The primary, the standbys and crash recovery all use this one path.
 class Replayer {
  public:
   // The arguments, except `checkpoint`, must outlive the Replayer.
@@ -24,6 +24,12 @@ class Replayer {
   // Returns whether replay has stopped at stored data with a wrong checksum. Thread-safe.
   bool has_failed() const { return has_failed_; }
 
+  // Returns the number of records that replay has begun. Thread-safe.
+  uint64_t get_record_count() const { return record_count_.load(std::memory_order_relaxed); }
+
+  // Blocks until the thread has ended. Idempotent.
+  void stop() { worker_.reset(); }
+
  private:
   void replay_records(Lsn redo_lsn);
   void apply_control_record(const wal::Record& record);
@@ -34,6 +40,7 @@ class Replayer {
   SlotService& slot_service_;
   std::mutex control_record_mutex_;  // Held while the slot state is behind the applied LSN.
   bool is_rich_;                     // Guarded by control_record_mutex_.
+  std::atomic<uint64_t> record_count_ = 0;
   std::atomic<bool> has_failed_ = false;
   std::optional<runtime::Worker> worker_;
 };

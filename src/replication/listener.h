@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/file.h"
+#include "consensus/replay_progress.h"
 #include "replication/status.h"
 
 namespace walshift::replication {
@@ -16,6 +17,9 @@ class Listener {
   virtual void on_leadership_changed(const Leadership& leadership) = 0;
 
   virtual void on_message_received(NodeId sender_id, std::string_view payload) = 0;
+
+  // Called for each acknowledgment, so it must take no lock.
+  virtual consensus::ReplayProgress get_replay_progress() const = 0;
 
   // A seed is ready (reseed.h). The node receives no WAL until it is closed and opened again.
   virtual void on_seed_received() = 0;

@@ -88,6 +88,9 @@ class Replicator::Implementation final : private consensus::Environment {
   wal::LogPosition get_flush_position() const override { return wal_.get_flush_position(); }
   wal::TermHistory get_term_history() const override { return wal_.get_term_history(); }
   TimePoint get_disk_wait_start() const override { return wal_.get_disk_wait_start(); }
+  consensus::ReplayProgress get_replay_progress() const override {
+    return listener_.get_replay_progress();
+  }
   void begin_term(Term term) override { wal_.begin_term(term); }
   void end_term() override { wal_.end_term(); }
   void publish_commit_lsn(Lsn commit_lsn) override { commit_watermark_.advance_to(commit_lsn); }
@@ -282,6 +285,10 @@ class Replicator::Implementation final : private consensus::Environment {
       log_warning("this node has been removed from the cluster");
       options_.on_removed();
     }
+    if (const std::string_view cause = consensus_.get_stall_cause();
+        std::exchange(stall_cause_, cause) != cause && !cause.empty()) {
+      log_warning("{}; a standby that is ahead will become the primary", cause);
+    }
     const Leadership leadership{consensus_.get_term(), consensus_.get_primary_id(),
                                 consensus_.is_primary()};
     const NodeId upstream_id = consensus_.get_upstream_id();
@@ -391,6 +398,7 @@ class Replicator::Implementation final : private consensus::Environment {
   TimePoint timer_deadline_ = consensus::kNever;  // When timer_task_ wakes by itself.
   std::optional<Duration> unreported_sync_duration_;
   Lsn handled_flush_lsn_ = kInvalidLsn;
+  std::string_view stall_cause_;
   bool is_recovering_ = false;
   bool is_removed_ = false;
   std::map<NodeId, Incarnation> peer_incarnations_;

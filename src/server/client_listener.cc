@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/core_count.h"
+#include "common/descriptor_budget.h"
 #include "server/client.h"
 #include "server/session/session.h"
 
@@ -33,7 +34,8 @@ void ClientListener::accept_clients() {
     session_loop_.set_max_thread_count(get_max_worker_count(settings->values));
     const bool is_admitted =
         ++connection_count_ <=
-        settings->values.get_number(Setting::kMaxConnections) + kConnectionMargin;
+        std::min(settings->values.get_number(Setting::kMaxConnections) + kConnectionMargin,
+                 get_max_client_socket_count());
     session_loop_.spawn([this, socket, is_admitted] {
       const absl::Cleanup cleanup = [&] { --connection_count_; };
       if (is_admitted) {

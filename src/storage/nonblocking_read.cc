@@ -58,7 +58,8 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
 
 class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  NonblockingFileSystem() : FileSystemWrapper(make_waiting_file_system()) {}
+  NonblockingFileSystem()
+      : FileSystemWrapper(make_waiting_file_system(rocksdb::FileSystem::Default())) {}
 
   const char* Name() const override { return "walshift.nonblocking"; }
 

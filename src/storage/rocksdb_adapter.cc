@@ -12,10 +12,12 @@
 
 #include "common/bytes.h"
 #include "common/corruption.h"
+#include "common/descriptor_budget.h"
 #include "common/log.h"
 #include "common/memory_budget.h"
 #include "storage/memtable.h"
 #include "storage/nonblocking_read.h"
+#include "storage/waiting_file.h"
 #include "storage/write_pacer.h"
 
 namespace walshift::storage {
@@ -92,6 +94,7 @@ rocksdb::BlockBasedTableOptions make_table_options(size_t cache_bytes) {
 rocksdb::Options make_common_options(size_t cache_bytes, size_t memtable_bytes) {
   rocksdb::Options options;
   options.env = get_nonblocking_environment();
+  options.listeners.push_back(make_table_file_listener());
   options.compaction_readahead_size = size_t{1} << 20;
   options.create_if_missing = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(cache_bytes)));
@@ -105,7 +108,8 @@ rocksdb::Options make_common_options(size_t cache_bytes, size_t memtable_bytes) 
   options.max_file_opening_threads = 2;
   // With a limit, files are opened at their first read, so startup does not depend on their number.
   options.max_open_files =
-      static_cast<int>(std::clamp<size_t>(cache_bytes / kCacheSizePerOpenFile, 512, 65536));
+      static_cast<int>(std::min(std::clamp<size_t>(cache_bytes / kCacheSizePerOpenFile, 512, 65536),
+                                get_max_table_file_count()));
   // Each flush or compaction queues at most this much for the disk, ahead of the WAL's syncs.
   options.bytes_per_sync = size_t{1} << 20;
   options.strict_bytes_per_sync = true;

@@ -79,6 +79,11 @@ class Store::Writer {
     return true;
   }
 
+  // Thread-safe. RocksDB holds a write until flushes or compactions have caught up.
+  uint64_t get_step_count() const {
+    return read_count_ + (is_writing_ ? pacer_.get_background_write_count() : 0);
+  }
+
   void write_batch(Batch& batch, Lsn applied_lsn) {
     rocksdb::WriteBatch output(size_t{8} << 10);
     encode_versioned_value({applied_lsn, {}}, value_);
@@ -93,11 +98,13 @@ class Store::Writer {
     rocksdb::WriteOptions options;
     options.disableWAL = true;
     rocksdb::Status status;
+    is_writing_.store(true, std::memory_order_relaxed);
     // After a sync or a rename has failed for lack of space, RocksDB rejects writes until it finds
     // space.
     while ((status = database_.Write(options, &output)).IsNoSpace()) {
       runtime::sleep_for(200ms);
     }
+    is_writing_.store(false, std::memory_order_relaxed);
     check_status(status, "write");
     WALSHIFT_CHECK(database_.GetLatestSequenceNumber() == sequence);
     pacer_.record_write(output.GetDataSize());
@@ -127,6 +134,12 @@ class Store::Writer {
     return count <= kMaxOperandCount;
   }
 
+  // Sets value_. Returns false if `key` is absent.
+  bool read_patched_value(std::string_view key) {
+    read_count_.store(read_count_ + 1, std::memory_order_relaxed);
+    return read_value(nullptr, key, value_);
+  }
+
   void add_key(std::span<const Mutation> mutations, rocksdb::WriteBatch& output) {
     const std::string_view key = mutations.front().key;
     if (mutations.back().type == MutationType::kErase) {
@@ -146,7 +159,7 @@ class Store::Writer {
         check_status(output.Merge(key, value_), "write");
       }
       return;
-    } else if (!read_value(nullptr, key, value_)) {
+    } else if (!read_patched_value(key)) {
       throw Error(sql_state::kDataCorrupted,
                   "the record that ends at LSN {} patches a row that does not exist",
                   format_lsn(patches.front().lsn));
@@ -163,6 +176,8 @@ class Store::Writer {
   ValuePatcher patcher_;
   WritePacer pacer_{database_};
   RangeReclaimer reclaimer_{database_};
+  std::atomic<uint64_t> read_count_ = 0;
+  std::atomic<bool> is_writing_ = false;
   std::string value_;
   std::array<OperandCounter, size_t{1} << 15> operand_counters_;
 };
@@ -215,6 +230,8 @@ bool Store::is_backlogged() const {
   return backlog.immutable_memtable_count >= 2 || backlog.level_0_file_count >= 14 ||
          backlog.compaction_size >= uint64_t{32} << 30;
 }
+
+uint64_t Store::get_write_step_count() const { return writer_->get_step_count(); }
 
 Lsn Store::get_applied_lsn() const {
   std::string value;

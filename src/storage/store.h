@@ -83,6 +83,9 @@ class Store {
   // Bulk writers then pause, so that other commits are not.
   bool is_backlogged() const;
 
+  // Returns a number that changes with each disk operation that write_batch waits for. Lock-free.
+  uint64_t get_write_step_count() const;
+
   // Returns the LSN of the last batch, or kInvalidLsn for a new store.
   Lsn get_applied_lsn() const;
 

@@ -1,9 +1,11 @@
 #include "storage/waiting_file.h"
 
 #include <rocksdb/file_system.h>
+#include <rocksdb/listener.h>
 
 #include <atomic>
 #include <thread>
+#include <utility>
 
 #include "common/clock.h"
 
@@ -13,6 +15,16 @@ namespace {
 constexpr Duration kSpaceRetryInterval = 100ms;
 
 std::atomic<bool> is_waiting_enabled = true;
+thread_local bool is_next_file_compaction_output = false;
+
+// A file's I/O priority does not identify a compaction: during a write stall, flushes have the
+// same.
+class TableFileListener final : public rocksdb::EventListener {
+ public:
+  void OnTableFileCreationStarted(const rocksdb::TableFileCreationBriefInfo& file) override {
+    is_next_file_compaction_output = file.reason == rocksdb::TableFileCreationReason::kCompaction;
+  }
+};
 
 template <typename Operation>
 rocksdb::IOStatus retry_while_disk_full(Operation operation) {
@@ -33,8 +45,7 @@ class WaitingFile final : public rocksdb::FSWritableFileOwnerWrapper {
     const auto write_bytes = [&] {
       return target()->PositionedAppend(bytes, size_, options, context);
     };
-    const bool is_compaction = GetIOPriority() == rocksdb::Env::IO_LOW;
-    rocksdb::IOStatus status = is_compaction ? write_bytes() : retry_while_disk_full(write_bytes);
+    rocksdb::IOStatus status = retry_while_disk_full(write_bytes);
     size_ += status.ok() ? bytes.size() : 0;
     return status;
   }
@@ -51,13 +62,16 @@ class WaitingFile final : public rocksdb::FSWritableFileOwnerWrapper {
 
 class WaitingFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  WaitingFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+  using FileSystemWrapper::FileSystemWrapper;
 
   const char* Name() const override { return "walshift.waiting"; }
 
   rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                                     std::unique_ptr<rocksdb::FSWritableFile>* result,
                                     rocksdb::IODebugContext* context) override {
+    if (std::exchange(is_next_file_compaction_output, false)) {
+      return target()->NewWritableFile(path, options, result, context);
+    }
     rocksdb::IOStatus status = retry_while_disk_full(
         [&] { return target()->NewWritableFile(path, options, result, context); });
     if (status.ok()) {
@@ -69,8 +83,13 @@ class WaitingFileSystem final : public rocksdb::FileSystemWrapper {
 
 }  // namespace
 
-std::shared_ptr<rocksdb::FileSystem> make_waiting_file_system() {
-  return std::make_shared<WaitingFileSystem>();
+std::shared_ptr<rocksdb::FileSystem> make_waiting_file_system(
+    const std::shared_ptr<rocksdb::FileSystem>& target) {
+  return std::make_shared<WaitingFileSystem>(target);
+}
+
+std::shared_ptr<rocksdb::EventListener> make_table_file_listener() {
+  return std::make_shared<TableFileListener>();
 }
 
 void set_waiting_for_space(bool is_enabled) { is_waiting_enabled = is_enabled; }

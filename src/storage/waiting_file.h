@@ -3,15 +3,20 @@
 #include <memory>
 
 namespace rocksdb {
+class EventListener;
 class FileSystem;
-}
+}  // namespace rocksdb
 
 namespace walshift::storage {
 
 // Returns a file system whose writes wait while the disk is full. After a failed flush RocksDB
 // rejects all writes, which would stop replay and the commits in flight; during a waiting flush,
 // the next memtable takes them. Compactions still fail, so that they release their output files.
-std::shared_ptr<rocksdb::FileSystem> make_waiting_file_system();
+std::shared_ptr<rocksdb::FileSystem> make_waiting_file_system(
+    const std::shared_ptr<rocksdb::FileSystem>& target);
+
+// Returns a listener that tells that file system which files are the output of compactions.
+std::shared_ptr<rocksdb::EventListener> make_table_file_listener();
 
 // While disabled, current and later writes fail on a full disk, so that a store can close. Opening
 // a store enables it. Process-wide and thread-safe.

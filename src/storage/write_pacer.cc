@@ -84,6 +84,8 @@ void WritePacer::record_write(size_t size) {
   }
 }
 
+uint64_t WritePacer::get_background_write_count() const { return limiter_->GetTotalRequests(); }
+
 bool WritePacer::check_backlog() {
   written_size_ = 0;
   const Backlog backlog = get_backlog(database_);

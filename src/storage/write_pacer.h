@@ -31,6 +31,9 @@ class WritePacer {
 
   void record_write(size_t size);
 
+  // Returns the number of writes that flushes and compactions have begun. Thread-safe.
+  uint64_t get_background_write_count() const;
+
  private:
   // Returns true if the rate is too low.
   bool check_backlog();

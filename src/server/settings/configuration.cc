@@ -202,7 +202,11 @@ Configuration load_configuration(const Path& path) {
 SettingTexts load_setting_file(const Path& path) { return parse_file(path, parse_settings); }
 
 std::string format_setting_file(const SettingTexts& settings) {
-  return (std::ostringstream() << make_setting_table(settings) << '\n').str();
+  // Outside basic strings, toml++ writes newlines that TOML discards or rejects.
+  const toml::table table = make_setting_table(settings);
+  std::ostringstream output;
+  output << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';
+  return output.str();
 }
 
 std::string resolve_setting_path(Setting setting, const std::string& text,

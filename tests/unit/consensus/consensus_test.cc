@@ -134,6 +134,40 @@ TEST_P(ScenarioTest, LongFlushIsNotAStall) {
   EXPECT_FALSE(cluster.run_until([&] { return cluster.find_primary() != 1; }, 20s));
 }
 
+TEST_P(ScenarioTest, PrimaryWithStalledReplayTransfersToAStandbyThatReplays) {
+  for (const NodeId id : {1, 2, 4}) {
+    cluster.get_node(id).is_replay_stalled = true;
+    cluster.run_for(200ms);
+  }
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.find_primary() == 3; }, 5s));
+  EXPECT_FALSE(cluster.run_until([&] { return cluster.find_primary() != 3; }, 6s));
+}
+
+TEST_P(ScenarioTest, ReelectedPrimaryWithStalledReplayTransfersAtOnce) {
+  cluster.get_node(1).is_replay_stalled = true;
+  cluster.run_for(6s);
+  ASSERT_GT(cluster.find_primary(), 1);
+  get_consensus(1).request_leadership();
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.find_primary() == 1; }, 1s));
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.find_primary() > 1; }, 1s));
+}
+
+TEST_P(ScenarioTest, SlowReplayIsNotAStall) {
+  cluster.get_node(1).is_replay_slow = true;
+  EXPECT_FALSE(cluster.run_until([&] { return cluster.find_primary() != 1; }, 8s));
+}
+
+TEST_P(ScenarioTest, RecordThatDelaysEveryNodeIsNotAStall) {
+  for (const NodeId id : {1, 2, 3, 4}) {
+    cluster.get_node(id).is_replay_stalled = true;
+    cluster.get_node(id).replay_progress = cluster.get_node(1).replay_progress;
+  }
+  const auto is_deposed = [&] { return cluster.find_primary() != 1; };
+  EXPECT_FALSE(cluster.run_until(is_deposed, 8s));
+  cluster.get_node(2).is_replay_stalled = false;
+  EXPECT_FALSE(cluster.run_until(is_deposed, 4s));
+}
+
 TEST_P(ScenarioTest, EmptyDiskDoesNotHelpElectANodeThatLacksCommits) {
   cluster.isolate_node(3);
   cluster.isolate_node(4);

@@ -282,6 +282,12 @@ void SimulatedCluster::run_step() {
     if (!node.is_disk_stalled) {
       node.disk_progress_at = now_;
     }
+    if (node.is_replay_slow) {
+      ++node.replay_progress.step_count;
+    } else if (!node.is_replay_stalled) {
+      node.replay_progress.applied_lsn =
+          SimulatedDisk::kFirstLsn + std::min(node.committed_count, node.disk.flushed_count);
+    }
     node.consensus->handle_timer(now_);
     SimulatedDisk& disk = node.disk;
     const uint64_t action = random_() % 8;

@@ -42,6 +42,7 @@ class SimulatedCluster {
     wal::LogPosition get_flush_position() const override;
     wal::TermHistory get_term_history() const override;
     TimePoint get_disk_wait_start() const override { return disk_progress_at; }
+    ReplayProgress get_replay_progress() const override { return replay_progress; }
     void begin_term(Term term) override;
     void end_term() override { open_term = 0; }
     void append_membership(Term term, std::string_view payload) override;
@@ -62,6 +63,9 @@ class SimulatedCluster {
     bool is_disk_stalled = false;
     bool is_writing_large_record = false;  // The disk works, but the flush position stays.
     TimePoint disk_progress_at = kNoDeadline;
+    bool is_replay_stalled = false;
+    bool is_replay_slow = false;  // Replay works, but the applied LSN stays.
+    ReplayProgress replay_progress;
     Term open_term = 0;
     size_t committed_count = 0;
     TimePoint lease_expiry = kNever;

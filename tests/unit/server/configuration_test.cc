@@ -57,5 +57,13 @@ TEST_F(ConfigurationTest, NamesCauseOfError) {
   expect_error("127.0.0.1:1", "127.0.0.1", "expected host:port");
 }
 
+TEST(SettingFileTest, PreservesNewlines) {
+  const TemporaryDirectory directory;
+  const Path path = directory.get_path() / "settings.toml";
+  const SettingTexts settings{{"application_name", "\norders\n"}};
+  write_file_atomically(path, format_setting_file(settings));
+  EXPECT_EQ(load_setting_file(path), settings);
+}
+
 }  // namespace
 }  // namespace walshift::server

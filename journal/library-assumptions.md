@@ -1,0 +1,65 @@
+# What the code assumes about its libraries and the kernel
+
+A model that had not written the code compared each use with RocksDB's tag v7.8.3 and the bug fixes in its
+later `HISTORY.md` and commits, and with Linux's `fs/ext4/fsync.c`. Entries about Boost 1.81, OpenSSL 3.0 and
+system calls name a header, a manual page or a test. No test cuts power or fails a real disk.
+
+## Mismatches, all fixed
+
+| Assumption | Fact | Effect | Fix |
+|---|---|---|---|
+| A restarted process reads what the disk has | The page cache outlives a process that ends before its sync, and may keep the pages of a failed one | An unsynced vote or segment name, or WAL that never reached the disk, counted as durable | Startup syncs the directories, and syncs and evicts the vote and the last segment before reading them (`DurabilityTest`) |
+| Descriptors never run out | For RocksDB, EMFILE in a flush is fatal (`error_handler.cc`) | 150 idle sockets aborted a node with a limit of 128 | `descriptor_budget.h`; `test_limits.py` |
+| Opening a store verifies its manifest | A checkpoint only copies it, and nothing opens a backup | A backup with a corrupt manifest succeeded | The source reads it, and reseeds if it is corrupt; `test_backup.py` |
+| Compactions write with `IO_LOW` | During a write stall they have `IO_USER`, like flushes (`compaction_job.cc`) | On a full disk a compaction waited and kept its output | A listener identifies them; `WaitingFileTest` |
+| `steady_clock` measures a lease | It stops during a suspend (clock_gettime(2)) | A resumed primary could answer stale reads for 270 ms | `CLOCK_BOOTTIME`. Not tested. |
+| Beast bounds what it buffers | Not a chunk's header | Any client could grow a buffer for 5 s | A limit of 16 KiB; `test_monitoring.py` |
+| toml++ reads what it writes | It loses the leading newline of a multi-line string | `ALTER SYSTEM` changed such a value | Only basic strings; `configuration_test.cc` |
+| fdatasync suffices for a directory, and so does syncing one parent | fsync(2) names only fsync, for each directory. Current ext4 forces a commit either way. | None seen | fsync; `create_directories_durably` |
+| A rename fails with an `Error` | It threw `filesystem_error`, also for ENOSPC (rename(2)) | A full disk could terminate the flusher | 53100 |
+| A host has one address | getaddrinfo(3) returns a list | A dual-stack peer could be unreachable | Each is tried. Not tested. |
+| A thread always starts | `std::thread` throws at a task limit | A queued job outlived its submitter's stack | The other threads run it. Not tested. |
+
+Reading backup, peer TLS and reload found two more bugs. A failed backup removed the symbolic link to its
+directory and left the files. A metrics request during startup could read a checkpointer that did not exist yet.
+
+## Assumptions that hold
+
+| Subject | Assumption |
+|---|---|
+| Memtable | `LookupKey` starts with a pointer to the entry's key, and an arena iterator is destroyed but not freed. Another minor version of RocksDB now fails to compile. |
+| Flushes without RocksDB's WAL | One column family, so a batch is in one memtable, and memtables are installed in order. Four background jobs give one flush thread, which avoids the ordering bug fixed in 7.9. |
+| Background errors | ENOSPC recovers by itself. Other I/O errors and corruption fail the next write, so the node aborts or reseeds. |
+| Iterators | The two bugs fixed in 8.7 lose a read error while skipping range tombstones. Scans set `ignore_range_deletions`, and the compactions of 7.8 do not use that code. |
+| Exports | Deletion truncates only files with one link (`delete_scheduler.cc`). |
+| Coroutines | `Fiber` swaps the exception state. No user of `errno`, of OpenSSL's error queue or of a `thread_local` waits between setting and reading it, and no RocksDB call yields. |
+| TLS | With memory BIOs a write is never partial. Both protocols frame their messages, so a missing close_notify hides no truncation. The documented key replacement works (`TlsChannelTest`). |
+| Sockets | A short read or write exhausts an edge (epoll(7)). File reads and writes repeat after EINTR and short counts. |
+
+## Left as it is
+
+- RocksDB before 8.7 can stay in a write stall with no compaction scheduled. The next section limits the damage.
+- Before 9.6, a checkpoint can fail while the manifest rolls over. A reseed retries; a backup reports the error.
+- RocksDB treats EDQUOT as fatal, so an exceeded quota aborts the node.
+- A session's stack takes two mappings, so more than about 30,000 sessions need a higher `vm.max_map_count`.
+- Spill files have no descriptor budget.
+
+## A primary whose replay stalls
+
+A stalled WAL write already transferred leadership. A stalled replay did not, although each commit waits for it.
+
+| Rule | Why not, or why |
+|---|---|
+| Replay lags by some size | Overload does that, and a stall with few clients never does |
+| The applied LSN is unchanged for 4.8 s | A record that is slow on every node would move leadership in circles |
+| The same, counted only while a standby is ahead | RocksDB stops writes for longer than that on a slow disk that works |
+| The same, and restarted by each record, each read of the writer, and each flush or compaction write while the writer waits (chosen) | It needs the applied LSN in acknowledgments |
+
+The last two were built. With a preloaded library that delayed each MiB of the primary's table files by 2.5 s,
+the third caused an election, and the chosen one did not, although a commit waited for 27 s. That is the cost:
+a very slow disk needs an operator's switchover. With a flush blocked forever in `open`, the third rule
+transferred leadership after 4.8 s, and the waiting client was disconnected after 9.8 s.
+
+The successor is the standby that has applied the most, because another one may
+have stalled just after the primary. The old primary stays a standby and keeps its vote, which an abort would lose.
+It may have the only log that can win, so it still stands for election, and then transfers at once.

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/identifiers.h"
+
+namespace walshift::consensus {
+
+// Lets a primary tell a stalled WAL replay from a slow one.
+struct ReplayProgress {
+  Lsn applied_lsn = kInvalidLsn;
+  uint64_t step_count = 0;  // Changes with each bounded piece of work toward the next applied_lsn.
+
+  bool operator==(const ReplayProgress&) const = default;
+};
+
+}  // namespace walshift::consensus

@@ -1,0 +1,27 @@
+"""A primary that still sends heartbeats, but can no longer complete commits."""
+
+import psycopg
+import pytest
+from slot_support import hold_injection_point
+
+from bench.system import wait_until
+
+
+@pytest.mark.parametrize("point", ["wal_before_sync", "replay_before_commit"])
+def test_stalled_primary_transfers_leadership(start_cluster, point):
+    cluster = start_cluster(settings={"transaction_spill_threshold": "64kB"})
+    stalled_node = cluster.get_primary()
+    stalled_node.execute("CREATE TABLE items (id int PRIMARY KEY, data text)")
+    with hold_injection_point(stalled_node, point):
+        # The client is released, with an unknown outcome.
+        with pytest.raises(psycopg.OperationalError):
+            stalled_node.execute(
+                "INSERT INTO items SELECT i, repeat('x', 1000) FROM generate_series(1, 100) i")
+        assert "has stalled" in stalled_node.read_log()
+        primary = cluster.get_primary()
+        assert primary is not stalled_node
+        primary.execute("INSERT INTO items VALUES (0)")
+    expected_count = primary.fetch_value("SELECT count(*) FROM items")
+    assert expected_count in (1, 101)
+    wait_until(lambda: stalled_node.fetch_value("SELECT count(*) FROM items") == expected_count,
+               "the former primary to catch up")
