@@ -21,6 +21,7 @@ enum class ErrorField : char {
   kTable = 't',
   kColumn = 'c',
   kConstraint = 'n',
+  kRoutine = 'R',
 };
 
 // An operational failure: bad input, a refused request or failed I/O. An outcome that the caller

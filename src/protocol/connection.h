@@ -39,6 +39,9 @@ class Connection {
   // Sends the output buffer unencrypted, then runs the server's side of the TLS handshake.
   void start_tls(const runtime::TlsContext& context, TimePoint deadline);
   bool is_encrypted() const { return tls_ != nullptr; }
+  std::string compute_certificate_hash() const {
+    return tls_ ? tls_->compute_certificate_hash() : std::string();
+  }
 
   void set_max_message_size(size_t size) { max_message_size_ = size; }
 

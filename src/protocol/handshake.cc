@@ -1,11 +1,15 @@
 #include "protocol/handshake.h"
 
+#include <algorithm>
 #include <vector>
 
 namespace walshift::protocol {
 namespace {
 
-constexpr uint32_t kProtocolVersion = 3 << 16;
+// Version 3.2 differs from 3.0 only in permitting a longer cancel key.
+constexpr uint32_t kProtocolVersion = 3 << 16 | 2;
+constexpr size_t kLongCancelKeySize = 32;
+
 constexpr uint32_t kCancelRequestCode = 80877102;
 constexpr uint32_t kSslRequestCode = 80877103;
 constexpr uint32_t kGssEncryptionRequestCode = 80877104;
@@ -29,7 +33,8 @@ StartupRequest parse_startup_request(uint32_t version, MessageReader& reader, st
   if (version >> 16 != kProtocolVersion >> 16) {
     throw_unsupported(fmt::format("frontend protocol {}.{}", version >> 16, version & 0xFFFF));
   }
-  StartupRequest request;
+  StartupRequest request{.cancel_key_size =
+                             version >= kProtocolVersion ? kLongCancelKeySize : sizeof(int32_t)};
   std::vector<std::string_view> unknown_extensions;
   for (auto name = reader.read_c_string(); !name.empty(); name = reader.read_c_string()) {
     const std::string_view value = reader.read_c_string();
@@ -40,9 +45,9 @@ StartupRequest parse_startup_request(uint32_t version, MessageReader& reader, st
     }
   }
   reader.expect_end();
-  if (version != kProtocolVersion || !unknown_extensions.empty()) {
+  if (version > kProtocolVersion || !unknown_extensions.empty()) {
     MessageWriter writer(output, BackendType::kNegotiateProtocolVersion);
-    writer.write_big_endian(kProtocolVersion);
+    writer.write_big_endian(std::min(version, kProtocolVersion));
     writer.write_big_endian(static_cast<int32_t>(unknown_extensions.size()));
     for (const std::string_view name : unknown_extensions) {
       writer.write_c_string(name);
@@ -95,17 +100,25 @@ std::variant<StartupRequest, CancelRequest> read_first_request(Connection& conne
 
 bool authenticate_client(Connection& connection, const ScramVerifier& verifier, bool is_known_user,
                          TimePoint deadline) {
+  ChannelBinding binding{connection.compute_certificate_hash()};
   // A list of strings that ends with an empty one.
-  write_authentication(connection, AuthenticationCode::kSasl,
-                       std::string(kScramMechanism).append(2, '\0'));
+  std::string mechanisms;
+  if (!binding.certificate_hash.empty()) {
+    mechanisms.append(kScramPlusMechanism) += '\0';
+  }
+  mechanisms.append(kScramMechanism).append(2, '\0');
+  write_authentication(connection, AuthenticationCode::kSasl, mechanisms);
   MessageReader reader(read_sasl_response(connection, deadline));
-  if (reader.read_c_string() != kScramMechanism) {
-    throw Error(sql_state::kProtocolViolation, "SASL mechanism must be {}", kScramMechanism);
+  const std::string_view mechanism = reader.read_c_string();
+  binding.is_selected = !binding.certificate_hash.empty() && mechanism == kScramPlusMechanism;
+  if (!binding.is_selected && mechanism != kScramMechanism) {
+    throw Error(sql_state::kProtocolViolation,
+                "client selected a SASL mechanism that was not offered");
   }
   const std::string_view first_message = reader.read_bytes(reader.read_big_endian<uint32_t>());
   reader.expect_end();
 
-  ScramExchange exchange(verifier, generate_scram_nonce());
+  ScramExchange exchange(verifier, generate_scram_nonce(), std::move(binding));
   write_authentication(connection, AuthenticationCode::kSaslContinue,
                        exchange.answer_first_message(first_message));
   const std::optional<std::string> signature =

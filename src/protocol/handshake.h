@@ -12,6 +12,7 @@ namespace walshift::protocol {
 
 struct StartupRequest {
   std::map<std::string, std::string> parameters;
+  size_t cancel_key_size = 0;  // Depends on the protocol version.
 };
 
 struct CancelRequest {
@@ -20,7 +21,7 @@ struct CancelRequest {
 };
 
 // Starts TLS on request unless `tls` is null, declines GSS encryption, and negotiates a later minor
-// protocol version down to 3.0.
+// protocol version down to 3.2.
 std::variant<StartupRequest, CancelRequest> read_first_request(Connection& connection,
                                                                const runtime::TlsContext* tls,
                                                                TimePoint deadline);

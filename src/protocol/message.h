@@ -6,7 +6,7 @@
 
 #include "common/bytes.h"
 
-// The framing of PostgreSQL's frontend/backend protocol, version 3.0.
+// The framing of PostgreSQL's frontend/backend protocol, versions 3.0 and 3.2.
 namespace walshift::protocol {
 
 enum class FrontendType : char {

@@ -31,12 +31,17 @@ std::string consume_attribute(std::string_view& message, char name) {
 }  // namespace
 
 std::string ScramExchange::answer_first_message(std::string_view message) {
-  // "y" means that the client supports channel binding and that the server did not offer it.
-  gs2_header_ = message.substr(0, 3);
-  if (gs2_header_ != "n,," && gs2_header_ != "y,,") {
-    throw_malformed("channel binding and authorization identities are not supported");
+  // "y" means that the client saw no offer of channel binding. After an offer, that is a downgrade.
+  std::string_view gs2_header = binding_.is_selected ? "p=tls-server-end-point,," : "n,,";
+  if (binding_.certificate_hash.empty() && message.starts_with('y')) {
+    gs2_header = "y,,";
   }
-  message.remove_prefix(gs2_header_.size());
+  if (!message.starts_with(gs2_header)) {
+    throw_malformed(fmt::format("expected the GS2 header \"{}\"", gs2_header));
+  }
+  message.remove_prefix(gs2_header.size());
+  binding_input_ =
+      std::string(gs2_header) + (binding_.is_selected ? binding_.certificate_hash : "");
   transcript_ = message;
   consume_attribute(message, 'n');  // The startup packet names the user.
   nonce_.insert(0, consume_attribute(message, 'r'));
@@ -56,7 +61,7 @@ std::optional<std::string> ScramExchange::answer_final_message(std::string_view 
     throw_malformed("missing or invalid proof");
   }
   transcript_ += message.substr(0, proof_offset);
-  if (consume_attribute(message, 'c') != absl::Base64Escape(gs2_header_)) {
+  if (consume_attribute(message, 'c') != absl::Base64Escape(binding_input_)) {
     throw_malformed("channel binding does not match");
   }
   if (consume_attribute(message, 'r') != nonce_) {

@@ -6,17 +6,25 @@
 
 #include "common/scram_verifier.h"
 
-// The server's side of SCRAM-SHA-256 (RFC 5802, RFC 7677), without channel binding.
+// The server's side of SCRAM-SHA-256 (RFC 5802, RFC 7677).
 namespace walshift::protocol {
 
 inline constexpr std::string_view kScramMechanism = "SCRAM-SHA-256";
+inline constexpr std::string_view kScramPlusMechanism = "SCRAM-SHA-256-PLUS";
+
+// Of type tls-server-end-point (RFC 5929).
+struct ChannelBinding {
+  std::string certificate_hash;  // Empty if the server did not offer kScramPlusMechanism.
+  bool is_selected = false;
+};
 
 // One authentication attempt. A malformed message throws 08P01. `verifier` must outlive it.
 class ScramExchange {
  public:
   // `server_nonce` is random printable text without a comma.
-  ScramExchange(const ScramVerifier& verifier, std::string server_nonce)
-      : verifier_(verifier), nonce_(std::move(server_nonce)) {}
+  ScramExchange(const ScramVerifier& verifier, std::string server_nonce,
+                ChannelBinding binding = {})
+      : verifier_(verifier), nonce_(std::move(server_nonce)), binding_(std::move(binding)) {}
 
   // Returns the server-first-message.
   std::string answer_first_message(std::string_view message);
@@ -27,8 +35,9 @@ class ScramExchange {
  private:
   const ScramVerifier& verifier_;
   std::string nonce_;
-  std::string gs2_header_;
-  std::string transcript_;  // AuthMessage in the RFC.
+  ChannelBinding binding_;
+  std::string binding_input_;  // cbind-input in the RFC.
+  std::string transcript_;     // AuthMessage in the RFC.
 };
 
 std::string generate_scram_nonce();

@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <array>
 #include <filesystem>
 #include <system_error>
 
@@ -113,6 +114,20 @@ void TlsSession::encrypt_output(std::string_view plaintext, std::string& ciphert
     plaintext.remove_prefix(size);
     append_pending_output(*ssl_, ciphertext);
   }
+}
+
+std::string TlsSession::compute_certificate_hash() const {
+  X509* certificate = SSL_get_certificate(ssl_.get());
+  int digest_id = NID_undef;
+  X509_get_signature_info(certificate, &digest_id, nullptr, nullptr, nullptr);
+  const EVP_MD* digest =
+      EVP_get_digestbynid(digest_id == NID_md5 || digest_id == NID_sha1 ? NID_sha256 : digest_id);
+  std::array<unsigned char, EVP_MAX_MD_SIZE> hash{};
+  unsigned size = 0;
+  if (digest == nullptr || X509_digest(certificate, digest, hash.data(), &size) != 1) {
+    return {};
+  }
+  return {hash.begin(), hash.begin() + size};
 }
 
 void TlsSession::end_output() {

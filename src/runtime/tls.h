@@ -33,6 +33,10 @@ class TlsSession {
   // `ciphertext`. Discards `plaintext` if the handshake is incomplete or the session has failed.
   void encrypt_output(std::string_view plaintext, std::string& ciphertext);
 
+  // Returns the tls-server-end-point data (RFC 5929) of this end's certificate. It is empty if the
+  // certificate's signature algorithm has no single hash function.
+  std::string compute_certificate_hash() const;
+
   // Makes a close_notify alert pending.
   void end_output();
 

@@ -181,6 +181,7 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
   const Oid user_oid = authenticate_user(server, connection, request, deadline);
   SessionOptions options = parse_session_options(request, settings->values);
   options.user_oid = user_oid;
+  options.cancel_key = generate_random_bytes(request.cancel_key_size);
   authorize_connection(*server.node.get_database().get_catalog(), options);
   runtime::Task::get_current().set_urgent(options.is_replication);
   Session session(server, connection, std::move(options));

@@ -57,6 +57,11 @@ class QueryProcessor {
       if (is_skipping_until_sync_ && message.type != FrontendType::kSync) {
         continue;
       }
+      if (std::exchange(is_paused_by_flush_, false)) {
+        // The client may have been idle, and a late cancel request must not hit its next statement.
+        session_.get_status().task->clear_interrupts();
+        session_.end_statement();
+      }
       try {
         dispatch_message(message);
       } catch (const Error& error) {
@@ -112,6 +117,7 @@ class QueryProcessor {
       case FrontendType::kSync:
         return commit_implicit_transaction();
       case FrontendType::kFlush:
+        is_paused_by_flush_ = true;
         return connection_.flush();
       case FrontendType::kFunctionCall:
         throw_unsupported("the fast-path function call protocol");
@@ -242,7 +248,7 @@ class QueryProcessor {
                   "cannot insert multiple commands into a prepared statement");
     }
     statements_.add_statement(
-        name, statements.empty() ? std::make_shared<PreparedStatement>()
+        name, statements.empty() ? std::make_shared<PreparedStatement>(parameter_oids)
                                  : prepare_statement(std::move(statements[0]), parameter_oids));
     write_empty_message(connection_.get_output(), BackendType::kParseComplete);
   }
@@ -295,12 +301,34 @@ class QueryProcessor {
     return parameters;
   }
 
+  const PortalPtr& get_portal(std::string_view name) const {
+    if (block_.get_state() == TransactionBlock::State::kFailed &&
+        statements_.find_portal(name) == nullptr) {
+      block_.check_not_failed();  // The failure has closed the portal.
+    }
+    return statements_.get_portal(name);
+  }
+
+  // Bind defers this, because Execute usually follows it. Another portal must not affect the
+  // result.
+  void start_unnamed_query() {
+    Portal* portal = statements_.find_portal("");
+    if (portal != nullptr && !portal->is_started() && portal->get_statement().is_select() &&
+        block_.get_state() != TransactionBlock::State::kFailed) {
+      portal->start(session_);
+    }
+  }
+
   void handle_describe(Target target) {
     std::string& output = connection_.get_output();
-    if (target.is_portal) {
-      return statements_.get_portal(target.name)->write_description(output);
+    const PreparedStatement& statement = target.is_portal ? get_portal(target.name)->get_statement()
+                                                          : *statements_.get_statement(target.name);
+    if (statement.find_result_columns() != nullptr) {
+      block_.check_not_failed();
     }
-    const PreparedStatement& statement = *statements_.get_statement(target.name);
+    if (target.is_portal) {
+      return get_portal(target.name)->write_description(output);
+    }
     {
       protocol::MessageWriter writer(output, BackendType::kParameterDescription);
       writer.write_big_endian(static_cast<uint16_t>(statement.get_parameter_types().size()));
@@ -312,20 +340,37 @@ class QueryProcessor {
   }
 
   void handle_execute(MessageReader& reader) {
+    const std::string_view portal_name = reader.read_c_string();
     // A copy of the pointer, because COMMIT closes its own portal.
-    const PortalPtr portal = statements_.get_portal(reader.read_c_string());
+    const PortalPtr portal = get_portal(portal_name);
     const auto max_row_count = std::max(reader.read_big_endian<int32_t>(), 0);
     reader.expect_end();
     session_.begin_statement();
+    if (!portal_name.empty()) {
+      start_unnamed_query();
+    }
     std::string& output = connection_.get_output();
     if (portal->get_statement().is_empty()) {
       write_empty_message(output, BackendType::kEmptyQueryResponse);
     } else if (const std::optional<std::string> tag = portal->execute(session_, max_row_count)) {
+      continue_implicit_transaction(portal->get_statement());
       protocol::write_command_complete(output, *tag);
     } else {
       write_empty_message(output, BackendType::kPortalSuspended);
     }
     session_.end_statement();
+  }
+
+  // Decides whether the next statements of a pipeline join the transaction of `statement`.
+  void continue_implicit_transaction(const PreparedStatement& statement) {
+    if (block_.get_state() != TransactionBlock::State::kImplicit || block_.is_in_block()) {
+      return;
+    }
+    if (statement.needs_own_transaction()) {
+      block_.commit();
+    } else {
+      block_.mark_multiple_statements();
+    }
   }
 
   void handle_close(Target target) {
@@ -343,6 +388,7 @@ class QueryProcessor {
   StatementRegistry& statements_ = session_.get_statements();
   Formats parameter_formats_;  // A member so that Bind reuses its capacity.
   bool is_skipping_until_sync_ = false;
+  bool is_paused_by_flush_ = false;
 };
 
 }  // namespace

@@ -19,6 +19,11 @@ struct ResultColumn {
   int16_t attribute_number = 0;
 };
 
+// Throws 0A000 unless a prepared statement still has the column names and types that its client
+// knows. A null pointer stands for a statement that returns no rows.
+void check_same_columns(const std::vector<ResultColumn>* current_columns,
+                        const std::vector<ResultColumn>* described_columns);
+
 // One execution of a statement. Not thread-safe. Destroy it before its transaction ends, and use
 // it no further once a call has thrown.
 class Cursor {

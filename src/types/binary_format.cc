@@ -105,7 +105,12 @@ Value read_value(ByteReader& reader, Oid type, const FormatOptions& options) {
     case kInterval: {
       const auto microseconds = reader.read_big_endian<int64_t>();
       const auto days = reader.read_big_endian<int32_t>();
-      return Interval{reader.read_big_endian<int32_t>(), days, microseconds}.to_value();
+      const auto months = reader.read_big_endian<int32_t>();
+      if (months == days && ((days == INT32_MAX && microseconds == INT64_MAX) ||
+                             (days == INT32_MIN && microseconds == INT64_MIN))) {
+        throw_unsupported("an infinite interval");
+      }
+      return Interval{months, days, microseconds}.to_value();
     }
     case kUuid:
       return Value::from_bytes(reader.read_bytes(16));

@@ -33,4 +33,18 @@ inline void check_new_value_size(size_t size) {
   }
 }
 
+// Throws 53200 if `value`, which an expression has computed, is large and all large values together
+// exceed the memory budget. That leaves room for a function's argument and result, or for a sort
+// that holds all of the work memory.
+inline void check_computed_value(const Value& value) {
+  if (value.get_shared_size() >= kLargeValueSize) [[unlikely]] {
+    if (const size_t size = get_large_value_memory(); size > get_memory_budget()) {
+      throw Error(sql_state::kOutOfMemory,
+                  "large values use {} bytes, which exceeds the memory budget of {} bytes", size,
+                  get_memory_budget())
+          .with_hint("Increase \"memory_budget\".");
+    }
+  }
+}
+
 }  // namespace walshift::types

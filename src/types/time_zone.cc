@@ -27,16 +27,29 @@ std::map<std::string, std::string> list_zone_names() {
   return names;
 }
 
+const std::string* find_zone_file_name(std::string_view name) {
+  static const auto zone_names = list_zone_names();
+  const auto entry = zone_names.find(convert_to_lower(name));
+  return entry == zone_names.end() ? nullptr : &entry->second;
+}
+
+// Returns the offset in seconds.
+std::optional<int> parse_offset_hours(std::string_view text) {
+  double hours = 0;
+  if (absl::SimpleAtod(std::string(text), &hours) && std::abs(hours * 3600) <= kMaxOffsetSeconds) {
+    return static_cast<int>(hours * 3600);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<TimeZone> TimeZone::find_by_name(std::string_view name) {
-  const std::string lower_name = convert_to_lower(name);
-  if (lower_name == "utc") {
+  if (convert_to_lower(name) == "utc") {
     return TimeZone();
   }
-  static const auto zone_names = list_zone_names();
-  const auto entry = zone_names.find(lower_name);
-  if (absl::TimeZone zone; entry != zone_names.end() && absl::LoadTimeZone(entry->second, &zone)) {
+  const std::string* file_name = find_zone_file_name(name);
+  if (absl::TimeZone zone; file_name != nullptr && absl::LoadTimeZone(*file_name, &zone)) {
     return TimeZone(zone);
   }
   Scanner scanner(name);
@@ -69,11 +82,22 @@ std::optional<TimeZone> TimeZone::find_by_abbreviation_or_name(std::string_view 
 }
 
 std::optional<TimeZone> TimeZone::parse_setting(std::string_view value) {
-  double hours = 0;
-  if (absl::SimpleAtod(std::string(value), &hours) && std::abs(hours * 3600) <= kMaxOffsetSeconds) {
-    return TimeZone(absl::FixedTimeZone(static_cast<int>(hours * 3600)));
+  const std::optional<int> seconds = parse_offset_hours(value);
+  return seconds ? TimeZone(absl::FixedTimeZone(*seconds)) : find_by_name(value);
+}
+
+std::string TimeZone::normalize_setting(std::string_view value) {
+  if (const std::optional<int> seconds = parse_offset_hours(value)) {
+    const int magnitude = std::abs(*seconds);
+    std::string offset =
+        fmt::format("{:02}:{:02}:{:02}", magnitude / 3600, magnitude / 60 % 60, magnitude % 60);
+    while (offset.ends_with(":00")) {
+      offset.resize(offset.size() - 3);
+    }
+    return *seconds < 0 ? fmt::format("<-{0}>+{0}", offset) : fmt::format("<+{0}>-{0}", offset);
   }
-  return find_by_name(value);
+  const std::string* file_name = find_zone_file_name(value);
+  return file_name != nullptr ? *file_name : absl::AsciiStrToUpper(std::string(value));
 }
 
 int64_t TimeZone::convert_to_local(WallTime time) const {

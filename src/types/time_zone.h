@@ -3,6 +3,7 @@
 #include <absl/time/time.h>
 
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "common/clock.h"
@@ -23,6 +24,9 @@ class TimeZone {
 
   // Parses the value of the setting TimeZone: a name, or a number of hours east of Greenwich.
   static std::optional<TimeZone> parse_setting(std::string_view value);
+
+  // Returns the spelling that PostgreSQL reports for a valid `value`. Drivers look it up exactly.
+  static std::string normalize_setting(std::string_view value);
 
   // Convert between timestamptz and timestamp. Infinite values are returned unchanged.
   int64_t convert_to_local(WallTime time) const;

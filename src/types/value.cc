@@ -1,10 +1,18 @@
 #include "types/value.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "common/error.h"
 
 namespace walshift::types {
+namespace {
+
+std::atomic<size_t> large_value_memory = 0;
+
+}  // namespace
+
+size_t get_large_value_memory() { return large_value_memory; }
 
 void check_value_size(size_t size) {
   if (size > kMaxValueSize) {
@@ -23,11 +31,21 @@ void Value::throw_wrong_kind(Tag tag, Tag expected_tag) {
               expected_tag & kKindMask);
 }
 
-void Value::release_block(Block* block, Tag tag) noexcept {
+void Value::set_shared_size(size_t size) {
+  data_.tail |= size;
+  if (size >= kLargeValueSize) {
+    large_value_memory += size;
+  }
+}
+
+void Value::release_block(Block* block, Tag tag, size_t size) noexcept {
   // The only owner needs no atomic decrement.
   if (block->reference_count.load(std::memory_order_acquire) != 1 &&
       block->reference_count.fetch_sub(1, std::memory_order_acq_rel) != 1) {
     return;
+  }
+  if (size >= kLargeValueSize) {
+    large_value_memory -= size;
   }
   if (tag == kArrayTag) {
     delete static_cast<ObjectBlock<Array>*>(block);
@@ -46,7 +64,7 @@ Value Value::from_bytes(std::string_view bytes) {
   }
   check_value_size(bytes.size());
   Value value(kSharedBytesTag, new (operator new(sizeof(Block) + bytes.size())) Block);
-  value.data_.tail |= bytes.size();
+  value.set_shared_size(bytes.size());
   bytes.copy(reinterpret_cast<char*>(value.get_block() + 1), bytes.size());
   return value;
 }
@@ -66,8 +84,14 @@ Value Value::from_array(std::vector<Value> elements, int32_t lower_bound) {
     throw Error(sql_state::kProgramLimitExceeded, "array lower bound is too large: {}",
                 lower_bound);
   }
+  size_t size = elements.size() * sizeof(Value);
+  for (const Value& element : elements) {
+    size += element.get_shared_size() < kLargeValueSize ? element.get_shared_size() : 0;
+  }
   Block* block = new ObjectBlock<Array>{{}, {std::move(elements), lower_bound}};
-  return {kArrayTag, block};
+  Value value(kArrayTag, block);
+  value.set_shared_size(std::min<size_t>(size, UINT32_MAX));
+  return value;
 }
 
 Value Value::from_record(Record record) {

@@ -45,7 +45,7 @@ class Value {
   }
   ~Value() {
     if (is_shared()) {
-      release_block(get_block(), get_tag());
+      release_block(get_block(), get_tag(), get_shared_size());
     }
   }
 
@@ -63,6 +63,10 @@ class Value {
   bool is_null() const { return get_tag() == kNullTag; }
   // For a nullable bool: false for NULL.
   bool is_true() const { return !is_null() && get_bool(); }
+
+  // Returns the size of the string or array that copies of this value share, or 0. An array's size
+  // omits its large elements.
+  size_t get_shared_size() const { return is_shared() ? static_cast<uint32_t>(data_.tail) : 0; }
 
   // Each accessor throws XX000 for another kind. Views and references are valid until this object
   // is moved, assigned or destroyed.
@@ -133,12 +137,19 @@ class Value {
   }
 
   [[noreturn]] static void throw_wrong_kind(Tag tag, Tag expected_tag);
-  static void release_block(Block* block, Tag tag) noexcept;
+  static void release_block(Block* block, Tag tag, size_t size) noexcept;
+  void set_shared_size(size_t size);
 
   Data data_{};
 };
 
 using Row = std::vector<Value>;
+
+// A value is large if get_shared_size returns at least this.
+inline constexpr size_t kLargeValueSize = size_t{64} << 10;
+
+// Returns the total size of the process's large values. Thread-safe.
+size_t get_large_value_memory();
 
 // Arrays have one dimension.
 struct Array {

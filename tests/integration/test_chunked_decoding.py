@@ -194,6 +194,30 @@ def test_stream_that_confirms_past_open_chunks_resumes_with_them(node):
     assert list_batches(read_changes(node)) == [1]
 
 
+@pytest.mark.parametrize("statement", ["INSERT INTO items VALUES (2, 0)", format_insert(2)])
+def test_upto_lsn_inside_a_transaction_does_not_consume_it(node, statement):
+    create_slot(node, "orders")
+    node.execute("INSERT INTO items VALUES (1, 0)")
+    node.execute(statement)
+    *_, (last_change_lsn, _), (commit_lsn, _) = read_changes(node)
+    query = "SELECT lsn, data FROM pg_logical_slot_get_binary_changes('orders', %s, NULL)"
+    assert list_batches(node.execute(query, [last_change_lsn])) == [1]
+    assert list_batches(node.execute(query, [format_lsn(parse_lsn(commit_lsn) - 1)])) == []
+    assert list_batches(node.execute(query, [commit_lsn])) == [2]
+
+
+def test_confirmation_that_directly_follows_a_large_last_message_is_kept(node):
+    node.execute("SELECT pg_create_logical_replication_slot('orders', 'wal2json')")
+    node.execute(format_insert(1, 2, LARGE_ROW_SIZE))
+    with open_cursor(node) as stream:
+        with hold_injection_point(node, "stream_after_flush"):
+            stream.start_replication("orders", status_interval=3600)
+            commit_lsn = wait_until(stream.read_message, "the transaction").data_start
+            stream.send_feedback(flush_lsn=commit_lsn, force=True)
+        wait_until(lambda: get_slot_column(
+            node, "orders", f"confirmed_flush_lsn >= '{format_lsn(commit_lsn)}'"))
+
+
 def test_every_plugin_returns_a_transaction_that_exceeds_work_memory(node):
     for plugin in "pgoutput", "test_decoding", "wal2json":
         node.execute("SELECT pg_create_logical_replication_slot(%s, %s)", [plugin, plugin])

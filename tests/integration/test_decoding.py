@@ -1,5 +1,6 @@
 """The output plugins, compared with PostgreSQL's on seeded random DML and DDL."""
 
+import copy
 import random
 import re
 
@@ -139,7 +140,11 @@ class WorkloadGenerator:
         for generate in self.random.choices(generators, [30, 50, 15, 2, 3],
                                             k=self.random.randint(1, 6)):
             self.counter += 1
+            tables_before = copy.deepcopy((self.columns, self.ids))
             statements.append(generate(self.random.choice(TABLES)))
+            if len(statements) > 1 and self.random.random() < 0.1:
+                self.columns, self.ids = tables_before
+                statements[-1] = f"SAVEPOINT attempt; {statements[-1]}; ROLLBACK TO attempt"
         return f"BEGIN; {'; '.join(statements)}; COMMIT"
 
 
@@ -223,13 +228,15 @@ def plugins(postgres_binary_directory):
             if plugin != "wal2json" or postgres_binary_directory == DEBIAN_BINARY_DIRECTORY]
 
 
-@pytest.fixture(scope="module", params=[1, 2, 3])
-def servers(request, shared_node, postgres, plugins):
+@pytest.fixture(scope="module", params=[(1, "8MB"), (2, "1kB"), (3, "4kB")], ids=str)
+def servers(request, start_shared_cluster, postgres, plugins):
     """Walshift and PostgreSQL, each with the same backlog in one slot per plugin."""
-    generator = WorkloadGenerator(request.param)
+    seed, spill_threshold = request.param  # A low threshold makes the transactions chunked.
+    node = start_shared_cluster(1, {"transaction_spill_threshold": spill_threshold}).nodes[0]
+    generator = WorkloadGenerator(seed)
     transactions = [generator.generate_transaction() for _ in range(200)]
     transactions += [*generate_all_literals(), *generate_identity_changes()]
-    for server in shared_node, postgres:
+    for server in node, postgres:
         with server.connect() as session:
             session.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
             session.execute(SCHEMA)
@@ -238,7 +245,7 @@ def servers(request, shared_node, postgres, plugins):
             session.execute("SELECT pg_logical_emit_message(false, 'heartbeat', 'start')")
             for transaction in transactions:
                 session.execute(transaction)
-    return shared_node, postgres
+    return node, postgres
 
 
 @pytest.mark.parametrize("plugin, options", [

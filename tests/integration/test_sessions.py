@@ -74,6 +74,7 @@ def test_invalid_message_ends_only_its_session(shared_node, connection, message)
     "SET DateStyle = German",
     "CREATE ROLE other CREATEDB",
     "LISTEN a",
+    "SELECT width_bucket(1, 0, 10, 5)",
 ])
 def test_unsupported_statement_is_refused(connection, statement):
     with pytest.raises(errors.FeatureNotSupported):
@@ -201,6 +202,22 @@ def test_asyncpg_pool(shared_node):
                 return [tuple(row) async for row in cursor]
 
     assert asyncio.run(load_and_read_rows()) == [(1, "a"), (2, None), (3, "c")]
+
+
+@pytest.mark.parametrize("change, expected_row", [
+    ("ADD quantity int DEFAULT 2", {"id": 1, "quantity": 2}), ("RENAME id TO code", {"code": 1})])
+def test_asyncpg_prepares_again_after_a_column_change(node, change, expected_row):
+    async def read_row_after_change():
+        connection = await asyncpg.connect(host="127.0.0.1", port=node.port, user="postgres",
+                                           password=node.password)
+        await connection.execute("CREATE TABLE items AS SELECT 1 AS id")
+        await connection.fetchrow("TABLE items")
+        await connection.execute(f"ALTER TABLE items {change}")
+        row = await connection.fetchrow("TABLE items")
+        await connection.close()
+        return dict(row)
+
+    assert asyncio.run(read_row_after_change()) == expected_row
 
 
 def test_promotion_disconnects_sessions_of_former_primary(cluster):

@@ -14,10 +14,10 @@ from bench.system import CommandError, run_command, send_signal, wait_until
 SSL_REQUEST = struct.pack("!II", 8, 80877103)
 
 
-def create_certificate(directory):
+def create_certificate(directory, key_options=("ec", "-pkeyopt", "ec_paramgen_curve:P-256")):
     """Writes a self-signed certificate and its key, and returns the settings that name them."""
     certificate_path, key_path = directory / "server.crt", directory / "server.key"
-    run_command("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
+    run_command("openssl", "req", "-x509", "-newkey", *key_options,
                 "-nodes", "-subj", "/CN=127.0.0.1", "-out", certificate_path, "-keyout", key_path)
     return {"ssl_cert_file": certificate_path, "ssl_key_file": key_path}
 
@@ -75,6 +75,14 @@ def test_queries_and_cancellation(tls_node, tls_settings):
         thread.join()
     with tls_node.connect(sslmode="disable") as connection:
         assert not connection.pgconn.ssl_in_use
+
+
+@pytest.mark.parametrize("key_options, channel_binding", [
+    (["rsa:2048", "-sha256"], "require"), (["rsa:2048", "-sha384"], "require"),
+    (["rsa:2048", "-sha256"], "disable"), (["ed25519"], "prefer")])
+def test_channel_binding(start_cluster, tmp_path, key_options, channel_binding):
+    node = start_cluster(1, create_certificate(tmp_path, key_options)).nodes[0]
+    node.connect(sslmode="require", channel_binding=channel_binding).close()
 
 
 def test_replication_stream(tls_node, postgres_binary_directory):

@@ -1,5 +1,6 @@
 """Sends the same messages to Walshift and to PostgreSQL, and compares the responses."""
 
+import contextlib
 import os
 import socket
 import struct
@@ -104,6 +105,10 @@ SCENARIOS = {
         "SET extra_float_digits = -3; SHOW extra_float_digits", "SET datestyle = ISO",
         "SET client_min_messages = error", "COMMIT",
     ],
+    "time_zone_names": [
+        f"SET TIME ZONE {zone}; SELECT timestamptz '2020-01-01 00:00Z'"
+        for zone in ["'asia/tokyo'", "'utc'", "-7", "5.5", "0", "1.01", "'utc+3'"]
+    ],
     "custom_settings": [
         "SHOW app.tenant", "SELECT current_setting('app.tenant', true)",
         "SET app.tenant = 7; SHOW app.tenant", "BEGIN; SELECT set_config('App.Tenant', 'x', true)",
@@ -127,6 +132,29 @@ SCENARIOS = {
         encode_statement(INSERT_ITEM, b"2", None) + encode_statement(INSERT_ITEM, b"1", None)
         + encode_statement(INSERT_ITEM, b"3", None) + encode_query("SELECT 1") + SYNC,
         encode_statement(INSERT_ITEM, b"4", None) + encode_execute() + SYNC,
+    ],
+    "immediate_commit_in_pipeline": [
+        "SET lock_timeout = 5",
+        encode_statement("DISCARD ALL") + encode_statement("SELECT 1 / 0") + SYNC,
+        "SHOW lock_timeout",
+        encode_statement("SELECT 1") + encode_statement("DISCARD ALL") + SYNC,
+    ],
+    "unnamed_objects": [
+        encode_parse(SELECT_ITEMS) + encode_bind() + encode_parse(INSERT_ITEM, "s")
+        + encode_bind(b"1", None, statement="s", portal="p") + encode_execute("p")
+        + encode_execute() + SYNC,
+        encode_parse("DEALLOCATE ALL", "d") + encode_bind(statement="d") + encode_execute()
+        + encode_bind() + encode_execute() + SYNC,
+        encode_parse("", oids=[23]) + encode_bind(b"1") + encode_execute() + SYNC,
+    ],
+    "portals_in_failed_block": [
+        "BEGIN", encode_parse(SELECT_ITEMS, "s") + encode_bind(statement="s", portal="p") + SYNC,
+        "SELECT 1 / 0", encode_message("D", "Ss") + SYNC, encode_message("D", "Pp") + SYNC,
+        encode_execute("p") + SYNC, "ROLLBACK",
+    ],
+    "suspended_write": [
+        encode_parse("INSERT INTO items SELECT generate_series(1, 5) RETURNING id") + encode_bind()
+        + encode_execute(max_row_count=2) + SYNC,
     ],
     "suspended_portal": [
         "BEGIN; INSERT INTO items SELECT generate_series(1, 5)",
@@ -196,19 +224,64 @@ def read_responses(stream):
             if message_type != b"S" or not body.startswith(b"search_path")]
 
 
-def run_scenario(server, steps):
+@contextlib.contextmanager
+def open_raw_session(server):
+    """Yields an authenticated connection, its socket and a stream of its responses."""
     with server.connect() as connection:
         connection.execute("DROP TABLE IF EXISTS items")
         connection.execute("CREATE TABLE items (id integer PRIMARY KEY, name varchar(10))")
         with socket.socket(fileno=os.dup(connection.fileno())) as client:
             client.settimeout(RESPONSE_TIMEOUT_SECONDS)
             with client.makefile("rb") as stream:
-                for step in steps:
-                    client.sendall(encode_query(step) if isinstance(step, str) else step)
-                    yield step, read_responses(stream)
+                yield connection, client, stream
+
+
+def run_scenario(server, steps):
+    with open_raw_session(server) as (_, client, stream):
+        for step in steps:
+            client.sendall(encode_query(step) if isinstance(step, str) else step)
+            yield step, read_responses(stream)
+
+
+def join_message_types(responses):
+    return b"".join(message_type for message_type, _ in responses)
 
 
 @pytest.mark.parametrize("name", SCENARIOS)
 def test_responses_match_postgres(shared_node, postgres, name):
     steps = [*SCENARIOS[name], SELECT_ITEMS]
     assert list(run_scenario(shared_node, steps)) == list(run_scenario(postgres, steps))
+
+
+@pytest.mark.parametrize("statements", [
+    ["DELETE FROM items", "LOCK items", "SET LOCAL lock_timeout = 5"],
+    ["VACUUM items", "CREATE INDEX CONCURRENTLY i ON items (name)", "DROP INDEX CONCURRENTLY i"]])
+def test_pipeline_is_a_transaction_block_unless_its_statements_commit(shared_node, statements):
+    [(_, responses)] = run_scenario(shared_node,
+                                    [b"".join(map(encode_statement, statements)) + SYNC])
+    assert join_message_types(responses) == b"12nC" * 3 + b"Z"
+
+
+def test_cancel_request_after_flush_does_not_affect_the_next_statement(shared_node):
+    with open_raw_session(shared_node) as (connection, client, stream):
+        client.sendall(encode_parse("SELECT pg_sleep(0.01)") + encode_message("H"))
+        assert stream.read(5) == encode_message("1")
+        connection.cancel()
+        client.sendall(encode_bind() + encode_execute() + SYNC)
+        assert join_message_types(read_responses(stream)) == b"2DCZ"
+
+
+def test_binary_infinite_interval_is_refused(shared_node):
+    steps = [encode_statement("SELECT $1::interval", struct.pack("!qii", *fields), formats=[1])
+             + SYNC for fields in [(2**63 - 1, 2**31 - 1, 2**31 - 1), (-2**63, -2**31, -2**31)]]
+    for _, responses in run_scenario(shared_node, steps):
+        assert (b"E", [b"VERROR", b"C0A000"]) in responses
+
+
+@pytest.mark.parametrize("minor_version, expected_prefix", [
+    (0, b"R"), (2, b"R"), (9999, encode_message("v", struct.pack("!hhi", 3, 2, 0)))])
+def test_protocol_version_is_negotiated(shared_node, minor_version, expected_prefix):
+    with socket.create_connection(("127.0.0.1", shared_node.port),
+                                  RESPONSE_TIMEOUT_SECONDS) as client:
+        client.sendall(encode_message("", struct.pack("!hh", 3, minor_version), "user", "a", ""))
+        assert client.recv(len(expected_prefix)) == expected_prefix

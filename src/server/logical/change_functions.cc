@@ -45,14 +45,13 @@ class ChangeGenerator final : private decoding::MessageSink {
       throw Error(sql_state::kNullValueNotAllowed, "slot name must not be null");
     }
     // As in PostgreSQL, zero also means no limit.
-    if (!call[1].is_null() && call[1].get_lsn() != kInvalidLsn) {
-      upto_lsn_ = call[1].get_lsn();
-    }
+    const Lsn upto_lsn =
+        call[1].is_null() || call[1].get_lsn() == kInvalidLsn ? kMaxLsn : call[1].get_lsn();
     if (!call[2].is_null() && call[2].get_integer() != 0) {
       max_row_count_ = call[2].get_integer();
     }
     decoding::MessageSink& sink = *this;
-    reader_.emplace(session_, std::string(call[0].get_text()), kInvalidLsn,
+    reader_.emplace(session_, std::string(call[0].get_text()), kInvalidLsn, upto_lsn,
                     make_plugin_options(call.arguments.subspan(3)), sink);
     if (reader_->has_binary_output() && !variant.is_binary) {
       throw Error(sql_state::kFeatureNotSupported,
@@ -87,7 +86,7 @@ class ChangeGenerator final : private decoding::MessageSink {
     while (batch_.size() < kMaxBufferedSize &&
            reservation_.try_add_bytes(batch_.size() - reservation_.get_size())) {
       runtime::check_interrupts();
-      const bool is_at_limit = row_count_ >= max_row_count_ || reader_->get_lsn() >= upto_lsn_;
+      const bool is_at_limit = row_count_ >= max_row_count_;
       if ((is_at_limit && !reader_->is_inside_transaction()) || !reader_->decode_step(limit_lsn_)) {
         if (is_consuming_) {
           runtime::check_interrupts();
@@ -117,7 +116,6 @@ class ChangeGenerator final : private decoding::MessageSink {
 
   Session& session_;
   const bool is_consuming_;
-  Lsn upto_lsn_ = kMaxLsn;
   Lsn limit_lsn_ = kInvalidLsn;
   int64_t max_row_count_ = std::numeric_limits<int64_t>::max();
   int64_t row_count_ = 0;

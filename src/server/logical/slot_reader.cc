@@ -41,10 +41,11 @@ std::optional<wal::Record> SlotCursor::read_record(Lsn limit_lsn) {
   return record;
 }
 
-SlotReader::SlotReader(Session& session, const std::string& slot_name, Lsn start_lsn,
+SlotReader::SlotReader(Session& session, const std::string& slot_name, Lsn start_lsn, Lsn end_lsn,
                        const decoding::PluginOptions& options, decoding::MessageSink& sink)
     : acquisition_(session.get_node().get_slot_service(), session.get_process_id(), slot_name),
       start_lsn_(std::max(start_lsn, acquisition_.get_slot().confirmed_lsn)),
+      end_lsn_(end_lsn),
       cursor_(session.get_node().get_wal(), acquisition_),
       decoder_(session.get_node().get_database().get_catalog_history(),
                acquisition_.get_slot().plugin, options, sink,
@@ -58,7 +59,7 @@ std::optional<wal::RecordType> SlotReader::decode_step(Lsn limit_lsn,
     return wal::RecordType::kCommit;
   }
   const auto record = cursor_.read_record(limit_lsn);
-  if (!record) {
+  if (!record || record->end_lsn > end_lsn_) {
     return std::nullopt;
   }
   if (record->end_lsn > start_lsn_) {

@@ -37,7 +37,8 @@ class SlotReader {
   using DecodeFunction = std::function<void(decoding::Decoder&, const wal::Record&)>;
 
   // Skips the transactions that end at or before `start_lsn` or the slot's confirmed position.
-  SlotReader(Session& session, const std::string& slot_name, Lsn start_lsn,
+  // Stops for good before the first record that ends after `end_lsn`.
+  SlotReader(Session& session, const std::string& slot_name, Lsn start_lsn, Lsn end_lsn,
              const decoding::PluginOptions& options, decoding::MessageSink& sink);
 
   // Passes the next record's transaction, if it has one, to the sink; a chunked transaction takes
@@ -60,6 +61,7 @@ class SlotReader {
 
   node::SlotService::Acquisition acquisition_;
   const Lsn start_lsn_;
+  const Lsn end_lsn_;
   SlotCursor cursor_;
   slot::SlotPosition position_ = cursor_.get_position();
   decoding::Decoder decoder_;

@@ -91,7 +91,8 @@ class WalSender final : private decoding::MessageSink {
         status_(session.get_status().stream),
         applied_watermark_(session.get_node().get_database().get_applied_watermark()),
         timeout_(session.get_settings().get_duration(Setting::kWalSenderTimeout)),
-        reader_(session, command.slot_name, command.start_lsn, command.plugin_options, *this),
+        reader_(session, command.slot_name, command.start_lsn, kMaxLsn, command.plugin_options,
+                *this),
         slot_(reader_.get_acquisition().get_slot()),
         output_cache_(
             describe_output_format(slot_.plugin, command.plugin_options, session.get_settings())),
@@ -142,8 +143,11 @@ class WalSender final : private decoding::MessageSink {
     }
     if (connection_.get_unsent_size() >= kFlushThreshold) {
       is_transaction_buffered_ = false;
-      flush_output();
+      // Not after the flush: if this is the commit, its confirmation would exceed
+      // reader_.get_lsn().
       read_client_messages();
+      flush_output();
+      runtime::pause_at_injection_point("stream_after_flush");
     }
   }
 

@@ -35,6 +35,16 @@ PreparedStatement::PreparedStatement(Session& session, sql::Statement statement,
   }
 }
 
+bool PreparedStatement::needs_own_transaction() const {
+  if (plan_ && !plan_->is_ddl()) {
+    return false;
+  }
+  const sql::Node& root = *statement_.root;
+  return root["concurrent"].get_boolean() || root["is_vacuumcmd"].get_boolean() ||
+         root.has_type("AlterSystemStmt") ||
+         (root.has_type("DiscardStmt") && root["target"].get_string() == "DISCARD_ALL");
+}
+
 std::string_view PreparedStatement::get_public_text() const {
   if (!is_empty() && statement_.root->has_type("CreateRoleStmt")) {
     return "CREATE ROLE <redacted>";
@@ -80,11 +90,7 @@ CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters
   if (utility_->describe != nullptr) {
     // The cursor or statement that FETCH or EXECUTE names may have been replaced.
     const std::optional<ResultColumns> columns = utility_->describe(session, *statement_.root);
-    if (columns.has_value() != utility_columns_.has_value() ||
-        (columns && !std::ranges::equal(*columns, *utility_columns_, {}, &sql::ResultColumn::type,
-                                        &sql::ResultColumn::type))) {
-      throw Error(sql_state::kFeatureNotSupported, "cached plan must not change result type");
-    }
+    sql::check_same_columns(columns ? &*columns : nullptr, find_result_columns());
   }
   if (utility_query_) {
     return utility_->execute_with_query(
@@ -214,11 +220,20 @@ const PreparedStatementPtr& StatementRegistry::get_statement(std::string_view na
   return entry->second;
 }
 
+void StatementRegistry::remove_named_statements() {
+  std::erase_if(statements_, [](const auto& entry) { return !entry.first.empty(); });
+}
+
 void StatementRegistry::add_portal(std::string_view name, PortalPtr portal) {
   if (!name.empty() && portals_.contains(name)) {
     throw Error(sql_state::kDuplicateCursor, "cursor \"{}\" already exists", name);
   }
   portals_[std::string(name)] = {std::move(portal), ++added_portal_count_};
+}
+
+Portal* StatementRegistry::find_portal(std::string_view name) const {
+  const auto entry = portals_.find(name);
+  return entry == portals_.end() ? nullptr : entry->second.portal.get();
 }
 
 const PortalPtr& StatementRegistry::get_portal(std::string_view name) const {

@@ -35,7 +35,8 @@ struct Utility {
 // Has a plan, a utility, or for an empty query neither.
 class PreparedStatement {
  public:
-  PreparedStatement() = default;
+  explicit PreparedStatement(std::span<const Oid> parameter_oids)
+      : utility_parameter_types_(parameter_oids.begin(), parameter_oids.end()) {}
   PreparedStatement(Session& session, sql::Statement statement,
                     std::span<const Oid> parameter_oids = {}, const Utility* utility = nullptr);
 
@@ -47,6 +48,8 @@ class PreparedStatement {
   bool is_select() const {
     return plan_ && plan_->returns_rows() && statement_.root->has_type("SelectStmt");
   }
+  // True if PostgreSQL refuses the statement inside a transaction block. Not for an empty query.
+  bool needs_own_transaction() const;
   // Returns the text for pg_stat_activity, which omits anything that can be a password.
   std::string_view get_public_text() const;
   const std::vector<types::Type>& get_parameter_types() const;
@@ -104,6 +107,7 @@ class Portal {
 
   // Starts the execution unless it has started. Throws 55000 after an earlier failure.
   void start(Session& session);
+  bool is_started() const { return cursor_ != nullptr || has_failed_; }
 
   // Returns nullopt after the last row. Requires start.
   std::optional<std::span<const types::Value>> fetch_row();
@@ -132,9 +136,10 @@ class StatementRegistry {
   void add_statement(std::string_view name, PreparedStatementPtr statement);
   const PreparedStatementPtr& get_statement(std::string_view name) const;
   void remove_statement(std::string_view name) { statements_.erase(std::string(name)); }
-  void remove_all_statements() { statements_.clear(); }
+  void remove_named_statements();
 
   void add_portal(std::string_view name, PortalPtr portal);
+  Portal* find_portal(std::string_view name) const;  // Returns nullptr instead of throwing.
   const PortalPtr& get_portal(std::string_view name) const;
   void close_portal(std::string_view name) { portals_.erase(std::string(name)); }
 

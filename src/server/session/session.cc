@@ -13,6 +13,7 @@ Session::Session(const ServerContext& server, protocol::Connection& connection,
     : server_(server), connection_(connection), settings_(std::move(options.settings)) {
   status_.task = runtime::Task::get_current().shared_from_this();
   status_.user_oid = options.user_oid;
+  status_.cancel_key = std::move(options.cancel_key);
   status_.user_name = std::move(options.user_name);
   status_.database_name = std::move(options.database_name);
   status_.client_address = connection.get_socket().get_peer_address();

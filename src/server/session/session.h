@@ -38,6 +38,7 @@ struct SessionOptions {
   bool is_replication = false;
   Settings settings;
   Oid user_oid = kInvalidOid;
+  std::string cancel_key;
 };
 
 // The state of one authenticated connection. Only its own task uses it.

@@ -2,12 +2,9 @@
 
 #include <limits>
 
-#include "common/crypto.h"
-
 namespace walshift::server {
 
 void SessionRegistry::add_session(SessionStatus& status, size_t max_session_count) {
-  status.cancel_key = generate_random_bytes(sizeof(int32_t));
   const std::lock_guard lock(mutex_);
   if (sessions_.size() >= max_session_count) {
     throw Error(sql_state::kTooManyConnections, "sorry, too many clients already")

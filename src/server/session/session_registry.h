@@ -54,7 +54,7 @@ struct SessionStatus {
 // The authenticated sessions of a node. Thread-safe.
 class SessionRegistry {
  public:
-  // Assigns process_id and cancel_key. `status` must live until remove_session. Throws 53300.
+  // Assigns process_id. `status` must live until remove_session. Throws 53300.
   void add_session(SessionStatus& status, size_t max_session_count);
   void remove_session(const SessionStatus& status);
 

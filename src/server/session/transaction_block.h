@@ -27,7 +27,7 @@ class TransactionBlock {
   bool is_explicit() const { return state_ == State::kExplicit || state_ == State::kFailed; }
 
   // The statements of one Query message form an implicit block, in which cursors and SET LOCAL
-  // work.
+  // work. A pipeline becomes one after its first statement.
   void mark_multiple_statements();
   bool is_in_block() const { return is_explicit() || has_multiple_statements_; }
 

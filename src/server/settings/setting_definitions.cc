@@ -75,7 +75,7 @@ std::string normalize_time_zone(std::string_view text) {
     throw Error(sql_state::kInvalidParameterValue,
                 R"(invalid value for parameter "TimeZone": "{}")", text);
   }
-  return std::string(text);
+  return types::TimeZone::normalize_setting(text);
 }
 
 // An enum value after "|" exists in PostgreSQL and is refused with 0A000.

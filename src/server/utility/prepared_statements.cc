@@ -63,7 +63,7 @@ CursorPtr execute_deallocate(Session& session, const NodePtr& statement) {
   StatementRegistry& statements = session.get_statements();
   const std::string& name = (*statement)["name"].get_string();
   if (name.empty()) {
-    statements.remove_all_statements();
+    statements.remove_named_statements();
     return make_result("DEALLOCATE ALL");
   }
   statements.get_statement(name);

@@ -25,7 +25,7 @@ CursorPtr execute_discard(Session& session, const NodePtr& statement) {
                   "DISCARD ALL cannot run inside a transaction block");
     }
     session.get_statements().close_all_portals();
-    session.get_statements().remove_all_statements();
+    session.get_statements().remove_named_statements();
     session.get_transaction_block().get_advisory_locks().release_session_locks();
     reset_all_settings(session);
     session.assign_setting("role", std::nullopt, /*is_local=*/false);

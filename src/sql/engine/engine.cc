@@ -182,10 +182,7 @@ const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& sess
   const Statement& statement = old_plan.get_statement();
   PlanPtr new_plan = acquire_plan(statement, parameter_oids,
                                   plan_cache_->find_plan(statement.text, parameter_oids), session);
-  if (!std::ranges::equal(new_plan->get_result_columns(), old_plan.get_result_columns(), {},
-                          &ResultColumn::type, &ResultColumn::type)) {
-    throw Error(sql_state::kFeatureNotSupported, "cached plan must not change result type");
-  }
+  check_same_columns(&new_plan->get_result_columns(), &old_plan.get_result_columns());
   plan = std::move(new_plan);
   return static_cast<const StatementPlan&>(*plan);
 }

@@ -6,6 +6,7 @@
 #include "sql/executor/subquery.h"
 #include "types/cast.h"
 #include "types/compare.h"
+#include "types/input_memory.h"
 #include "types/key_codec.h"
 
 namespace walshift::sql {
@@ -17,7 +18,10 @@ using types::Value;
 
 [[gnu::noinline]] Value evaluate_call(const Expression& expression, Execution& execution) {
   const CallArguments arguments(expression, execution);
-  return arguments.skips_call() ? Value() : expression.function->evaluate(arguments.get_call());
+  Value result =
+      arguments.skips_call() ? Value() : expression.function->evaluate(arguments.get_call());
+  types::check_computed_value(result);
+  return result;
 }
 
 // Operators are most calls, and fixed arrays cost less than CallArguments.
@@ -30,15 +34,20 @@ using types::Value;
     return {};
   }
   const types::Type types[] = {left.type, right.type};
-  return expression.function->evaluate({execution.get_session(), values, types, expression.type});
+  Value result =
+      expression.function->evaluate({execution.get_session(), values, types, expression.type});
+  types::check_computed_value(result);
+  return result;
 }
 
 [[gnu::noinline]] Value evaluate_cast(const Expression& expression, Execution& execution) {
   const Expression& source = expression.arguments[0];
-  return types::cast_value(
+  Value result = types::cast_value(
       evaluate_expression(source, execution), source.type.oid, expression.type,
       expression.is_explicit ? types::CastContext::kExplicit : types::CastContext::kAssignment,
       execution.get_session().get_format_options());
+  types::check_computed_value(result);
+  return result;
 }
 
 [[gnu::noinline]] Value evaluate_connective(const Expression& expression, Execution& execution) {

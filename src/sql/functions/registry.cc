@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "sql/functions/builtins.h"
 #include "sql/functions/overload_resolution.h"
+#include "sql/functions/unsupported_functions.h"
 
 namespace walshift::sql {
 namespace {
@@ -154,6 +155,9 @@ ResolvedFunction FunctionRegistry::resolve_function(std::string_view name,
     signature +=
         argument_names.empty() || argument_names[i].empty() ? "" : argument_names[i] + " => ";
     signature += format_type(argument_types[i].oid);
+  }
+  if (overloads.empty() && is_unsupported_function(name)) {
+    throw_unsupported(fmt::format("function {}({})", name, signature));
   }
   if (matches.empty()) {
     throw Error(sql_state::kUndefinedFunction, "function {}({}) does not exist", name, signature)

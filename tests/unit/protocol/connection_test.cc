@@ -61,14 +61,14 @@ TEST(ConnectionTest, RefusesInvalidLengthBeforeBodyArrives) {
 
 TEST(HandshakeTest, DeclinesSslAndNegotiatesMinorVersion) {
   run_with_connection([](runtime::Socket& client, Connection& connection) {
-    client.write_all("\0\0\0\x08\x04\xD2\x16\x2F"s + "\0\0\0\x10\0\3\0\2user\0u\0\0"s);
+    client.write_all("\0\0\0\x08\x04\xD2\x16\x2F"s + "\0\0\0\x10\0\3\0\3user\0u\0\0"s);
     const auto request =
         std::get<StartupRequest>(read_first_request(connection, nullptr, kNoDeadline));
     EXPECT_EQ(request.parameters.at("user"), "u");
     char response = 0;
     client.read_some({&response, 1});
     EXPECT_EQ(response, 'N');
-    EXPECT_EQ(connection.get_output(), "v\0\0\0\x0C\0\3\0\0\0\0\0\0"s);
+    EXPECT_EQ(connection.get_output(), "v\0\0\0\x0C\0\3\0\2\0\0\0\0"s);
   });
 }
 

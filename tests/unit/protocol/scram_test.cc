@@ -36,6 +36,20 @@ TEST(ScramTest, RejectsWrongPassword) {
   EXPECT_EQ(exchange.answer_final_message("c=biws," + kNonce + kProof), std::nullopt);
 }
 
+TEST(ScramTest, RejectsDowngradeAndOtherCertificate) {
+  const ScramVerifier verifier = make_verifier("pencil");
+  ScramExchange unbound(verifier, kServerNonce, {"hash", false});
+  EXPECT_EQ(capture_sql_state([&] { unbound.answer_first_message("y,,n=,r=a"); }),
+            sql_state::kProtocolViolation);
+
+  const std::string header = "p=tls-server-end-point,,";
+  ScramExchange bound(verifier, kServerNonce, {"hash", true});
+  bound.answer_first_message(header + kClientFirst.substr(3));
+  const std::string message = "c=" + absl::Base64Escape(header + "other") + "," + kNonce + kProof;
+  EXPECT_EQ(capture_sql_state([&] { bound.answer_final_message(message); }),
+            sql_state::kProtocolViolation);
+}
+
 TEST(ScramTest, RejectsMalformedMessages) {
   const ScramVerifier verifier = make_verifier("pencil");
   for (const char* message :
