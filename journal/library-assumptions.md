@@ -1,8 +1,9 @@
 # What the code assumes about its libraries and the kernel
 
 A model that had not written the code compared each use with RocksDB's tag v7.8.3 and the bug fixes in its
-later `HISTORY.md` and commits, and with Linux's `fs/ext4/fsync.c`. Entries about Boost 1.81, OpenSSL 3.0 and
-system calls name a header, a manual page or a test. No test cuts power or fails a real disk.
+later `HISTORY.md` and commits, and with Linux's `fs/ext4/fsync.c`. System calls were compared with their manual
+pages and Beast 1.81 with its headers. The entries about OpenSSL 3.0, Boost.Context and the pages of a failed sync
+rest on the reader's knowledge and on tests, not on their source. No test cuts power or fails a real disk.
 
 ## Mismatches, all fixed
 
@@ -43,6 +44,8 @@ directory and left the files. A metrics request during startup could read a chec
 - RocksDB treats EDQUOT as fatal, so an exceeded quota aborts the node.
 - A session's stack takes two mappings, so more than about 30,000 sessions need a higher `vm.max_map_count`.
 - Spill files have no descriptor budget.
+- Debian's RocksDB has its assertions enabled; one of them fired in a test that wrote to a device file.
+- A primary whose disk reads hang, while its WAL and replay continue, keeps its role.
 
 ## A primary whose replay stalls
 

@@ -95,3 +95,15 @@ def test_excess_connections_are_closed(start_cluster):
         clients = [stack.enter_context(open_socket(node)) for _ in range(HANDSHAKE_MARGIN + 10)]
         assert read_until_closed(clients[-1]) == b""
         assert other_session.execute("SELECT 1").fetchone() == (1,)
+
+
+def test_clients_leave_descriptors_for_the_files(start_cluster):
+    descriptor_limit = 128
+    with run_node(start_cluster) as (node, other_session), contextlib.ExitStack() as stack:
+        resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+        with pytest.raises(psycopg.OperationalError, match="too many clients"):
+            for _ in range(descriptor_limit // 2):
+                stack.enter_context(node.connect())
+        sockets = [stack.enter_context(open_socket(node)) for _ in range(descriptor_limit)]
+        assert read_until_closed(sockets[-1]) == b""
+        other_session.execute("CHECKPOINT")

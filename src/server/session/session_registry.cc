@@ -1,14 +1,19 @@
 #include "server/session/session_registry.h"
 
+#include <algorithm>
 #include <limits>
+
+#include "common/descriptor_budget.h"
 
 namespace walshift::server {
 
 void SessionRegistry::add_session(SessionStatus& status, size_t max_session_count) {
   const std::lock_guard lock(mutex_);
-  if (sessions_.size() >= max_session_count) {
+  if (sessions_.size() >= std::min(max_session_count, get_max_session_count())) {
     throw Error(sql_state::kTooManyConnections, "sorry, too many clients already")
-        .with_detail(fmt::format("max_connections is {}.", max_session_count));
+        .with_detail(
+            fmt::format("max_connections is {}, and the limit on open files allows {} sessions.",
+                        max_session_count, get_max_session_count()));
   }
   do {
     last_process_id_ = last_process_id_ % std::numeric_limits<int32_t>::max() + 1;
