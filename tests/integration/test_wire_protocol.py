@@ -225,9 +225,9 @@ def read_responses(stream):
 
 
 @contextlib.contextmanager
-def open_raw_session(server):
+def open_raw_session(server, **options):
     """Yields an authenticated connection, its socket and a stream of its responses."""
-    with server.connect() as connection:
+    with server.connect(**options) as connection:
         connection.execute("DROP TABLE IF EXISTS items")
         connection.execute("CREATE TABLE items (id integer PRIMARY KEY, name varchar(10))")
         with socket.socket(fileno=os.dup(connection.fileno())) as client:
@@ -269,6 +269,14 @@ def test_cancel_request_after_flush_does_not_affect_the_next_statement(shared_no
         connection.cancel()
         client.sendall(encode_bind() + encode_execute() + SYNC)
         assert join_message_types(read_responses(stream)) == b"2DCZ"
+
+
+def test_stream_reads_input_that_arrives_with_its_command(shared_node):
+    with open_raw_session(shared_node, replication="database") as (connection, client, stream):
+        connection.execute("CREATE_REPLICATION_SLOT orders TEMPORARY LOGICAL test_decoding")
+        client.sendall(encode_query("START_REPLICATION SLOT orders LOGICAL 0/0")
+                       + encode_message("c"))
+        assert join_message_types(read_responses(stream)) == b"WcCCZ"
 
 
 def test_binary_infinite_interval_is_refused(shared_node):
