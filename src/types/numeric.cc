@@ -138,8 +138,6 @@ BigInteger compute_power_of_ten(int64_t exponent) {
                                          : pow(BigInteger(10), static_cast<unsigned>(exponent));
 }
 
-int64_t get_scale(const Value& value) { return std::ssize(split_numeric(value).fraction_digits); }
-
 // Returns `value` * 10^`scale`. `scale` must be at least that of `value`.
 BigInteger get_coefficient(const Value& value, int64_t scale) {
   // Boost's string conversions would dominate the arithmetic of small values.
@@ -240,6 +238,8 @@ NumericParts split_numeric(const Value& value) {
   scanner.consume('.');
   return {is_negative, integer_digits, scanner.read_digits()};
 }
+
+int64_t get_scale(const Value& value) { return std::ssize(split_numeric(value).fraction_digits); }
 
 int get_numeric_sign(const Value& value) {
   const std::string_view text = value.get_text();

@@ -25,6 +25,8 @@ struct NumericParts {
 bool is_finite_numeric(const Value& value);
 NumericParts split_numeric(const Value& value);
 
+// Returns the number of fraction digits.
+int64_t get_scale(const Value& value);
 // Returns -1, 0 or 1, and 0 for NaN.
 int get_numeric_sign(const Value& value);
 

@@ -11,7 +11,7 @@ namespace {
 
 constexpr int kMaxDigits = 100;
 constexpr int kGuardDigits = 20;
-constexpr int kMinSignificantDigits = 16;
+constexpr int64_t kMinSignificantDigits = 16;
 // PostgreSQL's roundings of ln(10) and its inverse, which decide the scale near a power of ten.
 constexpr double kNaturalLogarithmOfTen = 2.302585092994046;
 constexpr double kDecimalLogarithmOfE = 0.434294481903252;
@@ -21,15 +21,11 @@ using Decimal = boost::multiprecision::number<
     boost::multiprecision::cpp_dec_float<2 * kMaxDigits + kGuardDigits>,
     boost::multiprecision::et_off>;
 
-void check_digit_count(double digit_count) {
+void check_digit_count(auto digit_count) {
   if (digit_count > kMaxDigits) {
     throw_unsupported(
         fmt::format("a numeric root, power or logarithm with more than {} digits", kMaxDigits));
   }
-}
-
-int get_scale(const Value& value) {
-  return static_cast<int>(split_numeric(value).fraction_digits.size());
 }
 
 bool is_nan_or_positive_infinity(const Value& value) {
@@ -40,12 +36,11 @@ Decimal convert_to_decimal(const Value& value) {
   if (!is_finite_numeric(value)) {
     throw_unsupported(fmt::format("a numeric root, power or logarithm of {}", value.get_text()));
   }
-  check_digit_count(static_cast<int>(split_numeric(value).integer_digits.size()) +
-                    get_scale(value));
+  check_digit_count(std::ssize(split_numeric(value).integer_digits) + get_scale(value));
   return Decimal(std::string(value.get_text()));
 }
 
-Value round_to_scale(const Decimal& result, int scale) {
+Value round_to_scale(const Decimal& result, int64_t scale) {
   check_digit_count(result == 0 ? 0 : result.backend().order() + 1 + scale);
   // The first rounding restores a tie, such as 2^-17, that the computation missed slightly.
   return round_numeric(parse_numeric(result.str(kMaxDigits + kGuardDigits, std::ios::scientific)),
@@ -53,7 +48,7 @@ Value round_to_scale(const Decimal& result, int scale) {
 }
 
 // PostgreSQL computes about eight extra digits, so it may round a near tie in either direction.
-Value round_approximation(const Decimal& result, int scale, bool allows_exact_tie = false) {
+Value round_approximation(const Decimal& result, int64_t scale, bool allows_exact_tie = false) {
   Value rounded = round_to_scale(result, scale);
   const Decimal rounding_error = abs(result - Decimal(std::string(rounded.get_text())));
   const Decimal tie_distance = abs(rounding_error * pow(Decimal(10), scale) - 0.5);
@@ -126,7 +121,7 @@ Value compute_numeric_square_root(const Value& value) {
                                      std::max(kMinSignificantDigits - weight, get_scale(value)));
 }
 
-Value compute_numeric_square_root(const Value& value, int scale) {
+Value compute_numeric_square_root(const Value& value, int64_t scale) {
   if (get_numeric_sign(value) < 0) {
     throw Error(sql_state::kInvalidArgumentForPowerFunction,
                 "cannot take square root of a negative number");
@@ -175,7 +170,7 @@ Value compute_numeric_power(const Value& base, const Value& exponent) {
                 "{} raised to the power {} has no real result", base.get_text(),
                 exponent.get_text());
   }
-  const int input_scale = std::max(get_scale(base), get_scale(exponent));
+  const int64_t input_scale = std::max(get_scale(base), get_scale(exponent));
   if (is_integer_exponent && decimal_exponent >= INT32_MIN && decimal_exponent <= INT32_MAX) {
     const auto integer_exponent = decimal_exponent.convert_to<int64_t>();
     const int weight = estimate_power_weight(decimal_base, integer_exponent);

@@ -8,7 +8,7 @@
 namespace walshift::types {
 
 Value compute_numeric_square_root(const Value& value);
-Value compute_numeric_square_root(const Value& value, int scale);
+Value compute_numeric_square_root(const Value& value, int64_t scale);
 Value compute_numeric_exponential(const Value& exponent);
 Value compute_numeric_natural_logarithm(const Value& value);
 Value compute_numeric_logarithm(const Value& base, const Value& value);

@@ -119,4 +119,10 @@ void check_collation(const Node& collation, Oid type) {
   }
 }
 
+types::KeyOrder read_key_order(bool is_descending, const Node& nulls) {
+  const std::string& name = nulls.get_string();
+  return {is_descending,
+          name == "SORTBY_NULLS_DEFAULT" ? is_descending : name == "SORTBY_NULLS_FIRST"};
+}
+
 }  // namespace walshift::sql

@@ -67,4 +67,7 @@ Error make_missing_column_error(const catalog::Table& table, std::string_view na
 // if it is present for a `type` without collations.
 void check_collation(const Node& collation, Oid type);
 
+// Returns the order that a direction and the SortByNulls field `nulls` select.
+types::KeyOrder read_key_order(bool is_descending, const Node& nulls);
+
 }  // namespace walshift::sql

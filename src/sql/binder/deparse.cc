@@ -218,4 +218,12 @@ std::string deparse_type(types::Type type, const catalog::Catalog& catalog,
   return catalog.format_type(type, search_path);
 }
 
+std::string deparse_order(types::KeyOrder order) {
+  const std::string direction = order.is_descending ? " DESC" : "";
+  if (order.are_nulls_first == order.is_descending) {
+    return direction;
+  }
+  return direction + (order.are_nulls_first ? " NULLS FIRST" : " NULLS LAST");
+}
+
 }  // namespace walshift::sql

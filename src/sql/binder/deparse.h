@@ -21,4 +21,7 @@ std::string deparse_expression(const Node& expression, const BindEnvironment& en
 std::string deparse_type(types::Type type, const catalog::Catalog& catalog,
                          std::span<const std::string> search_path = {});
 
+// Returns what follows a sort key, such as " DESC NULLS LAST", without the defaults.
+std::string deparse_order(types::KeyOrder order);
+
 }  // namespace walshift::sql

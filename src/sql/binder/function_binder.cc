@@ -320,9 +320,7 @@ SortKey bind_sort_direction(const Node& sort_by) {
     }
     key.is_descending = name == ">";
   }
-  const std::string& nulls = sort_by["sortby_nulls"].get_string();
-  key.nulls_first =
-      nulls == "SORTBY_NULLS_DEFAULT" ? key.is_descending : nulls == "SORTBY_NULLS_FIRST";
+  key.nulls_first = read_key_order(key.is_descending, sort_by["sortby_nulls"]).are_nulls_first;
   return key;
 }
 

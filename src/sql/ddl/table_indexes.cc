@@ -25,13 +25,6 @@ void check_operator_class(const Node& element, types::Type type) {
   }
 }
 
-types::KeyOrder read_order(const Node& element) {
-  const bool is_descending = element["ordering"].get_string() == "SORTBY_DESC";
-  const std::string& nulls = element["nulls_ordering"].get_string();
-  return {is_descending,
-          nulls == "SORTBY_NULLS_DEFAULT" ? is_descending : nulls == "SORTBY_NULLS_FIRST"};
-}
-
 }  // namespace
 
 void TableEditor::bind_index_expressions(catalog::Index& index) {
@@ -72,15 +65,16 @@ void TableEditor::add_index(const Node& statement) {
   };
   for (const Node& element : statement["indexParams"]) {
     const Node& expression = element["expr"];
+    const types::KeyOrder order = read_key_order(element["ordering"].get_string() == "SORTBY_DESC",
+                                                 element["nulls_ordering"]);
     if (expression && !expression.has_type("ColumnRef")) {
       index.columns.push_back(0);
-      index.elements.push_back(
-          {.expression = make_stored_text(expression), .order = read_order(element)});
+      index.elements.push_back({.expression = make_stored_text(expression), .order = order});
     } else {
       index.columns.push_back(require_column(table_, expression ? derive_column_name(expression)
                                                                 : element["name"].get_string())
                                   .number);
-      index.elements.push_back({.order = read_order(element)});
+      index.elements.push_back({.order = order});
     }
   }
   for (const Node& element : statement["indexIncludingParams"]) {

@@ -8,7 +8,7 @@
 namespace walshift::sql {
 
 // Writes the rows of one INSERT, UPDATE or DELETE: checks constraints, and collects RETURNING.
-// `target` and `execution` must outlive it.
+// `target` and `execution` must outlive it. Not thread-safe.
 class TableWriter {
  public:
   TableWriter(const ModifyTarget& target, Execution& execution);

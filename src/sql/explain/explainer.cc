@@ -97,7 +97,7 @@ std::string Explainer::format_constant(const Expression& constant) const {
 
 std::string Explainer::format_call(const Expression& call) {
   const std::string& name = call.function->name;
-  if (absl::ascii_isalpha(name[0]) || name[0] == '_') {
+  if (!call.function->is_operator()) {
     const bool has_star = call.function->is_aggregate() && call.arguments.empty();
     return fmt::format("{}({})", name, has_star ? "*" : format_arguments(call));
   }

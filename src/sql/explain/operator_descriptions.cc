@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "sql/binder/deparse.h"
 #include "sql/executor/aggregate.h"
 #include "sql/executor/join.h"
 #include "sql/executor/relational.h"
@@ -30,10 +31,7 @@ std::string format_list(size_t count, std::string_view separator,
 
 std::string format_keys(const std::vector<KeyColumn>& keys, const Explainer& explainer) {
   return format_list(keys.size(), ", ", [&](size_t index) {
-    const auto [is_descending, are_nulls_first] = keys[index].order;
-    const char* null_order = are_nulls_first ? " NULLS FIRST" : " NULLS LAST";
-    return explainer.format_variable(keys[index].variable) + (is_descending ? " DESC" : "") +
-           (are_nulls_first != is_descending ? null_order : "");
+    return explainer.format_variable(keys[index].variable) + deparse_order(keys[index].order);
   });
 }
 

@@ -124,8 +124,9 @@ class NumericVarianceAccumulator : public MergeableAccumulator {
     }
     const Value variance =
         divide_numerics(numerator, make_numeric(__int128{row_count_} * degrees_of_freedom));
-    const auto scale = static_cast<int>(split_numeric(variance).fraction_digits.size());
-    return options_.is_standard_deviation ? compute_numeric_square_root(variance, scale) : variance;
+    return options_.is_standard_deviation
+               ? compute_numeric_square_root(variance, get_scale(variance))
+               : variance;
   }
 
  private:

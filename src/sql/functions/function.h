@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cctype>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -90,6 +91,7 @@ struct Function {
   std::function<RowGenerator(const FunctionCall&)> generate;
   std::function<std::unique_ptr<Accumulator>()> make_accumulator;
 
+  bool is_operator() const { return !std::isalpha(name[0]) && name[0] != '_'; }
   bool is_set_returning() const { return generate != nullptr; }
   bool is_aggregate() const { return make_accumulator != nullptr; }
 };

@@ -282,9 +282,7 @@ void add_numeric_functions(FunctionRegistry& registry) {
   }
   registry.add_scalar("trim_scale", {kNumeric}, kNumeric, trim_scale);
   registry.add_scalar("scale", {kNumeric}, kInt4, [](const FunctionCall& call) {
-    return is_finite_numeric(call[0])
-               ? Value::from_integer(std::ssize(split_numeric(call[0]).fraction_digits))
-               : Value();
+    return is_finite_numeric(call[0]) ? Value::from_integer(get_scale(call[0])) : Value();
   });
   registry.add_scalar("+", {kNumeric}, kNumeric, return_argument);
   registry.add_scalar("-", {kNumeric}, kNumeric,

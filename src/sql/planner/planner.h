@@ -11,7 +11,7 @@
 namespace walshift::sql {
 
 // Turns the parts of one bound statement into operators, which point into that statement.
-// planner.cc has the clauses of a query, and join_planner.cc has FROM.
+// planner.cc has the clauses of a query, and join_planner.cc has FROM. Not thread-safe.
 class Planner {
  public:
   using FromItems = std::vector<const FromItem*>;

@@ -57,14 +57,6 @@ std::string_view format_stored_expression(std::string_view text, bool is_pretty)
                                                              : text;
 }
 
-std::string format_order(KeyOrder order) {
-  const std::string direction = order.is_descending ? " DESC" : "";
-  if (order.are_nulls_first == order.is_descending) {
-    return direction;
-  }
-  return direction + (order.are_nulls_first ? " NULLS FIRST" : " NULLS LAST");
-}
-
 std::string format_included_columns(const catalog::Table& table, const catalog::Index& index) {
   return index.included_columns.empty()
              ? ""
@@ -240,7 +232,7 @@ std::string format_index_definition(const catalog::Catalog& catalog, const catal
   std::vector<std::string> keys;
   for (size_t position = 0; position < index.columns.size(); ++position) {
     keys.push_back(format_index_key(table, index, position) +
-                   format_order(index.get_order(position)));
+                   deparse_order(index.get_order(position)));
   }
   return fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}{}{}{}",
                      index.is_unique ? "UNIQUE " : "", quote_identifier(index.name),

@@ -1,5 +1,4 @@
 // The relations and functions that describe the built-in functions.
-#include <absl/strings/ascii.h>
 
 #include "sql/functions/registry.h"
 #include "sql/system/relation_builder.h"
@@ -13,15 +12,11 @@ using namespace types;
 constexpr Oid kFirstFunctionOid = 7000;
 constexpr Oid kInternalLanguageOid = 12;
 
-bool is_operator(const Function& function) {
-  return !absl::ascii_isalpha(function.name[0]) && function.name[0] != '_';
-}
-
 void add_function_rows(const catalog::Catalog&, RowBuilder& rows) {
   Oid next_oid = kFirstFunctionOid;
   for (const Function* function : rows.get_session().get_functions().list_functions()) {
     const Oid oid = next_oid++;
-    if (is_operator(*function)) {
+    if (function->is_operator()) {
       continue;
     }
     std::vector<Oid> parameter_types;
@@ -78,7 +73,7 @@ void add_function_catalogs(VirtualTableRegistry& tables, FunctionRegistry& funct
     const auto evaluate = [describe, &functions](const FunctionCall& call) {
       const std::vector<const Function*> list = functions.list_functions();
       const auto index = static_cast<size_t>(call[0].get_integer() - kFirstFunctionOid);
-      return index < list.size() && !is_operator(*list[index]) ? describe(*list[index]) : Value();
+      return index < list.size() && !list[index]->is_operator() ? describe(*list[index]) : Value();
     };
     functions.add_scalar(name, {kOid}, result_type, evaluate, Volatility::kStable);
   };
