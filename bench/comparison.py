@@ -1,6 +1,7 @@
 """The two clusters of the programs that measure Walshift and PostgreSQL alternately."""
 
 import argparse
+from collections import Counter
 from collections.abc import Mapping
 from contextlib import AbstractContextManager, ExitStack
 from pathlib import Path
@@ -9,6 +10,7 @@ from bench.cluster import start_walshift
 from bench.postgres import DEBIAN_BINARY_DIRECTORY, PostgresCluster, start_postgres
 from bench.program import add_count_option, print_progress
 from bench.server import BaseCluster
+from bench.system import read_cpu_ticks
 
 # For standbys, base backups and the benchmark's own sessions.
 SPARE_CONNECTION_COUNT = 20
@@ -31,14 +33,9 @@ def start_peer(options: argparse.Namespace, session_count: int,
         "max_wal_size": "64GB", "checkpoint_timeout": "1d", **settings})
 
 
-def read_cpu_ticks() -> list[int]:
-    """Returns the machine's time in each state. The last is what its hypervisor has withheld."""
-    return list(map(int, Path("/proc/stat").read_text().split()[1:9]))
-
-
-def print_stolen_time(start_ticks: list[int]) -> None:
-    ticks = [end - start for start, end in zip(start_ticks, read_cpu_ticks())]
-    print_progress(f"CPU steal: {ticks[-1] / sum(ticks):.1%}")
+def print_stolen_time(start_ticks: Counter[str]) -> None:
+    ticks = read_cpu_ticks() - start_ticks
+    print_progress(f"CPU steal: {ticks['steal'] / ticks.total():.1%}")
 
 
 def start_clusters(stack: ExitStack, options: argparse.Namespace, session_count: int,

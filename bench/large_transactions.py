@@ -75,7 +75,7 @@ def report_duration(description: str) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def run_traffic(primary: Server, arguments: argparse.Namespace, output_directory: Path
+def run_traffic(primary: Server, options: argparse.Namespace, output_directory: Path
                 ) -> Iterator[None]:
     """Runs the order mix and the small writer, and prints their latencies at the end."""
     is_stopping = threading.Event()
@@ -84,15 +84,15 @@ def run_traffic(primary: Server, arguments: argparse.Namespace, output_directory
         max_latency, row_id = 0.0, 0
         with contextlib.suppress(psycopg.Error), primary.connect() as connection:
             while not is_stopping.wait(0.02):
-                row_id = (row_id + 7919 * ID_STRIDE) % (arguments.rows // ID_STRIDE * ID_STRIDE)
+                row_id = (row_id + 7919 * ID_STRIDE) % (options.rows // ID_STRIDE * ID_STRIDE)
                 start_time = time.monotonic()
                 connection.execute("UPDATE bulk SET amount = amount + 1 WHERE id = %s",
                                    [row_id + ID_STRIDE])
                 max_latency = max(max_latency, time.monotonic() - start_time)
         return max_latency
 
-    orders = PgbenchRun(primary, output_directory, arguments.parcels, SESSION_COUNT,
-                        UNLIMITED_SECONDS, arguments.rate, MIX_WEIGHTS)
+    orders = PgbenchRun(primary, output_directory, options.parcels, SESSION_COUNT,
+                        UNLIMITED_SECONDS, options.rate, MIX_WEIGHTS)
     with ThreadPoolExecutor(1) as executor:
         small_writer = executor.submit(measure_small_writes)
         try:
@@ -178,9 +178,9 @@ def commit_with_event(primary: Server, connection: Connection, row_count: int,
 
 
 def run_case(servers: list[Server], primary: Server, case: str,
-             arguments: argparse.Namespace) -> None:
-    row_count = arguments.copy_megabytes * 10**6 // COPY_ROW_SIZE if case == "copy" else (
-        arguments.rows)
+             options: argparse.Namespace) -> None:
+    row_count = options.copy_megabytes * 10**6 // COPY_ROW_SIZE if case == "copy" else (
+        options.rows)
     old_totals = (0, 0) if case == "copy" else (row_count, row_count)
     new_totals = {"update": (row_count, 2 * row_count), "delete": (0, 0),
                   "copy": (row_count, row_count)}[case]
@@ -196,9 +196,9 @@ def run_case(servers: list[Server], primary: Server, case: str,
                 raise Violation(f"expected {expected_totals} in the snapshot, found {totals}")
 
     def run_event() -> None:
-        if arguments.event == "slot-during-commit":
+        if options.event == "slot-during-commit":
             create_slot(new_totals)
-        elif arguments.event == "failover":
+        elif options.event == "failover":
             next(each for each in servers if each != primary).execute("SELECT pg_promote()")
 
     with contextlib.closing(primary.connect(autocommit=False)) as connection:
@@ -207,32 +207,32 @@ def run_case(servers: list[Server], primary: Server, case: str,
                 copy_rows(connection, row_count, COPY_ROW_SIZE)
             else:
                 connection.execute(STATEMENTS[case])
-        if arguments.event == "slot-before-commit":
+        if options.event == "slot-before-commit":
             create_slot(old_totals)
         is_acknowledged = commit_with_event(primary, connection, row_count, run_event)
     with report_duration("drain and check"):
         check_nodes(servers, [new_totals] if is_acknowledged else [old_totals, new_totals])
-    if is_acknowledged and arguments.event != "failover":
+    if is_acknowledged and options.event != "failover":
         primary.execute("UPDATE bulk SET amount = amount + 1 WHERE id = 0")
-        delivered_count = row_count if arguments.event == "slot-before-commit" else 0
+        delivered_count = row_count if options.event == "slot-before-commit" else 0
         with report_duration(f"delivery of {delivered_count} changes"):
-            consume_slot(primary, generate_ids(delivered_count), arguments.consumer_rate)
+            consume_slot(primary, generate_ids(delivered_count), options.consumer_rate)
 
 
-def reset_database(primary: Server, case: str, arguments: argparse.Namespace) -> None:
+def reset_database(primary: Server, case: str, options: argparse.Namespace) -> None:
     wait_until(lambda: not primary.execute("SELECT 1 FROM pg_replication_slots WHERE active"))
     primary.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
                     " WHERE slot_name = %s", [SLOT_NAME])
     wait_until(lambda: primary.execute("SHOW effective_wal_level") == [("replica",)], "lean mode")
     if primary.fetch_value("SELECT to_regclass('parcels')") is None:
-        load_schema(primary, arguments.parcels)
+        load_schema(primary, options.parcels)
     with primary.connect(autocommit=False) as connection:
         connection.execute("DROP TABLE IF EXISTS bulk;"
                            "CREATE TABLE bulk (id bigint PRIMARY KEY, amount int, body text);"
                            "INSERT INTO bulk SELECT id, 0, ''"
-                           f" FROM generate_series(0, {arguments.rows}, {ID_STRIDE}) AS id")
+                           f" FROM generate_series(0, {options.rows}, {ID_STRIDE}) AS id")
         if case != "copy":
-            copy_rows(connection, arguments.rows, 100)
+            copy_rows(connection, options.rows, 100)
 
 
 def main() -> None:
@@ -248,18 +248,18 @@ def main() -> None:
     add_count_option(parser, "--copy-megabytes", 5000, "size of the COPY")
     add_count_option(parser, "--rate", 1000, "order transactions per second")
     add_count_option(parser, "--consumer-rate", 50, "megabytes per second that the consumer reads")
-    arguments = parser.parse_args()
+    options = parser.parse_args()
     with contextlib.ExitStack() as stack:
         output_directory = stack.enter_context(create_directory("walshift-large-"))
-        servers = [Server(f"node {index}", dsn) for index, dsn in enumerate(arguments.dsn or [])]
-        servers = servers or [*stack.enter_context(start_walshift(arguments.binary)).nodes]
-        for case in arguments.cases:
+        servers = [Server(f"node {index}", dsn) for index, dsn in enumerate(options.dsn or [])]
+        servers = servers or [*stack.enter_context(start_walshift(options.binary)).nodes]
+        for case in options.cases:
             primary = wait_until(lambda: find_primary(servers), "a primary")
             with report_duration(f"preparation for {case}"):
-                reset_database(primary, case, arguments)
-            with run_traffic(primary, arguments, output_directory / case):
+                reset_database(primary, case, options)
+            with run_traffic(primary, options, output_directory / case):
                 if case != "ddl":
-                    run_case(servers, primary, case, arguments)
+                    run_case(servers, primary, case, options)
                     continue
                 for statement in DDL_STATEMENTS:
                     with report_duration(statement):

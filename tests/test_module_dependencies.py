@@ -1,5 +1,6 @@
 """The modules of src/ depend on each other in one direction, as src/CMakeLists.txt declares."""
 
+import graphlib
 import re
 
 import pytest
@@ -41,6 +42,16 @@ def test_module_includes_and_declares_only_its_dependencies(module):
     forbidden_modules = DEPENDENCIES.keys() - DEPENDENCIES[module]
     assert not {(name, other) for name, other in uses if other in forbidden_modules}
     assert not find_matches(module, r'#include "\.\..*')
+
+
+@pytest.mark.parametrize("module", ["sql", "server"])
+def test_subdirectories_have_no_dependency_cycle(module):
+    sorter = graphlib.TopologicalSorter()
+    for path in (SOURCE_DIRECTORY / module).rglob("*.*"):
+        directory = str(path.parent.relative_to(SOURCE_DIRECTORY))
+        included_directories = set(re.findall(r'#include "(.*)/', path.read_text()))
+        sorter.add(directory, *included_directories - {directory})
+    sorter.prepare()  # Raises CycleError, which lists the directories.
 
 
 @pytest.mark.parametrize("module", ["consensus", "slot"])

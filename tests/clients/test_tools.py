@@ -48,6 +48,8 @@ def test_pgbench_builtin_scripts(shared_node, run_pgbench, protocol):
 def test_pgbench_initializes_on_the_server_with_foreign_keys(node, postgres_binary_directory):
     run_command(postgres_binary_directory / "pgbench", "-i", "--init-steps=dtGvpf", node.dsn)
     run_command(postgres_binary_directory / "pgbench", "--client=4", node.dsn)
+    assert node.fetch_value("SELECT count(*) FROM pg_constraint WHERE contype = 'f'") == 5
+    assert node.fetch_value("SELECT count(*) FROM pgbench_history") == 40
 
 
 def test_sysbench_read_write(shared_node):

@@ -2,11 +2,8 @@
 
 import contextlib
 import ctypes
-import http.client
-import json
 import mmap
 import re
-import ssl
 import subprocess
 
 from bench.checker import Violation
@@ -14,6 +11,7 @@ from bench.cluster import Cluster, Node as LocalNode
 from bench.server import Server, parse_lsn
 from bench.system import run_command, wait_until
 from tests.fault.network import create_namespace
+from tests.http_client import HttpClient
 
 ADDRESSES = [f"192.0.2.{number}" for number in range(1, 6)]  # The last one is a spare.
 MIB = 1 << 20
@@ -48,8 +46,8 @@ class Node(Server):
         self._fault_path.write_bytes(bytes(ProcessFaults()))
         with self._fault_path.open("r+b") as file:
             self.faults = ProcessFaults.from_buffer(mmap.mmap(file.fileno(), 0))
-        self._tls_context = ssl.create_default_context(
-            cafile=self.disk.with_name("certificates") / "ca.crt")
+        self._http = HttpClient(local_node.http_address,
+                                self.disk.with_name("certificates") / "ca.crt", timeout=2)
         text = self._configuration_path.read_text()
         self._configuration_path.write_text(
             re.sub(r"(?m)^data_directory = .*", f"data_directory = '{self.directory}'", text))
@@ -105,14 +103,7 @@ class Node(Server):
             self.start()
 
     def get_status(self):
-        client = http.client.HTTPSConnection(self._local_node.http_address, timeout=2,
-                                             context=self._tls_context)
-        try:
-            with contextlib.closing(client):
-                client.request("GET", "/status")
-                return json.load(client.getresponse())
-        except (OSError, http.client.HTTPException):
-            return {"role": "down", "upstream": None}
+        return self._http.fetch_status()
 
     def has_removed_old_wal(self):
         self.execute("CHECKPOINT")

@@ -1,16 +1,13 @@
 """Access to the running clusters of a fleet, from any machine with a copy of its directory."""
 
-import contextlib
-import functools
-import http.client
 import json
 import re
-import ssl
 from concurrent import futures
 from pathlib import Path
 
 from bench.server import Server
 from bench.system import run_command
+from tests.http_client import HttpClient
 
 HTTP_TIMEOUT = 3
 
@@ -19,30 +16,15 @@ class FleetNode(Server):
     def __init__(self, index, status):
         super().__init__(status["name"], status["dsn"])
         self.index = index
-        self._http_address = status["http_address"]
-        self._authority_path = Path(status["directory"]).parent / "certificates/ca.crt"
+        self._http = HttpClient(status["http_address"],
+                                Path(status["directory"]).parent / "certificates/ca.crt",
+                                HTTP_TIMEOUT)
 
     def get_status(self):
-        try:
-            return json.loads(self._fetch_text("/status"))
-        except (OSError, http.client.HTTPException):
-            return {"role": "down", "upstream": None}
+        return self._http.fetch_status()
 
     def fetch_metric(self, name):
-        return float(re.search(rf"(?m)^{name}\b.* (\S+)$", self._fetch_text("/metrics"))[1])
-
-    @functools.cached_property
-    def _open_connection(self):
-        if not self._authority_path.exists():
-            return http.client.HTTPConnection
-        return functools.partial(http.client.HTTPSConnection,
-                                 context=ssl.create_default_context(cafile=self._authority_path))
-
-    def _fetch_text(self, target):
-        connection = self._open_connection(self._http_address, timeout=HTTP_TIMEOUT)
-        with contextlib.closing(connection):
-            connection.request("GET", target)
-            return connection.getresponse().read().decode()
+        return float(re.search(rf"(?m)^{name}\b.* (\S+)$", self._http.fetch_text("/metrics"))[1])
 
 
 class FleetCluster:

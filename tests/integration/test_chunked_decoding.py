@@ -7,12 +7,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg2
 import pytest
-from slot_support import (CREATE_SLOT, SUCCESS, USE_FULL_COUNTS, both_scopes, capture_sql_state,
-                          connect_with_scope, create_slot, get_slot_column, hold_injection_point)
-from test_slot_streams import open_cursor, open_stream
 
 from bench.server import format_lsn, parse_lsn
 from bench.system import wait_until
+from tests.integration.slot_support import (CREATE_SLOT, SUCCESS, USE_FULL_COUNTS, both_scopes,
+                                            capture_sql_state, connect_with_scope, create_slot,
+                                            get_slot_column, hold_injection_point, open_cursor,
+                                            open_stream)
 
 SETTINGS = {"transaction_spill_threshold": "1kB"}
 WRITER_COUNT = 800 if USE_FULL_COUNTS else 20

@@ -1,0 +1,35 @@
+"""Requests to a node's HTTP endpoints."""
+
+import contextlib
+import functools
+import http.client
+import json
+import ssl
+
+
+class HttpClient:
+    """Uses TLS if the certificate authority's file `authority_path` exists."""
+
+    def __init__(self, address, authority_path, timeout):
+        self._address = address
+        self._authority_path = authority_path
+        self._timeout = timeout
+
+    def fetch_text(self, target):
+        connection = self._open_connection(self._address, timeout=self._timeout)
+        with contextlib.closing(connection):
+            connection.request("GET", target)
+            return connection.getresponse().read().decode()
+
+    def fetch_status(self):
+        try:
+            return json.loads(self.fetch_text("/status"))
+        except (OSError, http.client.HTTPException):
+            return {"role": "down", "upstream": None}
+
+    @functools.cached_property
+    def _open_connection(self):
+        if not self._authority_path.exists():
+            return http.client.HTTPConnection
+        return functools.partial(http.client.HTTPSConnection,
+                                 context=ssl.create_default_context(cafile=self._authority_path))
