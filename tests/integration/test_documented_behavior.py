@@ -11,8 +11,8 @@ import pytest
 
 from bench.cluster import REPOSITORY, Cluster
 from bench.system import run_command, wait_until
+from tests.integration.node_support import read_until_closed
 from tests.integration.sql_outcome import read_outcome
-from tests.integration.test_tls import read_until_closed
 
 HOSTS = [f"127.0.0.{number}" for number in range(1, 4)]
 

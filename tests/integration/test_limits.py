@@ -9,8 +9,8 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from tests.integration.node_support import open_socket, read_until_closed
 from tests.integration.sql_outcome import read_outcome
-from tests.integration.test_tls import open_socket, read_until_closed
 
 MIB = 1 << 20
 # Without its limit, each large input below needs more than this.

@@ -1,7 +1,6 @@
 """TLS for SQL and replication clients."""
 
 import signal
-import socket
 import ssl
 import struct
 import threading
@@ -10,6 +9,7 @@ import psycopg
 import pytest
 
 from bench.system import CommandError, run_command, send_signal, wait_until
+from tests.integration.node_support import open_socket, read_until_closed
 
 SSL_REQUEST = struct.pack("!II", 8, 80877103)
 
@@ -24,15 +24,6 @@ def create_certificate(directory, key_options=("ec", "-pkeyopt", "ec_paramgen_cu
 
 def connect_with_verification(node, certificate_path):
     return node.connect(sslmode="verify-full", sslrootcert=str(certificate_path))
-
-
-def open_socket(node):
-    return socket.create_connection(("127.0.0.1", node.port), timeout=60)
-
-
-def read_until_closed(client):
-    with client.makefile("rb") as reader:
-        return reader.read()
 
 
 def fetch_certificate(node):
