@@ -30,6 +30,7 @@ WAL with the membership may be what is corrupt.
 | The slot service reimplemented `runtime::Worker`; three places built a random integer; SCRAM called OpenSSL beside `common/crypto`. | They use the shared code. |
 | The replicator's parts included its header to get its options. | `options.h`, `status.h`, `listener.h` and `failure_log.h`. |
 | `transaction_rows.cc` had four jobs, and `make_replication_options` also verified recovery. | Split by job. |
+| `src/transaction` had 54 files. | Locks, the record format and the applier have subdirectories. |
 | Four tests could pass without checking their subject, and one waited without a timeout. | They now assert the result. |
 
 ## Kept

@@ -5,7 +5,7 @@
 #include "consensus/membership.h"
 #include "node/directory.h"
 #include "slot/command.h"
-#include "transaction/commit_record.h"
+#include "transaction/record/commit_record.h"
 #include "wal/verifier.h"
 
 namespace walshift::cli {

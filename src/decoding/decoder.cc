@@ -4,7 +4,7 @@
 
 #include "decoding/output_plugin.h"
 #include "runtime/task.h"
-#include "transaction/chunk_reader.h"
+#include "transaction/record/chunk_reader.h"
 #include "types/row_codec.h"
 
 namespace walshift::decoding {

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "decoding/decoder.h"
-#include "transaction/commit_record.h"
+#include "transaction/record/commit_record.h"
 
 namespace walshift::decoding {
 

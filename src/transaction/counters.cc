@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "transaction/commit_record.h"
 #include "transaction/keys.h"
 #include "transaction/primary_state.h"
+#include "transaction/record/commit_record.h"
 
 namespace walshift::transaction {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "common/check.h"
 #include "common/crypto.h"
-#include "transaction/applier.h"
+#include "transaction/apply/applier.h"
 #include "transaction/keys.h"
 #include "transaction/overlay.h"
 #include "transaction/primary_state.h"

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "transaction/chunk_writer.h"
 #include "transaction/database.h"
 #include "transaction/primary_state.h"
+#include "transaction/record/chunk_writer.h"
 
 namespace walshift::transaction {
 namespace {

@@ -7,8 +7,8 @@
 #include <span>
 #include <string_view>
 
-#include "transaction/commit_record.h"
 #include "transaction/lock_mode.h"
+#include "transaction/record/commit_record.h"
 #include "transaction/scan.h"
 #include "transaction/snapshot.h"
 

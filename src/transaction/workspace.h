@@ -7,7 +7,7 @@
 
 #include "common/memory_budget.h"
 #include "transaction/key_gap.h"
-#include "transaction/spilled_locks.h"
+#include "transaction/lock/spilled_locks.h"
 #include "transaction/transaction.h"
 #include "transaction/write_set.h"
 

@@ -19,7 +19,7 @@ inline constexpr Lsn kFirstLsn = 0x1000000;
 
 enum class RecordType : uint8_t {
   kTermStart = 1,        // The first record of a primary: its term, 8 bytes.
-  kLeanTransaction = 2,  // transaction/commit_record.h
+  kLeanTransaction = 2,  // transaction/record/commit_record.h
   kRichTransaction = 3,
   kSequence = 4,  // Reserves a range of a sequence, of xids or of OIDs.
   kStatus = 5,    // One byte: 1 turns rich mode on, 0 turns it off.
@@ -32,7 +32,7 @@ enum class RecordType : uint8_t {
   // others start with its start LSN (see split_chunked_payload).
   kLeanBegin = 7,
   kRichBegin = 8,
-  kChunk = 9,    // Whole entries of transaction/commit_record.h.
+  kChunk = 9,    // Whole entries of transaction/record/commit_record.h.
   kCommit = 10,  // The CommitHeader of a rich transaction; nothing for a lean one.
   kAbort = 11,
 };

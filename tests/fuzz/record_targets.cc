@@ -6,7 +6,7 @@
 #include "tests/fuzz/target.h"
 #include "tests/unit/catalog/sample_objects.h"
 #include "tests/unit/wal/record_support.h"
-#include "transaction/commit_record.h"
+#include "transaction/record/commit_record.h"
 #include "types/row_codec.h"
 #include "wal/record.h"
 

@@ -6,7 +6,7 @@
 
 #include "server/settings/settings.h"
 #include "sql/deferred_checks.h"
-#include "transaction/advisory_locks.h"
+#include "transaction/lock/advisory_locks.h"
 #include "transaction/transaction.h"
 
 namespace walshift::server {

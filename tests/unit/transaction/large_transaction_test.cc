@@ -1,7 +1,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "tests/unit/transaction/database_fixture.h"
-#include "transaction/chunk_reader.h"
+#include "transaction/record/chunk_reader.h"
 
 namespace walshift::transaction {
 namespace {

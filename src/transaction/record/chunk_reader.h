@@ -1,6 +1,6 @@
 #pragma once
 
-#include "transaction/commit_record.h"
+#include "transaction/record/commit_record.h"
 #include "wal/reader.h"
 
 namespace walshift::transaction {

@@ -1,4 +1,4 @@
-#include "transaction/commit_record.h"
+#include "transaction/record/commit_record.h"
 
 namespace walshift::transaction {
 namespace {

@@ -1,4 +1,4 @@
-#include "transaction/spilled_locks.h"
+#include "transaction/lock/spilled_locks.h"
 
 #include <absl/container/inlined_vector.h>
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "catalog/history.h"
-#include "transaction/chunk_stager.h"
+#include "transaction/apply/chunk_stager.h"
 #include "wal/record.h"
 
 namespace walshift::transaction {

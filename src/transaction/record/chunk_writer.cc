@@ -1,4 +1,4 @@
-#include "transaction/chunk_writer.h"
+#include "transaction/record/chunk_writer.h"
 
 #include <deque>
 

@@ -1,4 +1,4 @@
-#include "transaction/chunk_reader.h"
+#include "transaction/record/chunk_reader.h"
 
 namespace walshift::transaction {
 

@@ -1,7 +1,7 @@
-#include "transaction/applier.h"
+#include "transaction/apply/applier.h"
 
-#include "transaction/commit_record.h"
 #include "transaction/keys.h"
+#include "transaction/record/commit_record.h"
 
 namespace walshift::transaction {
 

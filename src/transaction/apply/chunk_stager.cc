@@ -1,4 +1,4 @@
-#include "transaction/chunk_stager.h"
+#include "transaction/apply/chunk_stager.h"
 
 #include <algorithm>
 

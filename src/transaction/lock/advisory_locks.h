@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "transaction/lock_table.h"
+#include "transaction/lock/lock_table.h"
 
 namespace walshift::transaction {
 

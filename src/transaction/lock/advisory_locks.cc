@@ -1,4 +1,4 @@
-#include "transaction/advisory_locks.h"
+#include "transaction/lock/advisory_locks.h"
 
 #include <absl/cleanup/cleanup.h>
 

@@ -5,7 +5,7 @@
 #include <memory>
 #include <mutex>
 
-#include "transaction/lock_table.h"
+#include "transaction/lock/lock_table.h"
 #include "transaction/spill.h"
 
 namespace walshift::transaction {

@@ -4,8 +4,8 @@
 
 #include <map>
 
-#include "transaction/commit_record.h"
 #include "transaction/overlay.h"
+#include "transaction/record/commit_record.h"
 
 namespace walshift::transaction {
 

@@ -1,4 +1,4 @@
-#include "transaction/lock_table.h"
+#include "transaction/lock/lock_table.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
