@@ -23,13 +23,21 @@ The regression cases are in `sql_cases/binding.sql`, `sql_cases/json.sql` and `t
 Wrong guesses: about 65 statements aimed at index matching, outer and lateral joins, group key
 replacement and correlated `WITH` queries found no fault in the planner or executor.
 
-Differences that remain, because each either is an error or has one plausible meaning:
+A second reading fixed the input that the first had left accepted (`sql_cases/definition_checks.sql`).
 
-- Walshift accepts some DDL that PostgreSQL rejects: `CACHE 0`, a column named `xmin`, a key of type `xid`,
-  `INCLUDE (a DESC)`, unknown `VACUUM` options, and new sequence bounds that exclude the current value.
-- After `ALTER COLUMN ... TYPE`, an untyped string in a `CHECK` is read as the new type.
-- Dates after the year 294276 cannot be compared with timestamps or passed to `extract`.
-- A setting's value `'010'` is ten, not eight.
+| Input | Fix |
+|---|---|
+| `CACHE 0`, a column named `xmin`, a key of type `xid`, `INCLUDE (a DESC)`, an unknown `VACUUM` option | PostgreSQL's errors. |
+| Sequence bounds, or an identity's type, that exclude the current value | 22023. The value is first clamped to the old bounds, because a failover can skip past them. |
+| `ALTER COLUMN ... TYPE` read the strings of a `CHECK` or index as the new type | Both bindings' constants are compared, and a changed value gets 0A000. Refusing every string would have blocked `varchar` to `text`. |
+| A setting's value `'010'` was ten, not eight | 22023. |
+
+Differences that remain:
+
+- Dates after the year 294276 cannot be compared with timestamps or passed to `extract`; both are errors.
+- The values of `VACUUM` options, which have no effect, are not validated.
+- After `ALTER COLUMN ... TYPE`, operators are resolved as if the `CHECK` had been written for the new type.
+  If a `numeric` becomes an `int`, `n / 2` truncates, whereas PostgreSQL keeps the cast of `2` to `numeric`.
 
 ## Structure
 

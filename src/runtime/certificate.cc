@@ -4,6 +4,7 @@
 #include <openssl/x509v3.h>
 
 #include "common/check.h"
+#include "common/error.h"
 #include "runtime/socket.h"
 
 namespace walshift::runtime {
@@ -17,7 +18,10 @@ void add_extension(X509& certificate, int identifier, const std::string& value) 
   X509V3_set_ctx(&context, &certificate, &certificate, nullptr, nullptr, 0);
   const Owner<X509_EXTENSION> extension(
       X509V3_EXT_conf_nid(nullptr, &context, identifier, value.c_str()), X509_EXTENSION_free);
-  WALSHIFT_CHECK(extension != nullptr && X509_add_ext(&certificate, extension.get(), -1) == 1);
+  if (extension == nullptr) {
+    throw Error(sql_state::kInvalidParameterValue, "a certificate cannot contain \"{}\"", value);
+  }
+  WALSHIFT_CHECK(X509_add_ext(&certificate, extension.get(), -1) == 1);
 }
 
 Owner<X509> make_certificate(EVP_PKEY& key, const std::string& common_name,

@@ -24,8 +24,13 @@ class StackPool {
   void release_stack(const Stack& stack) {
     const std::lock_guard lock(mutex_);
     free_stacks_.push_back(stack);
-    if (!std::exchange(is_unmapping_, true)) {
-      std::thread([this] { unmap_free_stacks(); }).detach();
+    try {
+      if (!std::exchange(is_unmapping_, true)) {
+        std::thread([this] { unmap_free_stacks(); }).detach();
+      }
+    } catch (const std::system_error&) {
+      // Boost.Context's caller is noexcept. The next release tries again.
+      is_unmapping_ = false;
     }
   }
 

@@ -76,9 +76,7 @@ void TlsSession::add_ciphertext(std::string_view ciphertext) {
       BIO_write_ex(SSL_get_rbio(ssl_.get()), ciphertext.data(), ciphertext.size(), &size) == 1);
 }
 
-bool TlsSession::is_established() const {
-  return !has_failed_ && SSL_is_init_finished(ssl_.get()) == 1;
-}
+bool TlsSession::is_established() const { return !has_failed_ && is_handshake_complete_; }
 
 bool TlsSession::check_result(int result) {
   const int code = SSL_get_error(ssl_.get(), result);
@@ -86,6 +84,7 @@ bool TlsSession::check_result(int result) {
     has_failed_ = true;
     throw Error(sql_state::kProtocolViolation, "TLS error: {}", take_error_reason()).mark_fatal();
   }
+  is_handshake_complete_ |= SSL_is_init_finished(ssl_.get()) == 1;
   return code == SSL_ERROR_NONE;
 }
 
@@ -107,6 +106,7 @@ void TlsSession::encrypt_output(std::string_view plaintext, std::string& ciphert
   while (!plaintext.empty() && is_established()) {
     const std::string_view record = plaintext.substr(0, SSL3_RT_MAX_PLAIN_LENGTH);
     size_t size = 0;
+    ERR_clear_error();
     if (SSL_write_ex(ssl_.get(), record.data(), record.size(), &size) != 1) {
       has_failed_ = true;
       throw Error(sql_state::kProtocolViolation, "TLS error: {}", take_error_reason()).mark_fatal();

@@ -45,6 +45,8 @@ class TlsSession {
   bool check_result(int result);
 
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
+  // SSL_is_init_finished is false again during a later handshake message that spans records.
+  bool is_handshake_complete_ = false;
   bool has_failed_ = false;
 };
 

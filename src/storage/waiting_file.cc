@@ -4,6 +4,7 @@
 #include <rocksdb/listener.h>
 
 #include <atomic>
+#include <system_error>
 #include <thread>
 #include <utility>
 
@@ -26,10 +27,20 @@ class TableFileListener final : public rocksdb::EventListener {
   }
 };
 
+// RocksDB recovers only from NoSpace, and identifies EDQUOT only by its text.
+rocksdb::IOStatus convert_quota_error(rocksdb::IOStatus status) {
+  if (status.IsIOError() && status.ToString().ends_with(std::generic_category().message(EDQUOT))) {
+    status = rocksdb::IOStatus::NoSpace(status.getState());
+    status.SetRetryable(true);
+  }
+  return status;
+}
+
 template <typename Operation>
-rocksdb::IOStatus retry_while_disk_full(Operation operation) {
+rocksdb::IOStatus retry_while_disk_full(bool should_wait, Operation operation) {
   rocksdb::IOStatus status;
-  while ((status = operation()).IsNoSpace() && is_waiting_enabled) {
+  while ((status = convert_quota_error(operation())).IsNoSpace() && should_wait &&
+         is_waiting_enabled) {
     std::this_thread::sleep_for(kSpaceRetryInterval);
   }
   return status;
@@ -37,7 +48,8 @@ rocksdb::IOStatus retry_while_disk_full(Operation operation) {
 
 class WaitingFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  using FSWritableFileOwnerWrapper::FSWritableFileOwnerWrapper;
+  WaitingFile(std::unique_ptr<rocksdb::FSWritableFile> file, bool should_wait)
+      : FSWritableFileOwnerWrapper(std::move(file)), should_wait_(should_wait) {}
 
   rocksdb::IOStatus Append(const rocksdb::Slice& bytes, const rocksdb::IOOptions& options,
                            rocksdb::IODebugContext* context) override {
@@ -45,7 +57,7 @@ class WaitingFile final : public rocksdb::FSWritableFileOwnerWrapper {
     const auto write_bytes = [&] {
       return target()->PositionedAppend(bytes, size_, options, context);
     };
-    rocksdb::IOStatus status = retry_while_disk_full(write_bytes);
+    rocksdb::IOStatus status = retry_while_disk_full(should_wait_, write_bytes);
     size_ += status.ok() ? bytes.size() : 0;
     return status;
   }
@@ -56,7 +68,18 @@ class WaitingFile final : public rocksdb::FSWritableFileOwnerWrapper {
     return Append(bytes, options, context);
   }
 
+  rocksdb::IOStatus Sync(const rocksdb::IOOptions& options,
+                         rocksdb::IODebugContext* context) override {
+    return convert_quota_error(target()->Sync(options, context));
+  }
+
+  rocksdb::IOStatus Close(const rocksdb::IOOptions& options,
+                          rocksdb::IODebugContext* context) override {
+    return convert_quota_error(target()->Close(options, context));
+  }
+
  private:
+  const bool should_wait_;
   uint64_t size_ = 0;
 };
 
@@ -69,13 +92,11 @@ class WaitingFileSystem final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                                     std::unique_ptr<rocksdb::FSWritableFile>* result,
                                     rocksdb::IODebugContext* context) override {
-    if (std::exchange(is_next_file_compaction_output, false)) {
-      return target()->NewWritableFile(path, options, result, context);
-    }
+    const bool should_wait = !std::exchange(is_next_file_compaction_output, false);
     rocksdb::IOStatus status = retry_while_disk_full(
-        [&] { return target()->NewWritableFile(path, options, result, context); });
+        should_wait, [&] { return target()->NewWritableFile(path, options, result, context); });
     if (status.ok()) {
-      *result = std::make_unique<WaitingFile>(std::move(*result));
+      *result = std::make_unique<WaitingFile>(std::move(*result), should_wait);
     }
     return status;
   }

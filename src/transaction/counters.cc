@@ -124,6 +124,11 @@ int64_t Counters::allocate_value(const catalog::Sequence& sequence) {
   return value;
 }
 
+CounterPosition Counters::get_position(const catalog::Sequence& sequence) {
+  std::unique_lock guard(mutex_);
+  return load_counter(sequence, guard).position;
+}
+
 void Counters::set_position(const catalog::Sequence& sequence, CounterPosition position) {
   std::unique_lock guard(mutex_);
   const Lsn lsn = log_position(sequence, position);

@@ -37,6 +37,7 @@ class Counters {
 
   // Throws 2200H at the sequence's limit.
   int64_t allocate_value(const catalog::Sequence& sequence);
+  CounterPosition get_position(const catalog::Sequence& sequence);
   void set_position(const catalog::Sequence& sequence, CounterPosition position);
 
  private:

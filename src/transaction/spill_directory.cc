@@ -1,5 +1,8 @@
 #include "transaction/spill_directory.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include "common/descriptor_budget.h"
 #include "common/log.h"
 #include "storage/temporary_store.h"
 
@@ -41,16 +44,25 @@ void SpillDirectory::check_disk_space(uint64_t size) const {
 }
 
 File SpillDirectory::create_file() {
+  absl::Cleanup count_rollback = [this] { --file_count_; };
+  if (++file_count_ > get_max_spill_file_count()) {
+    throw Error(sql_state::kConfigurationLimitExceeded,
+                "too many temporary files: the limit on open files allows {}",
+                get_max_spill_file_count())
+        .with_hint("Run fewer large queries and transactions at once, or raise ulimit -Hn.");
+  }
   std::error_code ignored_error;  // Opening the file reports the failure.
   std::filesystem::create_directory(options_.directory, ignored_error);
   const Path path = options_.directory / std::to_string(allocate_id());
   File file(path, File::Mode::kOverwrite);
   std::filesystem::remove(path, ignored_error);
+  std::move(count_rollback).Cancel();
   return file;
 }
 
 void SpillDirectory::discard_file(File file) {
-  add_job([shared_file = std::make_shared<File>(std::move(file))] {
+  add_job([this, shared_file = std::make_shared<File>(std::move(file))] {
+    --file_count_;
     // Freeing gigabytes in one file system transaction would delay the WAL's syncs.
     constexpr uint64_t kStepSize = uint64_t{32} << 20;
     for (uint64_t size = shared_file->get_size(); size > kStepSize;) {

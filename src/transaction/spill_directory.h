@@ -51,7 +51,8 @@ class SpillDirectory {
 
   uint64_t allocate_id() { return ++last_id_; }
 
-  // Returns a file that has no name. Blocks the thread.
+  // Returns a file that has no name, and that must be passed to discard_file. Blocks the thread.
+  // Throws 53400 if too many are open.
   File create_file();
   void discard_file(File file);
 
@@ -68,6 +69,7 @@ class SpillDirectory {
   std::atomic<size_t> threshold_size_ = options_.threshold_size;
   std::atomic<uint64_t> max_transaction_size_ = options_.max_transaction_size;
   std::atomic<uint64_t> last_id_ = 0;
+  std::atomic<size_t> file_count_ = 0;
 
   std::mutex index_mutex_;
   std::unique_ptr<storage::TemporaryStore> index_;

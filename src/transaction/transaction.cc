@@ -286,6 +286,12 @@ void Transaction::set_sequence(const catalog::Sequence& definition, int64_t valu
   get_primary_state().get_counters().set_position(sequence, {value, is_called});
 }
 
+int64_t Transaction::read_sequence_value(const catalog::Sequence& sequence) {
+  // A new primary continues after the reserved range, which can end beyond a bound.
+  return std::clamp(get_primary_state().get_counters().get_position(sequence).value,
+                    sequence.minimum_value, sequence.maximum_value);
+}
+
 Xid Transaction::get_xid() {
   if (options_.term == 0) {
     throw Error(sql_state::kReadOnlySqlTransaction,

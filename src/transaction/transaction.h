@@ -212,6 +212,8 @@ class Transaction {
   // nextval (throws 2200H) and setval (throws 22003). A rollback does not undo them.
   int64_t advance_sequence(const catalog::Sequence& sequence);
   void set_sequence(const catalog::Sequence& sequence, int64_t value, bool is_called);
+  // Returns the last value, or the first if none was used. The caller locks `sequence`.
+  int64_t read_sequence_value(const catalog::Sequence& sequence);
 
   // Assigns the xid on the first call.
   Xid get_xid();

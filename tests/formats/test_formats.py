@@ -28,7 +28,7 @@ def expected_results(request, node, tmp_path):
     shutil.move(tmp_path / node.name, node.directory)
     expected = json.loads((tmp_path / "expected.json").read_text())
     path = node.directory.with_suffix(".toml")
-    path.write_text(re.sub(r"(?<=system_identifier = ')\d+", str(expected["system_identifier"]),
+    path.write_text(re.sub(r'(?<=system_identifier = ")\d+', str(expected["system_identifier"]),
                            path.read_text()))
     node.start()
     return expected["results"]

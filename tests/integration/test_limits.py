@@ -9,6 +9,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from bench.system import wait_until
 from tests.integration.node_support import open_socket, read_until_closed
 from tests.integration.sql_outcome import read_outcome
 
@@ -106,4 +107,18 @@ def test_clients_leave_descriptors_for_the_files(start_cluster):
                 stack.enter_context(node.connect())
         sockets = [stack.enter_context(open_socket(node)) for _ in range(descriptor_limit)]
         assert read_until_closed(sockets[-1]) == b""
+        other_session.execute("CHECKPOINT")
+
+
+def test_spill_files_leave_descriptors_for_the_other_files(start_cluster):
+    descriptor_limit = 64
+    with (run_node(start_cluster) as (node, other_session),
+          node.connect(autocommit=False) as connection):
+        resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+        query = "SELECT repeat('x', 10000) || i FROM generate_series(1, 1000) AS i ORDER BY -i"
+        with pytest.raises(psycopg.errors.ConfigurationLimitExceeded):
+            for index in range(descriptor_limit):
+                connection.execute(f"DECLARE sort{index} CURSOR FOR {query}; FETCH sort{index}")
+        connection.rollback()
+        wait_until(lambda: "rows" in read_outcome(connection, query.encode()), "a closed file")
         other_session.execute("CHECKPOINT")

@@ -113,8 +113,8 @@ def test_alter_system_warns_of_inconsistent_settings(connection):
 
 def test_invalid_file_changes_nothing(start_cluster):
     node = start_cluster(1, {"lock_timeout": "5s", "max_wal_size": "1GB"}).nodes[0]
-    edit_configuration(node, "'5s'", "'6s'")
-    valid_line = "max_wal_size = '1GB'"
+    edit_configuration(node, '"5s"', "'6s'")
+    valid_line = 'max_wal_size = "1GB"'
     for invalid_line, cause in [("max_wal_size = 'large'", "invalid value for parameter"),
                                 ("max_wal_sise = '1GB'", "unrecognized configuration parameter"),
                                 ("max_wal_size = 1GB", "Error while parsing")]:

@@ -44,6 +44,25 @@ def test_time_spelling_that_could_be_misread_is_refused(connection, literal):
     assert read_outcome(connection, f"SELECT {literal}".encode()) == {"sql_state": b"22007"}
 
 
+@pytest.mark.parametrize("definition", [
+    "ALTER TABLE retyped ADD CHECK ({})", "CREATE INDEX ON retyped (({}))",
+    "CREATE UNIQUE INDEX ON retyped (value) WHERE {}"])
+@pytest.mark.parametrize("old_type, new_type, literal", [
+    ("date", "timestamp", "2020-01-01 10:00"), ("timestamp", "date", "2020-01-01 10:00"),
+    ("real", "float8", "0.1"), ("text", "int", "10")])
+def test_type_change_that_alters_a_stored_constant_is_refused(
+        connection, definition, old_type, new_type, literal):
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"CREATE TABLE retyped (value {old_type})")
+        connection.execute(definition.format(f"value >= '{literal}'"))
+        statement = f"ALTER TABLE retyped ALTER value TYPE {new_type} USING value::{new_type}"
+        assert read_outcome(connection, statement.encode()) == {"sql_state": b"0A000"}
+
+
+def test_setting_that_postgresql_reads_as_octal_is_refused(connection):
+    assert read_outcome(connection, b"SET lock_timeout = '010'") == {"sql_state": b"22023"}
+
+
 def test_integer_power_has_the_scale_of_postgresql_18(connection):
     rows = read_outcome(connection, b"SELECT 10.0 ^ 3, 2.0 ^ -24, 1.05 ^ 360")["rows"]
     assert rows == [[b"1000.0000000000000", b"0.00000005960464477539063", b"42476396.408680020"]]

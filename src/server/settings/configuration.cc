@@ -185,6 +185,13 @@ auto parse_file(const Path& path, const Parser& parse_table) {
       .with_hint("docs/configuration.md lists the keys and settings, with their values.");
 }
 
+std::string format_table(const toml::table& table) {
+  // Outside basic strings, toml++ writes newlines that TOML discards or rejects.
+  std::ostringstream output;
+  output << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';
+  return output.str();
+}
+
 toml::table make_setting_table(const SettingTexts& settings) {
   toml::table table;
   table.insert(settings.begin(), settings.end());
@@ -202,11 +209,7 @@ Configuration load_configuration(const Path& path) {
 SettingTexts load_setting_file(const Path& path) { return parse_file(path, parse_settings); }
 
 std::string format_setting_file(const SettingTexts& settings) {
-  // Outside basic strings, toml++ writes newlines that TOML discards or rejects.
-  const toml::table table = make_setting_table(settings);
-  std::ostringstream output;
-  output << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';
-  return output.str();
+  return format_table(make_setting_table(settings));
 }
 
 std::string resolve_setting_path(Setting setting, const std::string& text,
@@ -240,7 +243,7 @@ std::string format_configuration(const Configuration& configuration) {
   if (!configuration.certificate_directory.empty()) {
     table.insert("certificate_directory", configuration.certificate_directory.string());
   }
-  return (std::ostringstream() << table << '\n').str();
+  return format_table(table);
 }
 
 void validate_setting(std::string_view name, std::string_view value) {

@@ -61,6 +61,10 @@ SettingValue parse_number(const SettingDefinition& definition, std::string_view 
   if (!RE2::FullMatch(text, kPattern, &amount, &unit_name)) {
     throw_invalid_value(definition, text, "a number");
   }
+  static const RE2 kOctalPattern(R"(\s*[-+]?0+[1-9][^.]*)");
+  if (RE2::FullMatch(text, kOctalPattern)) {
+    throw_invalid_value(definition, text, "no leading zero, which means octal in PostgreSQL");
+  }
   if (unit_name.empty()) {
     // -1 means "unlimited" and is not scaled.
     unit_name = amount == -1 ? units.back().name : definition.type_argument;

@@ -87,6 +87,11 @@ std::string get_value_function_name(const Node& node) {
       absl::StripSuffix(absl::StripPrefix(node["op"].get_string(), "SVFOP_"), "_N"));
 }
 
+bool is_system_column_name(std::string_view name) {
+  return name == "ctid" || name == "xmin" || name == "xmax" || name == "cmin" || name == "cmax" ||
+         name == "tableoid";
+}
+
 std::vector<std::string> list_index_column_names(const catalog::Table& table,
                                                  const catalog::Index& index) {
   std::vector<std::string> names;

@@ -10,6 +10,8 @@ namespace walshift::sql {
 // Returns the name that PostgreSQL gives a select list entry without an alias. Thread-safe.
 std::string derive_column_name(const Node& expression);
 
+bool is_system_column_name(std::string_view name);
+
 // Returns the lower-case keyword of a SQLValueFunction node, such as "current_date".
 std::string get_value_function_name(const Node& node);
 

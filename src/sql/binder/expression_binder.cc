@@ -125,10 +125,8 @@ OutputColumn resolve_column_reference(const Node& node, Scope& scope) {
   if (const ScopeRelation* relation = qualifier.empty() ? scope.find_relation(names) : nullptr) {
     return {make_whole_row(*relation, scope), name};
   }
-  for (const std::string_view system_name : {"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}) {
-    if (name == system_name) {
-      throw_unsupported(fmt::format("system column \"{}\"", name));
-    }
+  if (is_system_column_name(name)) {
+    throw_unsupported(fmt::format("system column \"{}\"", name));
   }
   throw Error(sql_state::kUndefinedColumn, "column {} does not exist",
               qualifier.empty() ? '"' + name + '"' : qualifier.back() + '.' + name);

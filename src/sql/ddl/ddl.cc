@@ -1,6 +1,7 @@
 #include "sql/ddl/ddl.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/check.h"
 #include "sql/access/privileges.h"
@@ -63,6 +64,25 @@ std::string execute_lock_table(const Node& statement, Context& context) {
 
 // Only resolves the names: compaction reclaims space, and the planner uses no statistics.
 std::string execute_vacuum(const Node& statement, Context& context) {
+  static const std::set<std::string_view> kOptionNames = {"analyze",
+                                                          "buffer_usage_limit",
+                                                          "disable_page_skipping",
+                                                          "freeze",
+                                                          "full",
+                                                          "index_cleanup",
+                                                          "only_database_stats",
+                                                          "parallel",
+                                                          "process_main",
+                                                          "process_toast",
+                                                          "skip_database_stats",
+                                                          "skip_locked",
+                                                          "truncate",
+                                                          "verbose"};
+  for (const Node& option : statement["options"]) {
+    if (const std::string& name = option["defname"].get_string(); !kOptionNames.contains(name)) {
+      throw Error(sql_state::kSyntaxError, "unrecognized VACUUM or ANALYZE option \"{}\"", name);
+    }
+  }
   for (const Node& relation : statement["rels"]) {
     const catalog::Table& table =
         context.open_table(relation["relation"], LockMode::kAccessShare, privilege::kNone);

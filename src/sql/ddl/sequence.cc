@@ -84,6 +84,13 @@ void apply_options(catalog::Sequence& sequence, const Options& options, bool is_
       field = default_value;
     }
   };
+  // Only validated, because all sessions share one counter.
+  int64_t cache_size = 1;
+  assign_option("cache", cache_size, 1);
+  if (cache_size <= 0) {
+    throw Error(sql_state::kInvalidParameterValue, "CACHE ({}) must be greater than zero",
+                cache_size);
+  }
   assign_option("increment", sequence.increment, 1);
   const bool is_ascending = sequence.increment > 0;
   assign_option("minvalue", sequence.minimum_value,
@@ -121,6 +128,11 @@ void store_sequence(catalog::Sequence sequence, Context& context) {
   check_range("START value", sequence.start_value, sequence.minimum_value, sequence.maximum_value);
   check_range("RESTART value", sequence.first_value, sequence.minimum_value,
               sequence.maximum_value);
+  if (const catalog::Sequence* original = context.get_catalog().find_sequence(sequence.oid);
+      original != nullptr && original->counter_id == sequence.counter_id) {
+    check_range("current value", context.get_transaction().read_sequence_value(*original),
+                sequence.minimum_value, sequence.maximum_value);
+  }
   context.put_object(std::move(sequence));
 }
 

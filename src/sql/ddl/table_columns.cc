@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "sql/binder/column_name.h"
 #include "sql/binder/deparse.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
@@ -99,6 +100,15 @@ void check_column_type(std::string_view column_name, types::Type type) {
   // Their text depends on the current catalog, which a decoder of older WAL cannot use.
   if (types::is_oid_alias_type(base_type)) {
     throw_unsupported(fmt::format("a column of type {}", types::format_type(type)));
+  }
+}
+
+void check_column_names(const catalog::Table& table) {
+  for (const catalog::Column& column : table.columns) {
+    if (is_system_column_name(column.name)) {
+      throw Error(sql_state::kDuplicateColumn,
+                  "column name \"{}\" conflicts with a system column name", column.name);
+    }
   }
 }
 

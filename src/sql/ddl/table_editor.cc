@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "sql/ddl/stored_constants.h"
 #include "sql/executor/standalone_evaluator.h"
 #include "sql/parser/parser.h"
 #include "types/row_codec.h"
@@ -15,6 +16,7 @@ TableEditor::TableEditor(Context& context, catalog::Table table)
       table_(std::move(table)) {}
 
 void TableEditor::apply_edits() {
+  check_column_names(table_);
   check_index_types();
   store_table();
   if (original_ != nullptr) {
@@ -41,9 +43,11 @@ void TableEditor::apply_edits() {
 void TableEditor::check_index_types() const {
   for (const catalog::Index* index : table_.list_indexes()) {
     for (size_t position = 0; position < index->columns.size(); ++position) {
-      if (table_.get_key_type(*index, position).oid == types::kJson) {
+      const Oid type = table_.get_key_type(*index, position).oid;
+      if (type == types::kJson || type == types::kXid) {
         throw Error(sql_state::kUndefinedObject,
-                    "data type json has no default operator class for access method \"btree\"");
+                    "data type {} has no default operator class for access method \"btree\"",
+                    types::format_type(type));
       }
     }
   }
@@ -63,6 +67,7 @@ void TableEditor::store_table() {
     context_.put_object(table_);
     return;
   }
+  check_stored_constants(*original_, table_, context_);
   // Makes the rows that were committed during the lock wait visible.
   transaction::Transaction& transaction = context_.get_transaction();
   transaction.begin_statement();

@@ -94,6 +94,9 @@ std::optional<catalog::Table> reserve_table(const Node& range_variable, const No
 // Throws 42P16 or 0A000 if a column cannot have `type`.
 void check_column_type(std::string_view column_name, types::Type type);
 
+// Throws 42701 for the name of a system column, which no PostgreSQL subscriber could have.
+void check_column_names(const catalog::Table& table);
+
 // Throws 54011 if a relation cannot have another column.
 catalog::AttributeNumber get_next_column_number(const std::vector<catalog::Column>& columns);
 

@@ -79,6 +79,13 @@ void TableEditor::add_index(const Node& statement) {
   }
   for (const Node& element : statement["indexIncludingParams"]) {
     reject_fields(element, {{"expr", "an expression in INCLUDE"}});
+    if (element["collation"] || element["opclass"] ||
+        element["ordering"].get_string() != "SORTBY_DEFAULT" ||
+        element["nulls_ordering"].get_string() != "SORTBY_NULLS_DEFAULT") {
+      throw Error(sql_state::kInvalidObjectDefinition,
+                  "included column \"{}\" cannot have a collation, operator class or sort order",
+                  element["name"].get_string());
+    }
     index.included_columns.push_back(require_column(table_, element["name"].get_string()).number);
   }
   if (const Node& predicate = statement["whereClause"]) {

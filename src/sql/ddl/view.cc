@@ -195,6 +195,7 @@ std::string execute_create_table_as(const Node& statement, Context& context) {
   table->columns = define_columns(
       std::get<Query>(bind_statement(statement["query"], context.make_bind_environment()).body),
       target["colNames"]);
+  check_column_names(*table);
   context.put_object(*table);
   if (cursor == nullptr) {
     return "CREATE TABLE AS";

@@ -42,7 +42,7 @@ class ConfigurationTest : public testing::Test {
 TEST_F(ConfigurationTest, LoadsEquivalentSpellings) {
   EXPECT_EQ(load_text(format_configuration(configuration)), configuration);
   EXPECT_EQ(load_text("\xEF\xBB\xBF" + format_with_replacement("\n", "\r\n\r\n")), configuration);
-  EXPECT_EQ(load_text(format_with_replacement("'50'", "50")), configuration);
+  EXPECT_EQ(load_text(format_with_replacement(R"("50")", "50")), configuration);
   EXPECT_EQ(load_text(format_with_replacement(root.c_str(), ".")), configuration);
 }
 
@@ -50,11 +50,17 @@ TEST_F(ConfigurationTest, NamesCauseOfError) {
   expect_error("http_address", "htp_address", "unknown key \"htp_address\"");
   expect_error("node_name", "# node_name", "\"node_name\" is missing");
   expect_error("cluster_name =", "cluster_name", "line 1");
-  expect_error("'50'", "'many'", "max_connections");
+  expect_error(R"("50")", "'many'", "max_connections");
   expect_error("max_connections", "wal_level", "cannot be configured");
   expect_error("id = 2", "id = 1", "repeats an id");
-  expect_error("upstream = 'node1'", "upstream = 'node2'", "cycle");
+  expect_error(R"(upstream = "node1")", "upstream = 'node2'", "cycle");
   expect_error("127.0.0.1:1", "127.0.0.1", "expected host:port");
+}
+
+TEST_F(ConfigurationTest, PreservesNewlines) {
+  Configuration expected = configuration;
+  expected.settings["application_name"] = "\norders\n";
+  EXPECT_EQ(load_text(format_configuration(expected)), expected);
 }
 
 TEST(SettingFileTest, PreservesNewlines) {
