@@ -16,6 +16,9 @@ using Endpoint = boost::asio::ip::tcp::endpoint;
 using enum PolledDescriptor::Direction;
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+// With the kernel's defaults, an unreachable client keeps its session and locks for over two hours.
+constexpr int kKeepaliveIntervalSeconds = 15;
+constexpr int kKeepaliveProbeCount = 7;
 
 // Not inlined: a compiler may keep the address of errno across a wait, which can change threads.
 [[gnu::noinline]] int get_errno() { return errno; }
@@ -33,9 +36,8 @@ constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 }
 
 // Fails only on a connection that is already reset, which the first read then reports.
-void enable_option(int descriptor, int level, int option) {
-  const int is_enabled = 1;
-  ::setsockopt(descriptor, level, option, &is_enabled, sizeof(is_enabled));
+void set_option(int descriptor, int level, int option, int value = 1) {
+  ::setsockopt(descriptor, level, option, &value, sizeof(value));
 }
 
 // Returns at least one endpoint, in the order of preference.
@@ -70,8 +72,11 @@ int create_socket(const Endpoint& endpoint) {
 Socket::Socket(EventLoop& loop, int descriptor, Address peer_address)
     : descriptor_(std::make_unique<PolledDescriptor>(loop.get_poller(), descriptor)),
       peer_address_(std::move(peer_address)) {
-  enable_option(descriptor, IPPROTO_TCP, TCP_NODELAY);
-  enable_option(descriptor, SOL_SOCKET, SO_KEEPALIVE);
+  set_option(descriptor, IPPROTO_TCP, TCP_NODELAY);
+  set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE);
+  set_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalSeconds);
+  set_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  set_option(descriptor, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
 }
 
 Socket::Socket(Socket&&) noexcept = default;
@@ -198,7 +203,7 @@ Listener::Listener(EventLoop& loop, const Address& address) {
   if (descriptor < 0) {
     throw_socket_error(get_errno(), "create a socket for", address);
   }
-  enable_option(descriptor, SOL_SOCKET, SO_REUSEADDR);
+  set_option(descriptor, SOL_SOCKET, SO_REUSEADDR);
   if (::bind(descriptor, endpoint.data(), endpoint.size()) < 0 ||
       ::listen(descriptor, SOMAXCONN) < 0) {
     const int code = get_errno();

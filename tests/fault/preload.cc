@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 #include <unistd.h>
 
@@ -23,11 +24,21 @@ struct ProcessFaults {
   std::atomic<int64_t> sync_errno;
 };
 
-// The allocator reads the clock before this library's constructor has run.
+template <typename Function>
+Function* find_original(const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+// The allocator reads the clock before this library's constructor has run. It holds its own lock
+// then, so dlsym, which allocates, would deadlock.
 constinit const ProcessFaults kNoFaults{};
 constinit const ProcessFaults* faults = &kNoFaults;
+constinit int (*read_clock)(clockid_t, timespec*) = [](clockid_t clock, timespec* result) {
+  return static_cast<int>(syscall(SYS_clock_gettime, clock, result));
+};
 
-[[gnu::constructor]] void map_fault_file() {
+[[gnu::constructor]] void initialize_library() {
+  read_clock = find_original<int(clockid_t, timespec*)>("clock_gettime");
   const char* path = secure_getenv("WALSHIFT_FAULT_FILE");
   const int descriptor = path == nullptr ? -1 : open(path, O_RDONLY | O_CLOEXEC);
   const void* address = mmap(nullptr, sizeof(ProcessFaults), PROT_READ, MAP_SHARED, descriptor, 0);
@@ -36,11 +47,6 @@ constinit const ProcessFaults* faults = &kNoFaults;
   }
   close(descriptor);
   faults = static_cast<const ProcessFaults*>(address);
-}
-
-template <typename Function>
-Function* find_original(const char* name) {
-  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
 int run_sync(int (*original)(int), int descriptor) {
@@ -70,8 +76,7 @@ int fdatasync(int descriptor) {
 }
 
 int clock_gettime(clockid_t clock, timespec* result) noexcept {
-  static auto* original = find_original<int(clockid_t, timespec*)>("clock_gettime");
-  const int status = original(clock, result);
+  const int status = read_clock(clock, result);
   if (status == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
     result->tv_sec += faults->clock_offset_seconds;
   }

@@ -5,6 +5,7 @@ import os
 import select
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import asyncpg
 import psycopg
@@ -300,3 +301,13 @@ def test_cursor_hides_commits_after_declare_under_write_load(shared_node, connec
         finally:
             is_finished.set()
         load.result()
+
+
+def test_idle_client_is_probed_within_seconds(shared_node, connection):
+    def get_keepalive_ticks():
+        for fields in map(str.split, Path("/proc/net/tcp").read_text().splitlines()):
+            timer_kind, _, ticks = fields[5].partition(":")
+            if fields[1].endswith(f":{shared_node.port:04X}") and timer_kind == "02":
+                return int(ticks, 16)
+
+    assert wait_until(get_keepalive_ticks, "a keepalive timer") <= 15 * os.sysconf("SC_CLK_TCK")
