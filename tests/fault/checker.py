@@ -241,6 +241,10 @@ class Checker:
                     fault.name.startswith("flip") and each.node in fault.nodes
                     for fault in self._find_faults(0, each.end_time)):
                 continue
+            if each.sqlstate == "58030" and any(
+                    fault.name.startswith("failed_sync") and each.node in fault.nodes
+                    for fault in self._find_faults(each.start_time, each.end_time)):
+                continue
             yield Violation("clear errors", f"no fault explains {each}")
 
     def _check_version_sequence(self, creation, deliveries):

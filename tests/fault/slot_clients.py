@@ -146,14 +146,17 @@ class Consumer:
 
     def _process_delivery(self, cursor, stream, delivery):
         stream.deliveries.append(delivery)
-        self._processed_lsn = max(self._processed_lsn, delivery.end_lsn)
         self._last_transfer_time = get_transfer_time(delivery.transfer_id or 0)
         self._workload.report_progress("delivery", stream.node, self._last_transfer_time)
         if stream.node == self._creation.node:
             self._workload.report_progress(stream.slot, stream.node, self._last_transfer_time)
-        if random.random() < 0.05:
-            self._confirmed_lsn = max(self._confirmed_lsn, delivery.end_lsn)
-            cursor.send_feedback(flush_lsn=delivery.end_lsn, force=True)
+        self._advance_position(cursor, delivery.end_lsn, 0.05)
+
+    def _advance_position(self, cursor, lsn, confirmation_probability):
+        self._processed_lsn = max(self._processed_lsn, lsn)
+        if random.random() < confirmation_probability:
+            self._confirmed_lsn = max(self._confirmed_lsn, lsn)
+            cursor.send_feedback(flush_lsn=lsn, force=True)
 
     def _drop_slot(self):
         while not self._workload.is_stopping("writers"):
@@ -219,9 +222,10 @@ def switch_modes(workload, end_time=math.inf):
                 variants.append((random.choice(workload.final_nodes), True, False))
                 if random.random() < 0.5:
                     variants += [(random.choice(nodes), False, True) for _ in range(3)]
+                # One process cannot parse large transactions for more than a cycle's consumers.
+                types = [Consumer] if pending else workload.consumer_types
                 for node, is_local, is_cancelled in random.sample(variants, len(variants)):
-                    consumer = random.choice(workload.consumer_types)(
-                        workload, node, next(slot_names), is_local)
+                    consumer = random.choice(types)(workload, node, next(slot_names), is_local)
                     pending.add(executor.submit(consumer.run_briefly, is_cancelled))
             # A consumer that waits for a paused node must not end the switching.
             finished, pending = futures.wait(pending, timeout=2)

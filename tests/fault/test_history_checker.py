@@ -110,6 +110,8 @@ def test_correct_history_passes_after_a_round_trip(tmp_path):
     ("P4", "ends with", [build_final_state(slots=["orders"])]),
     ("P4", "ends with", [build_final_state(level="logical")]),
     ("clear errors", "XX000", [build_stream([2], sqlstate="XX000")]),
+    ("clear errors", "58030", [LevelCheck(outcome=ERROR, sqlstate="58030"),
+                               Fault(name="failed_sync:standby", nodes=[1], end_time=1)]),
     ("clear errors", "53100", [build_transfer(5, outcome=ERROR, sqlstate="53100")]),
 ])
 def test_violation_is_detected(guarantee, description, operations):

@@ -85,6 +85,7 @@ class DatasetConsumer(Consumer):
         if self._commit_row:
             stream.dataset_deliveries.append(DatasetDelivery(
                 delivery.time, delivery.end_lsn, int(self._commit_row[0]), str(self._changes)))
+            self._advance_position(cursor, delivery.end_lsn, 0.5)
         if not self._commit_row or delivery.accounts or delivery.transfers:
             super()._process_delivery(cursor, stream, delivery)
         self._changes, self._commit_row = ChangeDigest(), None
