@@ -233,8 +233,10 @@ class Checker:
         for each in self.history.operations:
             if not each.sqlstate or each.sqlstate.startswith(EXPECTED_SQLSTATE_PREFIXES):
                 continue
+            # A large transaction may not use the disk's reserve, so it fails earlier.
             if each.sqlstate == "53100" and any(
                     fault.name.startswith("full_disk")
+                    or fault.is_disk_filled and "large transaction" in each.message
                     for fault in self._find_faults(each.start_time, each.end_time)):
                 continue
             if each.sqlstate == "XX001" and any(

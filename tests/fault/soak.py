@@ -13,7 +13,7 @@ import time
 from bench.checker import Violation
 from bench.program import print_progress
 from bench.system import create_directory, wait_until
-from tests.fault.faults import FAULT_NAMES
+from tests.fault.faults import DISK_FILLING_KINDS, FAULT_NAMES
 from tests.fault.soak_resources import ResourceMonitor
 from tests.fault.testbed import MIB, start_nodes, wait_for_roles
 from tests.fault.trial import run_workload
@@ -38,6 +38,9 @@ class Soak:
     def run_round(self, inject_faults):
         """Calls inject_faults(trial) under load, checks the history and drops the tables."""
         consumer_count = CONSUMER_COUNTS[self.round_count % len(CONSUMER_COUNTS)]
+        # A full disk may invalidate a slot, which ends a permanent consumer.
+        self._fault_names = [name for name in FAULT_NAMES
+                             if not (consumer_count and name.split(":")[0] in DISK_FILLING_KINDS)]
         self.round_count += 1
         print_progress(f"Round {self.round_count}, with {consumer_count} permanent consumers")
         self._directory.mkdir()
@@ -54,7 +57,7 @@ class Soak:
         # Without it, each fault would begin in the same phase of the mode cycle.
         time.sleep(self._random.uniform(0, 1.2))
         seconds = self._options.max_seconds * self._random.random()**2
-        while not (fault := trial.run_fault(self._random.choice(FAULT_NAMES), seconds)):
+        while not (fault := trial.run_fault(self._random.choice(self._fault_names), seconds)):
             pass
         self.fault_count += 1
         if fault.name.startswith("flip"):
@@ -98,7 +101,7 @@ def run_soak(options):
             monitor.sample_nodes("under load")
 
     with (create_directory("walshift-soak-") as directory,
-          start_nodes(options.binary.resolve(), directory, SETTINGS, 2048 * MIB) as nodes):
+          start_nodes(options.binary.resolve(), directory, SETTINGS, 1024 * MIB) as nodes):
         # A restart would hide a leak. These begin as the primary and the cascading standby.
         long_lived_nodes = [nodes[0], nodes[-1]]
         soak, monitor = Soak(options, nodes, directory), ResourceMonitor(nodes)

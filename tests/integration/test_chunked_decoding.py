@@ -275,3 +275,26 @@ def test_keepalive_inside_a_transaction_confirms_nothing_of_it(node):
     commit_lsn = node.fetch_value("SELECT lsn FROM pg_logical_slot_peek_changes"
                                   "('orders', NULL, NULL) WHERE left(data, 6) = 'COMMIT'")
     assert int.from_bytes(message[1:9], "big") < parse_lsn(commit_lsn)
+
+
+def test_keepalive_inside_a_transaction_confirms_no_earlier_transaction(node):
+    """psycopg2 confirms a keepalive if the application has confirmed the last message's LSN."""
+    def read_until(keyword):
+        while not (message := wait_until(stream.read_message)).payload.startswith(keyword):
+            pass
+        return message.data_start
+
+    create_slot(node, "orders")
+    with hold_commits(node, [format_insert(1, LARGE_ROW_COUNT, LARGE_ROW_SIZE)]):
+        for batch in 2, 3:
+            node.execute(f"INSERT INTO items VALUES ({batch}, 1)")
+    with open_stream(node) as stream:
+        confirmed_lsn = read_until("COMMIT")
+        read_until("COMMIT")
+        read_until("table")
+        stream.send_feedback(flush_lsn=confirmed_lsn, reply=True)
+        read_until("COMMIT")
+        stream.send_feedback(write_lsn=1, force=True)
+        wait_until(lambda: node.execute("SELECT FROM pg_stat_replication WHERE write_lsn = '0/1'"))
+    wait_until(lambda: not get_slot_column(node, "orders", "active"))
+    assert parse_lsn(get_slot_column(node, "orders", "confirmed_flush_lsn")) == confirmed_lsn

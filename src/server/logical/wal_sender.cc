@@ -320,8 +320,9 @@ class WalSender final : private decoding::MessageSink {
     return next_timer;
   }
 
-  // Drivers confirm a keepalive's LSN by themselves, so inside a transaction it precedes the
-  // commit.
+  // Drivers confirm a keepalive's LSN by themselves once the application has confirmed the LSN of
+  // the last message. That of a change can precede commits which the application has not confirmed,
+  // so inside a transaction a keepalive reports no progress.
   void write_keepalive(TimePoint now, bool is_reply_requested) {
     last_keepalive_time_ = now;
     reported_position_ = reader_.get_position();
@@ -329,7 +330,7 @@ class WalSender final : private decoding::MessageSink {
     has_unreported_transaction_ &= reported_position_.lsn < applied_watermark_.get_lsn();
     protocol::MessageWriter writer(connection_.get_output(), BackendType::kCopyData);
     writer.write_fixed(kKeepalive);
-    writer.write_big_endian(reported_position_.lsn);
+    writer.write_big_endian(is_transaction_partly_sent() ? confirmed_lsn_ : reported_position_.lsn);
     writer.write_big_endian(batch_time_);
     writer.write_fixed(is_reply_requested);
   }
