@@ -3,6 +3,7 @@
 #include "common/check.h"
 #include "common/corruption.h"
 #include "wal/segment_store.h"
+#include "wal/sync_pacer.h"
 #include "wal/tail_cache.h"
 
 namespace walshift::wal {
@@ -317,7 +318,10 @@ void Wal::run_flusher() {
   };
   runtime::Task& task = runtime::Task::get_current();
   bool is_sealed = false;
+  SyncPacer pacer;
+  TimePoint next_sync_time;
   while (true) {
+    std::this_thread::sleep_for(next_sync_time - get_monotonic_time());
     std::unique_lock lock(mutex_);
     const TimePoint deadline = is_sealed ? kNoDeadline : make_deadline(kSealDelay);
     while (!is_stopping_ && !has_pending_records() && get_monotonic_time() < deadline) {
@@ -333,10 +337,13 @@ void Wal::run_flusher() {
     lock.unlock();
     try {
       const std::lock_guard flush_lock(flush_mutex_);
+      const TimePoint start_time = get_monotonic_time();
       if (disk_wait_start_.load() == kNoDeadline) {  // A retry is not progress.
-        disk_wait_start_ = get_monotonic_time();
+        disk_wait_start_ = start_time;
       }
       is_idle ? segments_->seal() : flush_pending_records();
+      next_sync_time = pacer.record_sync(start_time, get_monotonic_time(),
+                                         flush_watermark_.get_lsn(), insert_watermark_.get_lsn());
       is_disk_full_ = !segments_->has_reserved_space();
       is_sealed = is_idle && !is_disk_full_;  // Sealing again retries the reservation.
       disk_wait_start_ = kNoDeadline;
