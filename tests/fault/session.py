@@ -1,7 +1,6 @@
 """Client sessions that record each operation with its outcome."""
 
 import contextlib
-import io
 import random
 import time
 
@@ -39,12 +38,6 @@ class Session:
     def execute(self, statement, *parameters):
         self.cursor.execute(statement, parameters or None)
         return self.cursor.fetchall() if self.cursor.description else []
-
-    def copy_rows(self, statement, text):
-        try:
-            self.cursor.copy_expert(statement, io.StringIO(text))
-        except SystemError as error:  # psycopg2 2.9 raises it for a FATAL error during COPY.
-            raise psycopg2.OperationalError(str(error.__cause__)) from error
 
     def fetch_value(self, statement, *parameters):
         return self.execute(statement, *parameters)[0][0]

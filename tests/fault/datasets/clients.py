@@ -1,5 +1,6 @@
 """The writers and readers of the datasets."""
 
+import io
 import random
 import time
 
@@ -27,7 +28,7 @@ def write_change(workload, session, name):
             "WHERE dataset = %s RETURNING version, nextval('change_numbers'), txid_current()", name)
         for step in DATASETS[name].plan_change(change.version, change.id):
             if step.copy_data:
-                session.copy_rows(step.statement, step.copy_data)
+                session.cursor.copy_expert(step.statement, io.StringIO(step.copy_data))
             else:
                 session.execute(step.statement)
         session.execute("INSERT INTO commits VALUES (%s, %s, %s)", change.id, name, change.version)
