@@ -46,3 +46,16 @@ The largest ones only touch a session's state for the first time, which suggests
 
 What remains on the server is the row read, which needs a faster store than Debian's RocksDB with its
 assertions, and the syncs and wakeups of small groups ([session-scheduling.md](session-scheduling.md)).
+
+## With consumers, on 8 cores
+
+T2 reaches only 2.8 times PostgreSQL's rate when everything shares 8 cores. One 4 s profile of the whole
+machine at f34789a (24,300 commits/s under `perf`, 9% steal) shows no single cost that would close that gap:
+
+| Threads | Share of the machine |
+|---|---|
+| Sessions and streams | 32%, of which 12 points send TCP packets and 5.5 are RocksDB's `Get` |
+| pgbench and three pg_recvlogical | 20% and 6% |
+| Idle | 19% |
+| Replay, replication and WAL syncs of four nodes | 5% each |
+| Flushes and compactions of four nodes | 6% |
