@@ -21,7 +21,7 @@ def parse_options():
     def add_load_options(command, session_count=16, rate=2000):
         add_count_option(command, "--sessions", session_count, "sessions of the order mix", 0)
         add_count_option(command, "--rate", rate, "their transactions/s, or 0 for no limit", 0)
-        command.add_argument("--extended", action="store_true",
+        command.add_argument("--extended", action=argparse.BooleanOptionalAction, default=False,
                              help="add DDL, large transactions, foreign keys and member lists")
 
     def add_local_command(name, function, count=None, **load):

@@ -6,6 +6,7 @@ a node then uses more than before has leaked.
 """
 
 import itertools
+import os
 import random
 import shutil
 import time
@@ -100,6 +101,8 @@ def run_soak(options):
             soak.run_random_fault(trial)
             monitor.sample_nodes("under load")
 
+    # The freed pages that jemalloc retains by default vary by more than the memory's tolerance.
+    os.environ.setdefault("MALLOC_CONF", "dirty_decay_ms:0")
     with (create_directory("walshift-soak-") as directory,
           start_nodes(options.binary.resolve(), directory, SETTINGS, 1024 * MIB) as nodes):
         # A restart would hide a leak. These begin as the primary and the cascading standby.

@@ -1,6 +1,7 @@
 """Input past a limit is refused in bounded memory, while another session carries on."""
 
 import contextlib
+import os
 import re
 import resource
 import struct
@@ -27,8 +28,9 @@ def run_node(start_cluster, **settings):
         other_session.execute("CREATE TABLE orders (id int)")
         yield cluster.nodes[0], other_session
         other_session.execute("INSERT INTO orders VALUES (1)")
-    status = Path(f"/proc/{cluster.get_pids()[0]}/status").read_text()
-    assert int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024 < MAX_RESIDENT_SIZE
+    if "ASAN_OPTIONS" not in os.environ:  # Under tests/run_sanitizer, shadow memory would count.
+        status = Path(f"/proc/{cluster.get_pids()[0]}/status").read_text()
+        assert int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024 < MAX_RESIDENT_SIZE
 
 
 def repeat_text(template, count):
