@@ -65,11 +65,14 @@ class Consumer:
         if self.create_slot(is_cancelled, barrier) == ERROR:
             return
         node, deadline = self._creation.node, time.monotonic() + random.uniform(0.05, 0.8)
+        idle_timeouts = itertools.count(1)
         while (self._is_slot_usable and self._last_transfer_time < deadline
                and not self._workload.is_stopping("writers")):
             end_time = time.monotonic() + random.uniform(0.1, 1.5)
-            self._stream_changes(node, lambda stream: self._last_transfer_time >= deadline
-                                 or time.monotonic() > end_time + (0 if stream.deliveries else 1))
+            # It grows, because a slow server starts over with a large transaction in each stream.
+            idle_timeout = next(idle_timeouts)
+            self._stream_changes(node, lambda stream: self._last_transfer_time >= deadline or (
+                time.monotonic() > end_time + (0 if stream.deliveries else idle_timeout)))
             node = self._choose_node()
         self._drop_slot()
 
