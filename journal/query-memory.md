@@ -29,3 +29,9 @@ The planner has no row counts, so the join hashes four inner rows per lookup aft
 changes over when the table is complete. Together with the faster `numeric` sum, that took 200,000
 outer rows from 314 ms (288-324) to 171 ms (164-230). PostgreSQL takes 68 ms. A third of the remainder
 is cache misses in the hash table and its rows. Keeping short keys inside the slots did not change it.
+
+## The values in aggregate states
+
+Each state counted as 192 bytes, although `min`, `max` and the `numeric` sums keep a value of any length.
+With a budget of 64 MB, two `GROUP BY` queries with `max` of long strings took a node to 1.1 GB. An accumulator now
+reports the growth of its largest state, which also makes a worker merge its groups earlier.

@@ -47,6 +47,9 @@ def test_statements_past_a_limit_are_refused(start_cluster):
         ("53200", "SELECT " + repeat_text("repeat('x', 10000000 + {})", 100)),
         ("53200", "SELECT " + repeat_text("array_fill({}, ARRAY[500000])", 100)),
         ("53200", f"SELECT {repeat_text('body || {}', 1000)} FROM repeat('x', 1000000) body"),
+        *(("53200", f"SELECT {call} FROM generate_series(1, 30000) AS i GROUP BY i") for call in [
+            "max(repeat('x', 10000) || i)", "min(ARRAY[repeat('x', 10000) || i])",
+            "sum((repeat('1', 2000) || i)::numeric)"]),
         ("54000", "SELECT repeat('x', 2000000000)"),
         ("54000", f"SELECT concat({repeat_text('{}', 101)})"),
         ("54000", "CREATE TYPE state AS ENUM (" + repeat_text("'{}'", 10_001) + ")"),

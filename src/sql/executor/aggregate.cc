@@ -75,6 +75,12 @@ class AggregateState {
     }
   }
 
+  void reserve_state_memory(OperatorMemory& memory) {
+    if (const size_t size = accumulator_->take_size_increase(); size > 0) {
+      memory.add_bytes(size);
+    }
+  }
+
   void store_result(Execution& execution) {
     if (sorter_) {
       read_buffered_arguments(execution, [&](const CallArguments& arguments) {
@@ -83,6 +89,7 @@ class AggregateState {
       sorter_.reset();
     }
     execution.get_variable(aggregate_.variable) = accumulator_->get_result();
+    accumulator_.reset();
   }
 
  private:
@@ -142,6 +149,7 @@ class GroupTable {
     }
     for (AggregateState& state : find_or_add_group(key_values_)) {
       state.add_row(execution_, memory_);
+      state.reserve_state_memory(memory_);
     }
   }
 
@@ -157,6 +165,7 @@ class GroupTable {
       const std::span<AggregateState> states = find_or_add_group(other.key_rows_[group_index]);
       for (size_t i = 0; i < states.size(); ++i) {
         states[i].merge_state(other.get_states(group_index)[i], execution_, memory_);
+        states[i].reserve_state_memory(memory_);
       }
     }
   }

@@ -38,7 +38,7 @@ class SumAccumulator : public MergeableAccumulator {
     if (call[0].get_kind() == Value::Kind::kInteger) {
       integer_sum_ += call[0].get_integer();
     } else if (result_type_ == kNumeric) {
-      numeric_sum_.add_value(call[0]);
+      add_to_numeric_sum(call[0]);
     } else {
       add_to_sum(call[0]);
     }
@@ -49,7 +49,7 @@ class SumAccumulator : public MergeableAccumulator {
     row_count_ += other.row_count_;
     integer_sum_ += other.integer_sum_;
     if (result_type_ == kNumeric) {
-      numeric_sum_.add_value(other.numeric_sum_.get_result());
+      add_to_numeric_sum(other.numeric_sum_.get_result());
     } else if (!other.sum_.is_null()) {
       add_to_sum(other.sum_);
     }
@@ -75,6 +75,11 @@ class SumAccumulator : public MergeableAccumulator {
   }
 
  private:
+  void add_to_numeric_sum(const Value& value) {
+    numeric_sum_.add_value(value);
+    record_state_size(value.get_shared_size());
+  }
+
   void add_to_sum(const Value& value) {
     sum_ = sum_.is_null() ? value : add_values(sum_, value, result_type_);
   }
@@ -102,6 +107,7 @@ class NumericVarianceAccumulator : public MergeableAccumulator {
     ++row_count_;
     sum_ = add_numerics(sum_, value);
     sum_of_squares_ = add_numerics(sum_of_squares_, multiply_numerics(value, value));
+    record_state_size(sum_.get_shared_size() + sum_of_squares_.get_shared_size());
   }
 
   void merge_state(const Accumulator& accumulator) override {
@@ -109,6 +115,7 @@ class NumericVarianceAccumulator : public MergeableAccumulator {
     row_count_ += other.row_count_;
     sum_ = add_numerics(sum_, other.sum_);
     sum_of_squares_ = add_numerics(sum_of_squares_, other.sum_of_squares_);
+    record_state_size(sum_.get_shared_size() + sum_of_squares_.get_shared_size());
   }
 
   Value get_result() const override {
@@ -225,6 +232,7 @@ class ExtremumAccumulator : public MergeableAccumulator {
     if (extremum_.is_null() || direction_ * compare_values(value, extremum_, type) >= 0) {
       extremum_ = value;
       type_ = type;
+      record_state_size(value.get_shared_size());
     }
   }
 

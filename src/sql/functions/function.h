@@ -42,6 +42,22 @@ class Accumulator {
   virtual types::Value get_result() const = 0;
   // True if the state grows with each row, which then counts against the statement's memory limit.
   virtual bool retains_rows() const { return false; }
+
+  // Returns the bytes by which the state has grown since the last call, apart from retained rows.
+  size_t take_size_increase() { return std::exchange(size_increase_, 0); }
+
+ protected:
+  // For a state that keeps values of any length. `size` is their total.
+  void record_state_size(size_t size) {
+    if (size > max_size_) {
+      size_increase_ += size - max_size_;
+      max_size_ = size;
+    }
+  }
+
+ private:
+  size_t max_size_ = 0;
+  size_t size_increase_ = 0;
 };
 
 // An accumulator whose rows can be aggregated in parts, in any order.
