@@ -1,9 +1,9 @@
 #include "transaction/spill.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/btree_map.h>
 
-#include "storage/temporary_store.h"
+#include <algorithm>
+
 #include "transaction/keys.h"
 
 namespace walshift::transaction {
@@ -19,6 +19,18 @@ std::optional<std::string_view> read_optional(ByteReader& reader) {
   return size == 0 ? std::nullopt : std::optional(reader.read_bytes(size - 1));
 }
 
+void encode_write(const Write& write, uint64_t previous_offset, std::string& record) {
+  record.clear();
+  ByteWriter writer(record);
+  writer.write_varint(previous_offset + 1);
+  writer.write_fixed(write.type);
+  writer.write_varint(write.table_oid);
+  writer.write_string(write.key);
+  write_optional(writer, write.value);
+  write_optional(writer, write.old_value);
+  writer.write_varint(write.index);
+}
+
 bool contains_index(const std::map<size_t, size_t>& ranges, size_t index) {
   const auto next = ranges.upper_bound(index);
   return next != ranges.begin() && index < std::prev(next)->second;
@@ -28,6 +40,37 @@ bool contains_index(const std::map<size_t, size_t>& ranges, size_t index) {
 void add_last_range(std::map<size_t, size_t>& ranges, size_t begin_index, size_t end_index) {
   ranges.erase(ranges.lower_bound(begin_index), ranges.end());
   ranges.emplace(begin_index, end_index);
+}
+
+// A write or a lock of a batch.
+struct KeyUse {
+  std::string_view key;
+  size_t position;  // Among the writes followed by the locks.
+
+  auto operator<=>(const KeyUse&) const = default;
+};
+
+// Takes linear time if `writes` and `locks` are each in key order.
+std::vector<KeyUse> sort_key_uses(std::span<const Write* const> writes,
+                                  std::span<const SpilledLock> locks) {
+  std::vector<KeyUse> uses;
+  uses.reserve(writes.size() + locks.size());
+  for (const Write* write : writes) {
+    uses.push_back({write->key, uses.size()});
+  }
+  for (const SpilledLock& lock : locks) {
+    uses.push_back({lock.key, uses.size()});
+  }
+  const auto first_lock = uses.begin() + std::ssize(writes);
+  for (const std::span<KeyUse> part :
+       {std::span(uses.begin(), first_lock), {first_lock, uses.end()}}) {
+    if (!std::ranges::is_sorted(part)) {
+      std::ranges::sort(part);
+    }
+  }
+  std::vector<KeyUse> sorted_uses(uses.size());
+  std::merge(uses.begin(), first_lock, first_lock, uses.end(), sorted_uses.begin());
+  return sorted_uses;
 }
 
 }  // namespace
@@ -42,7 +85,8 @@ struct Spill::KeyState {
   std::string encode() const {
     std::string bytes;
     ByteWriter(bytes).write_varint(last_offset + 1);
-    return bytes + locks;
+    bytes += locks;
+    return bytes;
   }
 
   void add_lock(LockMode mode, size_t index) {
@@ -63,39 +107,10 @@ struct Spill::KeyState {
   std::string locks;  // The mode and the index of each.
 };
 
-Spill::Spill(SpillDirectory& directory)
-    : directory_(directory),
-      file_(directory),
-      prefix_([&] {
-        std::string prefix;
-        ByteWriter(prefix).write_varint(directory.allocate_id());
-        return prefix;
-      }()),
-      index_(directory.acquire_index()) {}
-
-Spill::~Spill() { directory_.release_index(storage::make_prefix_range(prefix_)); }
-
-bool Spill::may_contain(std::string_view first_key, std::string_view last_key) const {
-  const std::lock_guard guard(mutex_);
-  const auto found = bounds_.find(get_storage_id(first_key));
-  return found != bounds_.end() && last_key >= found->second.first &&
-         first_key <= found->second.second;
-}
-
-void Spill::extend_bounds(std::string_view key) {
-  const std::lock_guard guard(mutex_);
-  auto& [first_key, last_key] = bounds_.try_emplace(get_storage_id(key), key, key).first->second;
-  if (key > last_key) {
-    last_key = key;
-  } else if (key < first_key) {
-    first_key = key;
-  }
-}
-
 // The result has no cancelled locks.
 Spill::KeyState Spill::read_key_state(std::string_view key) const {
   std::string value;
-  if (!may_contain(key, key) || !index_.read_value(std::string(prefix_).append(key), value)) {
+  if (!index_.read_value(key, value)) {
     return {};
   }
   KeyState state = KeyState::decode(value);
@@ -110,35 +125,43 @@ Spill::KeyState Spill::read_key_state(std::string_view key) const {
   return state;
 }
 
-uint64_t Spill::add_batch(std::span<const Write* const> writes,
-                          std::span<const SpilledLock> locks) {
+uint64_t Spill::add_batch(std::span<const Write* const> writes, std::vector<SpilledLock> locks) {
+  for (const auto& [storage_id, appended_locks] : appended_locks_) {
+    for (const AppendedLock& lock : appended_locks) {
+      locks.push_back({lock.key, LockMode::kExclusive, lock.index});
+    }
+  }
   const uint64_t start_offset = file_.get_size();
   absl::Cleanup undo_appends = [&] { file_.truncate(start_offset); };
-  absl::btree_map<std::string_view, KeyState> states;
-  auto position = states.end();  // Of the previous key, which usually precedes the next.
-  const auto get_state = [&](std::string_view key) -> KeyState& {
-    const size_t key_count = states.size();
-    position = states.try_emplace(position == states.end() ? position : std::next(position), key);
-    if (states.size() > key_count) {
-      position->second = read_key_state(key);
+  std::vector<SpillIndex::Item> items;
+  std::vector<KeyState> states;  // Of `items`.
+  std::vector<size_t> state_indexes(writes.size());
+  items.reserve(writes.size());
+  states.reserve(writes.size());
+  for (const auto& [key, position] : sort_key_uses(writes, locks)) {
+    if (key.empty()) {
+      continue;
     }
-    return position->second;
-  };
+    if (items.empty() || items.back().first != key) {
+      items.emplace_back(key, std::string());
+      states.push_back(read_key_state(key));
+    }
+    if (position < writes.size()) {
+      state_indexes[position] = states.size() - 1;
+    } else if (const SpilledLock& lock = locks[position - writes.size()];
+               std::ranges::count(states.back().list_lock_modes(), lock.mode) == 0) {
+      states.back().add_lock(lock.mode, lock.index);
+    }
+  }
   std::string record;
-  for (const Write* write : writes) {
+  for (size_t position = 0; position < writes.size(); ++position) {
+    const Write* write = writes[position];
     const uint64_t previous_offset =
-        write->key.empty() ? kNoOffset
-                           : std::exchange(get_state(write->key).last_offset, file_.get_size());
+        write->key.empty()
+            ? kNoOffset
+            : std::exchange(states[state_indexes[position]].last_offset, file_.get_size());
     has_key_updates_ |= write->type == EntryType::kKeyUpdate;
-    record.clear();
-    ByteWriter writer(record);
-    writer.write_varint(previous_offset + 1);
-    writer.write_fixed(write->type);
-    writer.write_varint(write->table_oid);
-    writer.write_string(write->key);
-    write_optional(writer, write->value);
-    write_optional(writer, write->old_value);
-    writer.write_varint(write->index);
+    encode_write(*write, previous_offset, record);
     file_.append_record(record);
     constexpr size_t kFlushSize = size_t{512} << 10;
     if (file_.get_buffered_size() >= kFlushSize) {
@@ -146,23 +169,45 @@ uint64_t Spill::add_batch(std::span<const Write* const> writes,
     }
   }
   file_.flush();
-  for (const SpilledLock& lock : locks) {
-    KeyState& state = get_state(lock.key);
-    if (std::ranges::count(state.list_lock_modes(), lock.mode) == 0) {
-      state.add_lock(lock.mode, lock.index);
-    }
-  }
-  std::vector<storage::TemporaryStore::Item> items;
   uint64_t added_size = file_.get_size() - start_offset;
-  items.reserve(states.size());
-  for (const auto& [key, state] : states) {
-    const auto& item = items.emplace_back(std::string(prefix_).append(key), state.encode());
-    added_size += item.first.size() + item.second.size();
-    extend_bounds(key);
+  for (size_t index = 0; index < items.size(); ++index) {
+    auto& [key, value] = items[index];
+    value = states[index].encode();
+    added_size += key.size() + value.size();
   }
   index_.put_items(items);
   std::move(undo_appends).Cancel();
+  const std::lock_guard guard(mutex_);
+  appended_locks_.clear();
   return added_size;
+}
+
+bool Spill::try_append_lock(std::string_view key, size_t index) {
+  const std::lock_guard guard(mutex_);
+  std::vector<AppendedLock>& locks = appended_locks_[get_storage_id(key)];
+  if (!locks.empty() && key <= locks.back().key) {
+    return false;
+  }
+  locks.push_back({std::string(key), index});
+  return true;
+}
+
+bool Spill::remove_appended_locks(size_t begin_index) {
+  const std::lock_guard guard(mutex_);
+  bool has_removed = false;
+  for (auto& [storage_id, locks] : appended_locks_) {
+    for (; !locks.empty() && locks.back().index >= begin_index; locks.pop_back()) {
+      has_removed = true;
+    }
+  }
+  return has_removed;
+}
+
+bool Spill::has_appended_lock(std::string_view key) const {
+  const std::lock_guard guard(mutex_);
+  const auto found = appended_locks_.find(get_storage_id(key));
+  return found != appended_locks_.end() &&
+         std::ranges::binary_search(found->second, key, {}, &AppendedLock::key);
 }
 
 void Spill::cancel_writes(size_t begin_index, size_t end_index) {
@@ -175,7 +220,13 @@ void Spill::cancel_locks(size_t begin_index, size_t end_index) {
 }
 
 std::vector<LockMode> Spill::get_lock_modes(std::string_view key) const {
-  return read_key_state(key).list_lock_modes();
+  // In this order, because a concurrent batch moves the appended locks to the index.
+  const bool is_appended = has_appended_lock(key);
+  std::vector<LockMode> modes = read_key_state(key).list_lock_modes();
+  if (is_appended) {
+    modes.push_back(LockMode::kExclusive);
+  }
+  return modes;
 }
 
 bool Spill::Reader::load_write(uint64_t offset) {
@@ -235,12 +286,9 @@ std::optional<std::string> Spill::Reader::find_updated_key(std::string_view key)
 
 Spill::Cursor::Cursor(const Spill& spill, size_t write_count, const storage::KeyRange& range,
                       storage::Direction direction)
-    : reader_(spill), write_count_(write_count) {
-  if (range.begin < range.end && spill.may_contain(range.begin, range.end)) {
-    keys_ = spill.index_.create_iterator({spill.prefix_ + range.begin, spill.prefix_ + range.end},
-                                         direction);
-  }
-}
+    : reader_(spill),
+      write_count_(write_count),
+      keys_(spill.index_.create_iterator(range, direction)) {}
 
 const Write* Spill::Cursor::read_write() {
   const Write* write = nullptr;

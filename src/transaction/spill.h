@@ -5,9 +5,9 @@
 #include <span>
 #include <vector>
 
-#include "catalog/objects.h"
 #include "transaction/lock_mode.h"
 #include "transaction/spill_file.h"
+#include "transaction/spill_index.h"
 #include "transaction/write.h"
 
 namespace walshift::transaction {
@@ -19,7 +19,7 @@ struct SpilledLock {
 };
 
 // The writes and key locks that one transaction has moved to disk. A file has the writes in order,
-// each linked to the previous write of its key. The directory's index maps a key to its last write
+// each linked to the previous write of its key. An index maps a key to its last write
 // and its locks. A rollback only records the range of indexes that it cancels.
 //
 // Only the transaction changes a spill. Other threads may call get_lock_modes at any time, and use
@@ -30,16 +30,22 @@ class Spill {
   class Cursor;
 
   // Blocks the thread.
-  explicit Spill(SpillDirectory& directory);
-  ~Spill();
+  explicit Spill(SpillDirectory& directory) : file_(directory), index_(directory) {}
 
   // `writes` follow the earlier ones. Returns the number of bytes added. Blocks the thread. Has no
   // effect if it throws.
-  uint64_t add_batch(std::span<const Write* const> writes, std::span<const SpilledLock> locks);
+  uint64_t add_batch(std::span<const Write* const> writes, std::vector<SpilledLock> locks);
 
   // Cancel the writes or locks from `begin_index` up to, and excluding, `end_index`.
   void cancel_writes(size_t begin_index, size_t end_index);
   void cancel_locks(size_t begin_index, size_t end_index);
+
+  // Locks `key` in kExclusive mode without a lock table entry. The next batch takes the lock to
+  // disk. Returns false unless `key` is above the other appended keys of its storage id.
+  bool try_append_lock(std::string_view key, size_t index);
+
+  // Removes the appended locks from `begin_index` on. Returns false if there are none.
+  bool remove_appended_locks(size_t begin_index);
 
   std::vector<LockMode> get_lock_modes(std::string_view key) const;
   bool may_have_key_updates() const { return has_key_updates_; }
@@ -49,25 +55,25 @@ class Spill {
 
   struct KeyState;
 
+  struct AppendedLock {
+    std::string key;
+    size_t index;
+  };
+
   // Disjoint ranges of indexes, as the end of each by its beginning.
   using IndexRanges = std::map<size_t, size_t>;
 
-  // Returns false if no key from `first_key` to `last_key`, which share a storage id, is present.
-  bool may_contain(std::string_view first_key, std::string_view last_key) const;
-  void extend_bounds(std::string_view key);
+  bool has_appended_lock(std::string_view key) const;
   KeyState read_key_state(std::string_view key) const;
 
-  SpillDirectory& directory_;
   SpillFile file_;
-  const std::string prefix_;  // Of this transaction's keys in index_.
-  storage::TemporaryStore& index_;
+  SpillIndex index_;
   bool has_key_updates_ = false;
   IndexRanges cancelled_writes_;
 
   mutable std::mutex mutex_;
   IndexRanges cancelled_locks_;
-  // The smallest and largest key. They spare a load or a scan in key order all index lookups.
-  std::map<catalog::StorageId, std::pair<std::string, std::string>> bounds_;
+  std::map<catalog::StorageId, std::vector<AppendedLock>> appended_locks_;
 };
 
 // Reads the writes that are not cancelled. A result is valid until the next call.

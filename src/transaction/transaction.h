@@ -264,9 +264,13 @@ class Transaction {
 
   // transaction_locks.cc
   std::optional<LockedKey> try_lock_key(std::string_view key, bool should_wait,
-                                        RowLockMode mode = RowLockMode::kNoKeyUpdate);
+                                        RowLockMode mode = RowLockMode::kNoKeyUpdate,
+                                        bool is_insert = false);
   void upgrade_row_lock(std::string_view key);
   LockedKey lock_key(std::string_view key) { return *try_lock_key(key, true); }
+  LockedKey lock_new_key(std::string_view key) {
+    return *try_lock_key(key, true, RowLockMode::kNoKeyUpdate, /*is_insert=*/true);
+  }
   void release_lock(LockRequest* lock);
   bool is_in_snapshot(std::string_view key);
   bool is_uncommitted_insert(std::string_view key);

@@ -29,8 +29,8 @@ bool have_equal_keys(const catalog::Table& table, const RowValues& left, const R
 }  // namespace
 
 std::optional<Transaction::LockedKey> Transaction::try_lock_key(std::string_view key,
-                                                                bool should_wait,
-                                                                RowLockMode mode) {
+                                                                bool should_wait, RowLockMode mode,
+                                                                bool is_insert) {
   use_snapshot();
   Workspace& workspace = get_workspace();
   const WriteSet& write_set = workspace.get_write_set();
@@ -55,7 +55,10 @@ std::optional<Transaction::LockedKey> Transaction::try_lock_key(std::string_view
   if (!committed_catalog_->find_storage_owner(get_storage_id(key))) {
     return LockedKey{workspace.copy_bytes(key)};
   }
-  const auto lock = workspace.lock_key(key, should_wait, get_lock_deadline(), mode);
+  auto lock = is_insert ? workspace.try_append_lock(key) : std::nullopt;
+  if (!lock) {
+    lock = workspace.lock_key(key, should_wait, get_lock_deadline(), mode);
+  }
   if (!lock) {
     return std::nullopt;
   }

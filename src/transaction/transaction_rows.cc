@@ -47,7 +47,7 @@ bool Transaction::add_index_entry(const IndexEntry& entry) {
   }
   Workspace& workspace = get_workspace();
   const LockedKey locked =
-      entry.is_unique() ? lock_key(entry.key) : LockedKey{workspace.copy_bytes(entry.key)};
+      entry.is_unique() ? lock_new_key(entry.key) : LockedKey{workspace.copy_bytes(entry.key)};
   if (locked.value) {
     return false;
   }
@@ -75,7 +75,7 @@ Transaction::LockedKey Transaction::allocate_row_id_key(const catalog::Table& ta
   const std::string key = make_row_id_key(
       table, get_primary_state().get_counters().allocate_value(get_row_id_sequence()));
   return std::ranges::any_of(table.indexes, &catalog::Index::is_unique)
-             ? lock_key(key)
+             ? lock_new_key(key)
              : LockedKey{get_workspace().copy_bytes(key)};
 }
 
@@ -83,7 +83,7 @@ void Transaction::add_row(const catalog::Table& table, const RowValues& values, 
   get_workspace().spill_if_due();
   const bool is_rewrite = type == EntryType::kPut;
   const LockedKey locked = table.primary_key
-                               ? lock_key(make_index_key(table, *table.primary_key, values))
+                               ? lock_new_key(make_index_key(table, *table.primary_key, values))
                                : allocate_row_id_key(table);
   if (locked.value) {
     throw_unique_violation(*this, table, table.primary_key.value(), values, is_rewrite);

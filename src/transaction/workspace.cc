@@ -92,6 +92,28 @@ std::optional<Workspace::KeyLock> Workspace::lock_key(std::string_view key, bool
   return KeyLock{outcome == Outcome::kAlreadyHeld ? nullptr : key_locks_.back(), pending_version};
 }
 
+std::optional<Workspace::KeyLock> Workspace::try_append_lock(std::string_view key) {
+  static_assert(static_cast<LockMode>(RowLockMode::kNoKeyUpdate) == LockMode::kExclusive);
+  const size_t index = spilled_lock_count_ + key_locks_.size();
+  const auto append_lock = [&] { return spill_->try_append_lock(key, index); };
+  if (registration_ == nullptr || !lock_table_.call_if_unused(key, std::cref(append_lock))) {
+    return std::nullopt;
+  }
+  key_locks_.push_back(nullptr);
+  if (state_.get_spilled_locks().find_conflict(key, LockMode::kExclusive, spill_.get())) {
+    spill_->remove_appended_locks(index);
+    register_spill();
+    return std::nullopt;
+  }
+  return KeyLock{};
+}
+
+// Replacing a registration makes its waiters look again.
+void Workspace::register_spill() {
+  registration_ =
+      std::make_unique<SpilledLocks::Registration>(state_.get_spilled_locks(), spill_, *owner_);
+}
+
 Outcome Workspace::lock_object(uint64_t object_id, LockMode mode, WaitPolicy policy,
                                TimePoint deadline) {
   for (const ObjectLock& lock : object_locks_) {
@@ -133,11 +155,13 @@ void Workspace::rollback_to_savepoint(const Savepoint& savepoint) {
   write_set_->truncate_writes(savepoint.write_count);
   release_key_locks_from(savepoint.key_lock_count -
                          std::min(savepoint.key_lock_count, spilled_lock_count_));
-  if (savepoint.key_lock_count < spilled_lock_count_) {
+  const bool cancels_spilled_locks = savepoint.key_lock_count < spilled_lock_count_;
+  if (cancels_spilled_locks) {
     spill_->cancel_locks(savepoint.key_lock_count, spilled_lock_count_);
-    // Replacing the registration makes the waiters look again.
-    registration_ =
-        std::make_unique<SpilledLocks::Registration>(state_.get_spilled_locks(), spill_, *owner_);
+  }
+  if (spill_ != nullptr &&
+      (spill_->remove_appended_locks(savepoint.key_lock_count) || cancels_spilled_locks)) {
+    register_spill();
   }
   release_object_locks_from(savepoint.object_lock_count);
   while (!spilled_batches_.empty() &&
@@ -149,8 +173,10 @@ void Workspace::rollback_to_savepoint(const Savepoint& savepoint) {
 
 void Workspace::release_key_locks_from(size_t lock_index) {
   for (; key_locks_.size() > lock_index; key_locks_.pop_back()) {
-    lock_table_.release_lock(*key_locks_.back());
-    runtime::yield_if_due(runtime::Interrupts::kNone);
+    if (key_locks_.back() != nullptr) {
+      lock_table_.release_lock(*key_locks_.back());
+      runtime::yield_if_due(runtime::Interrupts::kNone);
+    }
   }
 }
 
@@ -180,8 +206,9 @@ void Workspace::reserve_memory_or_spill() {
 void Workspace::spill_memory() {
   std::vector<SpilledLock> locks;
   for (size_t index = 0; index < key_locks_.size(); ++index) {
-    if (const LockRequest& request = *key_locks_[index]; request.entry != nullptr) {
-      locks.push_back({LockTable::get_key(request), request.mode, spilled_lock_count_ + index});
+    if (const LockRequest* request = key_locks_[index];
+        request != nullptr && request->entry != nullptr) {
+      locks.push_back({LockTable::get_key(*request), request->mode, spilled_lock_count_ + index});
     }
   }
   uint64_t total_size = spilled_batches_.empty() ? 0 : spilled_batches_.back().total_size;
@@ -192,8 +219,7 @@ void Workspace::spill_memory() {
     total_size += spill_->add_batch(write_set_->list_writes(), locks);
   });
   if (registration_ == nullptr && !locks.empty()) {
-    registration_ =
-        std::make_unique<SpilledLocks::Registration>(state_.get_spilled_locks(), spill_, *owner_);
+    register_spill();
   }
   spilled_batches_.push_back({create_savepoint(), total_size});
   spilled_lock_count_ += key_locks_.size();

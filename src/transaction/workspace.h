@@ -36,6 +36,11 @@ class Workspace {
   // Returns nullopt if the lock is taken and `should_wait` is false.
   std::optional<KeyLock> lock_key(std::string_view key, bool should_wait, TimePoint deadline,
                                   RowLockMode mode);
+
+  // A cheaper kNoKeyUpdate lock for the ascending inserts of a transaction that has spilled. Only a
+  // rollback releases it. Returns nullopt if the caller must use lock_key.
+  std::optional<KeyLock> try_append_lock(std::string_view key);
+
   LockTable::Outcome lock_object(uint64_t object_id, LockMode mode, WaitPolicy policy,
                                  TimePoint deadline);
   bool lock_advisory_key(std::string_view key, LockMode mode, bool should_wait, TimePoint deadline);
@@ -88,6 +93,7 @@ class Workspace {
                                             LockTable::AcquireOptions options);
   LockTable::Outcome acquire_object_lock(std::string_view key, std::optional<uint64_t> object_id,
                                          LockMode mode, const LockTable::AcquireOptions& options);
+  void register_spill();
   void release_key_locks_from(size_t lock_index);
   void release_object_locks_from(size_t lock_index);
 
@@ -97,7 +103,7 @@ class Workspace {
   const std::shared_ptr<LockOwner> owner_;
   std::array<std::byte, 384> initial_buffer_;  // Holds a typical transaction.
   std::pmr::monotonic_buffer_resource arena_{initial_buffer_.data(), initial_buffer_.size()};
-  std::pmr::vector<LockRequest*> key_locks_{&arena_};
+  std::pmr::vector<LockRequest*> key_locks_{&arena_};  // Null for an appended lock.
   std::pmr::vector<ObjectLock> object_locks_{&arena_};
   LockRequest* unused_request_ = nullptr;
   std::shared_ptr<WriteSet> write_set_ = std::make_shared<WriteSet>();

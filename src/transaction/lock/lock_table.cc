@@ -372,4 +372,10 @@ bool LockTable::has_pending_version(std::string_view key) {
   return found != shard.entries.end() && found->second->pending_writer != nullptr;
 }
 
+bool LockTable::call_if_unused(std::string_view key, const std::function<bool()>& function) {
+  LockShard& shard = get_shard(key);
+  const std::lock_guard guard(shard.mutex);
+  return !shard.entries.contains(key) && function();
+}
+
 }  // namespace walshift::transaction

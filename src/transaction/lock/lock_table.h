@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -75,6 +76,10 @@ class LockTable {
   void release_lock(LockRequest& request);
 
   bool has_pending_version(std::string_view key);
+
+  // Returns false if `key` has a holder, a waiter or a pending version. Otherwise returns the
+  // result of `function`, during which nobody acquires `key`. `function` must not wait.
+  bool call_if_unused(std::string_view key, const std::function<bool()>& function);
 
   static bool are_modes_conflicting(LockMode left, LockMode right);
   static std::string_view get_key(const LockRequest& request);

@@ -9,6 +9,7 @@ namespace {
 class LargeTransactionTest : public DatabaseFixture {
  protected:
   static constexpr int64_t kRowCount = 3000;  // Several chunks and drain slices.
+  static constexpr int64_t kLastAppendedId = 3 * kRowCount - 2;
 
   LargeTransactionTest() {
     set_spill_threshold(size_t{64} << 10);
@@ -28,6 +29,15 @@ class LargeTransactionTest : public DatabaseFixture {
                                make_row({item[0] + id_increment, item[1], item[2] + 1}));
       }
     }
+  }
+
+  // Inserts kRowCount rows with ascending even ids above the committed ones, and returns them.
+  Items append_even_rows(Transaction& transaction) {
+    Items new_items;
+    for (int64_t id = kRowCount; id <= kLastAppendedId; id += 2) {
+      transaction.insert_row(table, make_row(new_items.emplace_back(Item{id, id, id})));
+    }
+    return new_items;
   }
 
   bool is_locked(int64_t id, RowLockMode mode = RowLockMode::kNoKeyUpdate) {
@@ -80,6 +90,50 @@ TEST_F(LargeTransactionTest, SavepointRollbackReleasesSpilledLocks) {
   items[2][2] = 10;
   items[4][2] = 7;
   EXPECT_EQ(scan_committed_items(), items);
+}
+
+TEST_F(LargeTransactionTest, AscendingInsertsLockExactlyTheirKeys) {
+  auto large = begin_transaction();
+  append_even_rows(*large);
+  const auto start_insert = [&](int64_t id) {
+    return start_task([this, id] { commit_items({{id, -id, 0}}); });
+  };
+  const Savepoint savepoint = large->create_savepoint();
+  large->insert_row(table, make_row({kLastAppendedId + 2, kNull, 0}));
+  auto released = start_insert(kLastAppendedId + 2);
+  auto packed = start_insert(2 * kRowCount);
+  auto appended = start_insert(kLastAppendedId);
+  auto other_large = start_task([&] {
+    auto transaction = begin_transaction();
+    update_even_rows(*transaction);
+    transaction->insert_row(table, make_row({kLastAppendedId - 2, kNull, 0}));
+  });
+  EXPECT_EQ(start_insert(2 * kRowCount + 1).get(), "00000");
+  EXPECT_EQ(start_insert(kLastAppendedId - 1).get(), "00000");
+  EXPECT_TRUE(is_blocked(released));
+  large->rollback_to_savepoint(savepoint);
+  EXPECT_EQ(released.get(), "00000");
+  EXPECT_TRUE(is_blocked(packed) && is_blocked(appended) && is_blocked(other_large));
+  large->commit();
+  EXPECT_THAT((std::vector{packed.get(), appended.get(), other_large.get()}),
+              testing::Each("23505"));
+}
+
+TEST_F(LargeTransactionTest, ScansMergeAscendingInsertsWithLaterWrites) {
+  auto large = begin_transaction();
+  Items expected = append_even_rows(*large);
+  for (size_t index = 0; index < expected.size(); index += 3) {
+    add_amount(*large, expected[index][0], 1);
+    ++expected[index][2];
+  }
+  expected = {expected.begin() + 500, expected.end() - 500};
+  ScanRange range{&*table.primary_key};
+  range.lower_bound = {make_value(expected.front()[0]), true};
+  range.upper_bound = {make_value(expected.back()[0]), true};
+  EXPECT_EQ(scan_items(*large, range), expected);
+  range.direction = storage::Direction::kBackward;
+  std::ranges::reverse(expected);
+  EXPECT_EQ(scan_items(*large, range), expected);
 }
 
 TEST_F(LargeTransactionTest, DetectsDeadlockOnSpilledLock) {
