@@ -15,6 +15,7 @@
 #include "common/descriptor_budget.h"
 #include "common/log.h"
 #include "common/memory_budget.h"
+#include "storage/gradual_deletion.h"
 #include "storage/memtable.h"
 #include "storage/nonblocking_read.h"
 #include "storage/waiting_file.h"
@@ -134,11 +135,10 @@ rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
       options.write_buffer_size * options.level0_file_num_compaction_trigger;
   options.target_file_size_base = std::max(options.write_buffer_size, size_t{32} << 20);
   options.rate_limiter = WritePacer::make_rate_limiter();
-  // The WAL's syncs wait while the file system discards a file's blocks, so files shrink in steps.
+  // RocksDB's own deletion rate uses the wall clock, and deletes nothing after that is set back.
   options.sst_file_manager.reset(rocksdb::NewSstFileManager(
-      options.env, options.info_log, /*trash_dir=*/"", /*rate_bytes_per_sec=*/int64_t{1} << 30,
-      /*delete_existing_trash=*/true, /*status=*/nullptr, /*max_trash_db_ratio=*/1,
-      /*bytes_max_delete_chunk=*/uint64_t{4} << 20));
+      options.env, make_gradual_deletion_file_system(options.env->GetFileSystem()),
+      options.info_log));
   options.merge_operator = std::make_shared<PatchMergeOperator>(store_options.apply_patch);
   return options;
 }

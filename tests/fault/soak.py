@@ -15,7 +15,7 @@ from bench.checker import Violation
 from bench.program import print_progress
 from bench.system import create_directory, wait_until
 from tests.fault.faults import DISK_FILLING_KINDS, FAULT_NAMES
-from tests.fault.soak_resources import ResourceMonitor
+from tests.fault.soak_resources import IDLE, UNDER_LOAD, ResourceMonitor
 from tests.fault.testbed import MIB, start_nodes, wait_for_roles
 from tests.fault.trial import run_workload
 
@@ -71,7 +71,7 @@ class Soak:
 
     def _drop_tables(self):
         with wait_for_roles(self._nodes)[0].connect() as connection:
-            connection.execute("DROP SCHEMA datasets CASCADE")
+            connection.execute("DROP SCHEMA IF EXISTS datasets CASCADE")
             for statement, in connection.execute(
                     "SELECT 'DROP PUBLICATION ' || pubname FROM pg_publication UNION ALL SELECT "
                     "'DROP TABLE ' || tablename FROM pg_tables WHERE schemaname = 'public' "
@@ -99,7 +99,7 @@ def run_soak(options):
         trial.long_lived_nodes = long_lived_nodes
         for _ in repeat_for(options.round_seconds):
             soak.run_random_fault(trial)
-            monitor.sample_nodes("under load")
+            monitor.sample_nodes(UNDER_LOAD)
 
     # The freed pages that jemalloc retains by default vary by more than the memory's tolerance.
     os.environ.setdefault("MALLOC_CONF", "dirty_decay_ms:0")
@@ -110,7 +110,7 @@ def run_soak(options):
         soak, monitor = Soak(options, nodes, directory), ResourceMonitor(nodes)
         for _ in repeat_for(options.seconds):
             soak.run_round(inject_random_faults)
-            for line in monitor.sample_nodes("idle"):
+            for line in monitor.sample_nodes(IDLE):
                 print_progress(line)
         soak.run_round(soak.restart_all_nodes)
         monitor.check_growth(long_lived_nodes)

@@ -16,6 +16,7 @@ PROCESS_TOLERANCES = {"memory, MiB": 8, "mappings": 64, "descriptors": 4, "open 
                       "threads": 2}
 DISK_TOLERANCES = {"WAL, MiB": 32, "other files, MiB": 64}
 MIN_SAMPLE_COUNT = 9
+IDLE, UNDER_LOAD = "idle", "under load"
 
 
 def compute_medians(values):
@@ -74,10 +75,14 @@ class ResourceMonitor:
         return lines
 
     def check_growth(self, long_lived_nodes):
-        """Checks the disks of all nodes and the processes of `long_lived_nodes`."""
+        """Checks the disks of all nodes, and the idle processes of `long_lived_nodes`.
+
+        What a process uses under load depends on its role at the time.
+        """
         failures = []
         for (node, phase, resource), values in self._series.items():
-            tolerances = DISK_TOLERANCES | (PROCESS_TOLERANCES if node in long_lived_nodes else {})
+            is_comparable = node in long_lived_nodes and phase == IDLE
+            tolerances = DISK_TOLERANCES | (PROCESS_TOLERANCES if is_comparable else {})
             if resource not in tolerances:
                 continue
             subject = f"{node.name} {phase}: {resource}"

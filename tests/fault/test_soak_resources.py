@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from bench.checker import Violation
-from tests.fault.soak_resources import MIN_SAMPLE_COUNT, ResourceMonitor, is_flat
+from tests.fault.soak_resources import IDLE, MIN_SAMPLE_COUNT, ResourceMonitor, is_flat
 
 NOISE = random.Random(0).choices(range(5), k=60)
 
@@ -58,6 +58,6 @@ def test_monitor_finds_each_kind_of_leak(tmp_path, resource, expression):
         for _ in range(MIN_SAMPLE_COUNT):
             node.process.stdin.write(b"\n")
             node.process.stdout.readline()
-            monitor.sample_nodes("idle")
+            monitor.sample_nodes(IDLE)
     with pytest.raises(Violation, match=resource) if resource else contextlib.nullcontext():
         monitor.check_growth([node])
