@@ -106,9 +106,8 @@ first tab and went on byte by byte, a quarter of its parsing. `BEGIN` and `COMMI
 
 ## What remains slower than PostgreSQL
 
-A large COPY in is serial. Per row, it spends about 0.8 us parsing, 0.9 on the row lock, 0.8 on the
-write set, 1.2 waiting for the spill and 1.1 committing. Spilling in the background would save the most,
-but was not built: a failed spill would have to be undone across savepoints.
+Large loads are in [ordered-loads.md](ordered-loads.md). Spilling in the background was not built: a
+failed spill would have to be undone across savepoints.
 
 Scans that miss the range cache are in [parallel-readahead.md](parallel-readahead.md). In sysbench, the client
 and the kernel's wakeups for 20 round trips take about half of the CPU time, which limits the ratio

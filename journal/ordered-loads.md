@@ -1,0 +1,49 @@
+# Loads in key order
+
+## Problem
+
+A large `COPY` in took 1.07 to 1.49 times PostgreSQL's time. In a profile of the statement on the
+primary, the lock table's insertion and removal were a quarter of the session's CPU time, and parsing a
+third. The session also waited for each spill, and the flushes and compactions of the spill's index used
+more than half as much CPU time as the session.
+
+**Floor.** Parsing and evaluating a row are 40% of the session's 1.9 us in that profile, so a serial
+statement needs about 0.8 us per row there. The commit cannot be faster than the primary's replay, 0.86 us
+per row, more than half of it in RocksDB's memtable insertion. The two phases do not overlap, because a
+transaction enters the WAL only at its commit. PostgreSQL replicates while it parses.
+
+## Changes
+
+Four nodes per variant on one 8-core VM, 200,000 rows of five columns in text format, ascending keys,
+seven runs with the variants in turn. Nanoseconds of elapsed time per row, median and range. Each line
+adds one change to the line above. These runs did not check the tables; `bench.interfaces` does.
+
+| Variant | Statement | Commit | Both |
+|---|---|---|---|
+| Before | 3,766 (3,159-4,989) | 1,409 (1,206-2,410) | 5,175 (4,365-7,399) |
+| Ascending keys share 4 KiB entries of the spill's index | 3,406 (3,113-4,351) | 1,333 (1,131-2,398) | 4,643 (4,420-6,749) |
+| A batch is grouped by a merge instead of a B-tree | 3,271 (2,594-4,378) | 1,314 (1,075-2,508) | 4,612 (3,734-6,886) |
+| Ascending inserts append their lock to the spill | 2,498 (2,346-3,110) | 1,215 (1,055-2,297) | 3,605 (3,478-5,407) |
+| PostgreSQL 18 | 2,755 (2,455-3,325) | 748 (344-1,046) | 3,600 (2,965-4,111) |
+
+The merge's gain is within the noise, and its binary also had unrelated changes. That the index's
+RocksDB was the largest cost was a wrong guess: the lock table cost twice as much elapsed time.
+
+An appended lock is as exact as any other. It is added under the mutex of the key's lock table shard, and
+only if the key has no entry there. Everyone else acquires the entry first and then searches the spills.
+A lock on the whole gap would be cheaper still, but would block other inserts into it.
+
+## What remains
+
+Keys in random order gain nothing that could be measured: 10,817 (9,325-12,140) ns per row for the statement
+before the shared entries and 10,635 (9,164-11,081) after, on four busy cores. Each such key costs two
+lookups in the spill's index and one in the store.
+
+`COPY` out as text is slow only because the benchmark starts it when the load has committed, while all
+four nodes drain the overlay: 1,510 (1,289-1,692) ns per row then, and 929 (728-1,110) after the drain.
+PostgreSQL takes 856 (697-923) and 783 (697-906).
+
+Not built: chunks could write ascending inserts straight to their keys, with an LSN that snapshots hide
+until the commit record, and an abort would purge them. That would remove the drain. Every comparison of a
+row's LSN with a snapshot's would have to know the hidden LSNs. A lean chunk would also have to mark its
+inserts: after a rollback to a savepoint, the first logged put of a key can be an update.
