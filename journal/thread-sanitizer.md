@@ -35,9 +35,36 @@ The one real race was in `MemtableTreeTest`. In libstdc++ 12, `std::atomic<std::
 releases its internal lock with relaxed order, so its read of the pointer races with the next store. The
 test now uses a mutex. The server does not use this type.
 
-## Open report
+## A report at RocksDB's opening
 
 At 883cf37, `test_corrupt_wal_of_a_slot_is_repaired` once had two reports in `pthread_mutex_lock`, while
 a restarted node was in `open_store`. The fixture keeps only 40 log lines, so the stacks of the accesses
 were lost. Twelve repetitions with `log_path` in `TSAN_OPTIONS` did not reproduce them. They did report
 a set of strings five times, which matches RocksDB's static `kBuiltinNameAndAliases` and is suppressed.
+
+Restarting a node with three table files in a loop, with `symbolize=0` for speed, gave 86 reports about
+that set and 4 in `pthread_mutex_lock`. The mutex is in RocksDB's function-local static `GetRegistry()`.
+One file-opening thread allocates it, and the other passes the initialization guard by an atomic load
+that TSan cannot see. My guess had been `ObjectRegistry::Default()`. `RegisterCacheDeleterRole` is now
+suppressed.
+
+## All integration and fault tests
+
+- **Reports go to files.** The fixture searched the logs for a `SUMMARY` line, and the fault tests did not
+  search at all. A TSan report changes only the exit status, which a killed server does not have.
+- **No node started under ASan in the fault tests.** ASan's allocator reads the clock while it holds its
+  lock. The preloaded `clock_gettime` called `dlsym`, which frees memory. It now uses the system call
+  until the library's constructor has run.
+- **One new TSan report,** twice: the leader of RocksDB's write queue read another thread's
+  `DeleteRange` batch. It is suppressed like `Put`. There was no report in our code, and none from ASan,
+  UBSan or LeakSanitizer.
+- **The slow servers found three faults in the fault tests.** The checker rejected a correct 58030 from a
+  `CHECKPOINT` under `failed_sync`. Consumers that changed nodes every 2.5 s never got past a large
+  transaction. A `CHECKPOINT` on a hung disk blocked the thread that starts the consumers.
+- At `-O0` with ASan, 20 levels of `UNION ... EXCEPT` exceed the stack limit and get 54001, so the script
+  deselects that case.
+
+| At 7dafc68, on 8 cores | TSan | ASan and UBSan |
+|---|---|---|
+| 829 integration tests | passed in 14 minutes | passed in 5 minutes |
+| `random --count 50`, for ASan with `--extended` | passed | passed |

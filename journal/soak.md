@@ -1,0 +1,44 @@
+# A soak test in rounds
+
+## Problem
+
+The fault tests replaced their cluster every 25 faults, and their checker holds the whole history in
+memory. Nothing tested what accumulates. In 30 minutes at 20,000 commits/s the primary had gone from 332
+to 354 MiB, and a standby from 45 to 70 descriptors.
+
+## Decisions
+
+- **Rounds with new tables, not an incremental checker.** The checker defines what has committed by the
+  final state, so checking in windows would have been a second checker. A round needs no change to it, and
+  returns the nodes to one state, in which samples are comparable. The cost: no session, slot or large
+  table lives longer than a round, and about a fifth of the time has no faults.
+- **Two nodes are never restarted.** Otherwise a process lives for about a minute.
+- **Medians of thirds, not a fitted slope or a maximum.** The WAL is a sawtooth, and faults cause peaks.
+- **Processes are compared only when idle.** I first compared them under load too, but there the median
+  was 49 or 60 descriptors in different thirds of one run.
+- **`dirty_decay_ms:0`.** Idle memory varied from 146 to 192 MiB with jemalloc's default, and from 94 to
+  111 MiB with it.
+- **60 s for clients to resume, not 10 s.** The first run failed after a minute: the consumers' one Python
+  process was parsing large transactions, and had attempted no slot creation on the restarted node.
+  `random` keeps the limit of 10 s.
+
+## What it found
+
+| Finding | Cause | Fix |
+|---|---|---|
+| Two slots in one round skipped transactions that their consumer had received but not confirmed | psycopg2 confirms a keepalive's LSN if the application has confirmed the LSN of the last message. A change of a chunked transaction has its chunk's LSN, which can precede earlier commits. | Inside a transaction, a keepalive repeats the confirmed LSN. |
+| A node's files grew from 21 to 766 MiB in two rounds, and as the primary it refused transactions | Its wall clock had jumped. RocksDB's delete scheduler waits for an absolute wall-clock time, so `*.sst.trash` stayed. | Our file system wrapper truncates deleted files by the monotonic clock. |
+| Nine more descriptors after a `silence` fault | The clients had given up unnoticed, and the kernel's first keepalive comes after two hours. | Keepalives every 15 s. |
+
+For the second, I rejected a clock that always returns 0 for the `SstFileManager`: its recovery from a full
+disk uses the same clock, and would spin. That recovery still waits 5 s at a time by the wall clock.
+Truncating in the calling thread would have delayed flushes, whose thread also purges files. The effect of
+the new deletion on commit latency was not measured; its steps and its rate are the old ones.
+
+## The growth at a steady load
+
+Three nodes with a budget of 4 GB ran the order mix at 18,600 commits/s for 19 minutes. A standby's
+descriptors other than table files stayed at 27, while its open table files followed the files in its
+directory, from 6 to between 14 and 16. The primary's memory reached 833 MiB in six minutes and then
+stayed between 801 and 856 MiB. The difference between two of its heap profiles, from the middle and the
+end, was mostly blocks of table files and the current memtable. Both are bounded.
