@@ -22,9 +22,6 @@ class CachingIterator final : public Iterator {
   VersionedValue get_value() const override { return entry_.value; }
 
   void advance() override {
-    if (is_bypassing_cache_ && entries_.empty() && read_source_entry()) {
-      return;
-    }
     is_valid_ = !entries_.empty() || load_entries();
     if (is_valid_) {
       entry_ = PageEntry::decode(entries_);
@@ -40,22 +37,6 @@ class CachingIterator final : public Iterator {
   static constexpr size_t kFirstPageEntryCount = 16;
   static constexpr size_t kFirstLookupPageCount = 4;
   static constexpr size_t kLookupPageCount = 16;
-
-  // Returns false at the end of source_, after which the cache can have pages again.
-  bool read_source_entry() {
-    if (std::exchange(is_entry_in_source_, true)) {
-      source_->advance();
-    }
-    if (source_->is_valid()) {
-      runtime::yield_if_due(runtime::Interrupts::kNone);
-      entry_ = {source_->get_key(), source_->get_value()};
-      return true;
-    }
-    source_.reset();
-    unread_range_.begin = lookup_.next_key;
-    is_bypassing_cache_ = is_entry_in_source_ = false;
-    return false;
-  }
 
   // Returns false at the end of the range.
   [[gnu::noinline]] bool load_entries() {
@@ -93,8 +74,7 @@ class CachingIterator final : public Iterator {
     PagePtr page = std::make_shared<const Page>(read_page());
     // One long scan may fill free space, but it displaces only a part of the cache.
     const size_t fill_size = fill_counter_ += page->entries.size();
-    const bool may_evict = fill_size <= cache_.get_capacity() / 4;
-    is_bypassing_cache_ = !cache_.insert_page(page, may_evict) && source_ != nullptr;
+    cache_.insert_page(page, /*may_evict=*/fill_size <= cache_.get_capacity() / 4);
     return page;
   }
 
@@ -129,8 +109,6 @@ class CachingIterator final : public Iterator {
   size_t page_index_ = 0;             // Of the next page of lookup_.
   std::string_view unfetched_bytes_;  // Of that page, which is prefetched while page_ is read.
   std::unique_ptr<Iterator> source_;  // Reads up to lookup_.next_key; null between misses.
-  bool is_bypassing_cache_ = false;  // The cache is full, so source_ is not copied into pages.
-  bool is_entry_in_source_ = false;
   CacheFillCounter own_fill_counter_ = 0;
   CacheFillCounter& fill_counter_;
 

@@ -33,12 +33,13 @@ ChunkSource::ChunkSource(rocksdb::DB& database, rocksdb::ReadOptions options, Ke
 void ChunkSource::read_chunk(size_t max_entry_count, size_t max_size, Chunk& chunk) {
   chunk.entries.clear();
   ByteWriter writer(chunk.entries);
+  rocksdb::Iterator& iterator = *iterator_;
   for (size_t count = 0;
-       count < max_entry_count && chunk.entries.size() < max_size && !is_exhausted(); ++count) {
+       count < max_entry_count && chunk.entries.size() < max_size && iterator.Valid(); ++count) {
     chunk.last_entry_offset = chunk.entries.size();
-    writer.write_string(get_key());
-    writer.write_string(get_value());
-    advance();
+    writer.write_string(iterator.key().ToStringView());
+    writer.write_string(iterator.value().ToStringView());
+    is_forward_ ? iterator.Next() : iterator.Prev();
   }
 }
 

@@ -19,7 +19,7 @@ struct Chunk {
 // Removes from `range` the keys that a scan in `direction` has passed when it is at `last_key`.
 void exclude_read_keys(KeyRange& range, std::string_view last_key, Direction direction);
 
-// Reads a range of RocksDB on the calling thread. Not thread-safe. `database` and the snapshot
+// Copies a range out of RocksDB on the calling thread. Not thread-safe. `database` and the snapshot
 // of `options` must outlive it.
 class ChunkSource {
  public:
@@ -31,11 +31,6 @@ class ChunkSource {
   // Replaces `chunk` with the next entries, of which only the last may pass `max_size` bytes. They
   // are valid only if get_status() is OK afterwards.
   void read_chunk(size_t max_entry_count, size_t max_size, Chunk& chunk);
-
-  // These require !is_exhausted(). The views are valid until the next entry is read.
-  std::string_view get_key() const { return iterator_->key().ToStringView(); }
-  std::string_view get_value() const { return iterator_->value().ToStringView(); }
-  void advance() { is_forward_ ? iterator_->Next() : iterator_->Prev(); }
 
   rocksdb::Status get_status() const { return iterator_->status(); }
   bool is_exhausted() const { return !iterator_->Valid(); }

@@ -112,22 +112,21 @@ RangeCache::Lookup RangeCache::find_pages(std::string_view key, std::string_view
   return lookup;
 }
 
-bool RangeCache::insert_page(PagePtr page, bool may_evict) {
+void RangeCache::insert_page(PagePtr page, bool may_evict) {
   const size_t size = get_memory_size(*page);
   const std::lock_guard guard(mutex_);
   keys_since_miss_ = 0;
-  if (!may_evict && size_bytes_ + size > capacity_bytes_) {
-    return false;
+  if (page->entries.size() > kMaxPageSize || (!may_evict && size_bytes_ + size > capacity_bytes_) ||
+      page->sequence > sequence_ || is_written_since_read(*page)) {
+    return;
   }
   const auto next = slots_.upper_bound(page->range.begin);
-  const bool has_overlap = next != slots_.end() && next->second.page->range.begin < page->range.end;
-  if (!has_overlap && page->entries.size() <= kMaxPageSize && page->sequence <= sequence_ && !is_written_since_read(*page)) {
+  if (next == slots_.end() || next->second.page->range.begin >= page->range.end) {
     const std::string& end_key = page->range.end;
     slots_.try_emplace(next, end_key, Slot{std::move(page)});
     size_bytes_ += size;
     evict_pages();
   }
-  return true;
 }
 
 bool RangeCache::is_written_since_read(const Page& page) const {

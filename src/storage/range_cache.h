@@ -81,9 +81,9 @@ class RangeCache {
   Lookup find_pages(std::string_view key, std::string_view end_key, Sequence sequence,
                     size_t max_page_count);
 
-  // Has no effect if `page` overlaps another or may have been written since its sequence. Returns
-  // false, also without effect, if the cache is full and `may_evict` is false.
-  bool insert_page(PagePtr page, bool may_evict);
+  // Has no effect if `page` overlaps another or may have been written since its sequence, or if the
+  // cache is full and `may_evict` is false.
+  void insert_page(PagePtr page, bool may_evict);
 
   // Call after the store has reached `sequence` by writing `mutations`, which are sorted by key,
   // and by changing `changed_ranges` in any other way.

@@ -14,10 +14,12 @@ struct ReadSource {
   const StatementView& view;
   Workspace* workspace;  // Null only if view.write_count is 0.
 
-  bool read_row(const catalog::Table& table, std::string_view key, RowValues& values, std::string& buffer, types::ColumnMask unused_columns = 0) const {
+  bool read_row(const catalog::Table& table, std::string_view key, RowValues& values,
+                types::ColumnMask unused_columns = 0) const {
     const Write* write = view.write_count == 0
                              ? nullptr
                              : workspace->get_write_set().find_write(key, view.write_count);
+    std::string buffer;
     if (write != nullptr ? !write->value : !read_stored_row(key, buffer)) {
       return false;
     }
@@ -119,14 +121,14 @@ class MergingScan final : public Scan {
     return is_forward_ ? write->key <= stored_->get_key() : write->key >= stored_->get_key();
   }
 
-  void load_row(std::string_view key, std::string_view value, TableRow& row) {
+  void load_row(std::string_view key, std::string_view value, TableRow& row) const {
     if (secondary_index_ == nullptr) {
       row.key = key;
       table_.decode_row(value, row.values, unused_columns_);
       return;
     }
     row.key = get_indexed_row_key(table_, *secondary_index_, key, value);
-    if (!source_.read_row(table_, row.key, row.values, row_buffer_, unused_columns_)) {
+    if (!source_.read_row(table_, row.key, row.values, unused_columns_)) {
       throw Error(sql_state::kDataCorrupted,
                   "index \"{}\" references a row that table \"{}\" does not have",
                   secondary_index_->name, table_.name);
@@ -140,7 +142,6 @@ class MergingScan final : public Scan {
   const bool is_forward_;
   const types::ColumnMask unused_columns_;
   std::string end_key_;
-  std::string row_buffer_;
   std::shared_ptr<storage::CacheFillCounter> fill_counter_;  // Null until the first split.
   std::unique_ptr<storage::Iterator> stored_;
   std::optional<WriteSet::Cursor> writes_;
@@ -150,9 +151,8 @@ class MergingScan final : public Scan {
 
 bool Transaction::read_row(const catalog::Table& table, std::string_view key, RowValues& values) {
   const StatementView& view = prepare_read();
-  std::string buffer;
   return ReadSource{database_, database_.store_, view, workspace_.get()}.read_row(table, key,
-                                                                              values, buffer);
+                                                                                  values);
 }
 
 std::unique_ptr<Scan> Transaction::open_scan(const catalog::Table& table, const ScanRange& range) {

@@ -1,29 +1,11 @@
 #include "types/value.h"
 
 #include <algorithm>
-#include <algorithm>
 #include <bit>
-#include <cstring>
 
 #include "common/error.h"
 
 namespace walshift::types {
-namespace {
-
-// Returns up to eight of `size` bytes, padded with zeros. After a memcpy of variable size, the next
-// read of the whole value would stall until the copy's narrower stores have finished.
-uint64_t load_word(const char* bytes, size_t size) {
-  const auto load_part = [&](size_t offset, auto part) {
-    std::memcpy(&part, bytes + offset, sizeof(part));
-    return uint64_t{part} << (8 * offset);
-  };
-  if (size >= sizeof(uint32_t)) {
-    return load_part(0, uint32_t{}) | load_part(std::min(size, sizeof(uint64_t)) - sizeof(uint32_t), uint32_t{});
-  }
-  return size == 0 ? 0 : load_part(0, uint8_t{}) | load_part(size / 2, uint8_t{}) | load_part(size - 1, uint8_t{});
-}
-
-}  // namespace
 namespace {
 
 std::atomic<size_t> large_value_memory = 0;
@@ -77,10 +59,7 @@ void Value::release_block(Block* block, Tag tag, size_t size) noexcept {
 Value Value::from_bytes(std::string_view bytes) {
   if (bytes.size() < sizeof(Data)) {
     Value value(static_cast<Tag>(kInlineBytesTag | bytes.size() << kInlineSizeShift), uint64_t{0});
-    value.data_.payload = load_word(bytes.data(), bytes.size());
-    if (bytes.size() > sizeof(uint64_t)) {
-      value.data_.tail |= load_word(bytes.data() + sizeof(uint64_t), bytes.size() - sizeof(uint64_t));
-    }
+    bytes.copy(reinterpret_cast<char*>(&value.data_), bytes.size());
     return value;
   }
   check_value_size(bytes.size());

@@ -41,10 +41,10 @@ class AggregateState {
       add_arguments(CallArguments(call, execution), execution, memory);
     } else if (call.arguments.empty()) {
       accumulator_->add_row({execution.get_session(), {}, {}, call.type});
-    } else if (const Operands<1> operands(call, execution);
-               !operands.get_values()[0].is_null() || !call.function->is_strict) {
+    } else if (const types::Value value = evaluate_expression(call.arguments[0], execution);
+               !value.is_null() || !call.function->is_strict) {
       accumulator_->add_row(
-          {execution.get_session(), operands.get_values(), {&call.arguments[0].type, 1}, call.type});
+          {execution.get_session(), {&value, 1}, {&call.arguments[0].type, 1}, call.type});
     }
   }
 

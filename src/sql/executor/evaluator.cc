@@ -28,8 +28,8 @@ using types::Value;
 [[gnu::noinline]] Value evaluate_binary_call(const Expression& expression, Execution& execution) {
   const Expression& left = expression.arguments[0];
   const Expression& right = expression.arguments[1];
-  const Operands<2> operands(expression, execution);
-  const std::span values = operands.get_values();
+  const Value values[] = {evaluate_expression(left, execution),
+                          evaluate_expression(right, execution)};
   if (expression.function->is_strict && (values[0].is_null() || values[1].is_null())) {
     return {};
   }

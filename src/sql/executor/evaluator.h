@@ -2,7 +2,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <cstring>
 #include <optional>
 #include <span>
 #include <string>
@@ -25,42 +24,6 @@ inline types::Value evaluate_expression(const Expression& expression, Execution&
   }
   return evaluate_node(expression, execution);
 }
-
-// The values of the first `kCount` arguments of a call. It borrows those of variables, parameters
-// and constants: a copy would update a reference count, which the workers of a scan may share.
-template <size_t kCount>
-class Operands {
- public:
-  [[gnu::always_inline]] Operands(const Expression& call, Execution& execution) {
-    for (size_t i = 0; i < kCount; ++i) {
-      const types::Value& value = find_or_compute_value(call.arguments[i], execution, computed_[i]);
-      std::memcpy(storage_ + i * sizeof(value), &value, sizeof(value));
-    }
-  }
-
-  // Valid while this object lives and the arguments' variables are not assigned.
-  std::span<const types::Value, kCount> get_values() const {
-    return std::span<const types::Value, kCount>(reinterpret_cast<const types::Value*>(storage_), kCount);
-  }
-
- private:
-  [[gnu::always_inline]] static const types::Value& find_or_compute_value(const Expression& expression,
-                                                   Execution& execution, types::Value& result) {
-    switch (expression.kind) {
-      case ExpressionKind::kVariable:
-        return execution.get_variable(expression.index);
-      case ExpressionKind::kParameter:
-        return execution.get_parameters()[expression.index];
-      case ExpressionKind::kConstant:
-        return expression.value;
-      default:
-        return result = evaluate_node(expression, execution);
-    }
-  }
-
-  types::Value computed_[kCount];
-  alignas(types::Value) std::byte storage_[kCount * sizeof(types::Value)];  // Never destroyed.
-};
 
 // NULL counts as false, and an absent condition as true.
 inline bool evaluate_condition(const std::optional<Expression>& condition, Execution& execution) {
