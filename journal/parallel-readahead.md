@@ -55,7 +55,7 @@ The first gained up to 9% and lost as much on the count, for a second mode in th
 
 ## What remains
 
-The executor has one thread, and PostgreSQL's parallel plans have several. In the join, the hash table's
+The executor had one thread until [parallel-queries.md](parallel-queries.md). In the join, the hash table's
 probe and the copy of the matched row are 43% of the session's CPU time.
 
 COPY out directly after a load did not gain: 0.84 (0.83-0.95) us per row before and 0.80 (0.79-1.05)

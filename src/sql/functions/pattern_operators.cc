@@ -9,6 +9,15 @@ namespace {
 
 using namespace types;
 
+// Returns the first offset of `text` at which the first byte of `pattern` can match, or its size.
+size_t find_match_candidate(std::string_view text, std::string_view pattern) {
+  if (pattern.empty()) {
+    return text.size();
+  }
+  const bool is_literal = pattern[0] != '_' && pattern[0] != '\\';
+  return is_literal ? std::min(text.find(pattern[0]), text.size()) : 0;
+}
+
 // Backtracking to the latest % suffices, because it can absorb whatever an earlier one could.
 bool match_like_pattern(std::string_view text, std::string_view pattern, bool ignores_case) {
   if (ignores_case) {
@@ -36,6 +45,7 @@ bool match_like_pattern(std::string_view text, std::string_view pattern, bool ig
       runtime::yield_if_due();
       retry_text.remove_prefix(get_character_prefix(retry_text, 1).size());
       pattern = *retry_pattern;
+      retry_text.remove_prefix(find_match_candidate(retry_text, pattern));
       text = retry_text;
     } else {
       return false;
