@@ -35,7 +35,8 @@ count. A disk that does not stall is never paced, and four stalls in a row cost 
 **Checks** with a build that logged each stall. With fast disks, a load of 1,000,000 rows followed by the mix
 with 1, 4, 16 and 800 sessions had no stall on any node, and so no delay. With limited disks, the load and 1, 4
 and 16 sessions were never paced, 64 sessions twice for 0.2 s in 5 s, and 800 sessions throughout on the primary.
-Three runs of T1 with that build held the rate, with a p99.9 of 77, 156 and 442 ms.
+Three runs of T1 with that build held the rate, with a p99.9 of 77, 156 and 442 ms; the cause of the last is not
+known. The benchmark's three runs gave 72, 47 and 50 ms.
 
 **What remains.**
 - Each 30 s, a node spends one stall of up to 100 ms to learn that the limit still applies.
