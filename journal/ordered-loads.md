@@ -35,11 +35,17 @@ A lock on the whole gap would be cheaper still, but would block other inserts in
 
 ## What remains
 
-Keys in random order gain nothing that could be measured: 10,817 (9,325-12,140) ns per row for the statement
-before the shared entries and 10,635 (9,164-11,081) after, on four busy cores. Each such key costs two
-lookups in the spill's index and one in the store.
+Other loads of the same rows remain slow. Statement and commit, in three runs:
 
-`COPY` out as text is slow only because the benchmark starts it when the load has committed, while all
+| Load | Before | After | PostgreSQL 18 |
+|---|---|---|---|
+| Random keys | 11,658 (10,909-11,666) | 10,508 (10,023-10,999) | 4,246 (3,844-4,514) |
+| A secondary index | 9,403 (9,034-10,319) | 8,158 (7,688-8,628) | 3,898 (3,114-4,209) |
+| No primary key | 2,763 (2,715-2,832) | 2,460 (2,425-2,560) | 1,131 (1,083-1,374) |
+
+A random key costs two lookups in the spill's index and one in the store.
+
+`COPY` out as text is slow mostly because the benchmark starts it when the load has committed, while all
 four nodes drain the overlay: 1,510 (1,289-1,692) ns per row then, and 929 (728-1,110) after the drain.
 PostgreSQL takes 856 (697-923) and 783 (697-906).
 
