@@ -42,3 +42,16 @@ descriptors other than table files stayed at 27, while its open table files foll
 directory, from 6 to between 14 and 16. The primary's memory reached 833 MiB in six minutes and then
 stayed between 801 and 856 MiB. The difference between two of its heap profiles, from the middle and the
 end, was mostly blocks of table files and the current memtable. Both are bounded.
+
+## Runs with earlier versions of the criterion
+
+None of them violated a guarantee. Their binaries lack the fix for deletions.
+
+| Minutes | Result |
+|---|---|
+| 39 | Passed 328 faults. Idle memory by third was 103, 106 and 108 MiB on the worse node. Its other files rose from 22 to about 34 MiB after a `full_disk` fault and stayed there; I did not find the cause. |
+| 38 | Failed with jemalloc's default: 154, 153 and 169 MiB. Threads failed too, with 25, 23 and 26 against a tolerance of 2. |
+| 32 | Failed on descriptors under load: 49, 51 and 65.5. Idle, that node had 27.5, 29 and 29. |
+
+The I/O pool had 2 to 9 threads in idle samples, and the other threads were 22 to 25 on different nodes. The
+two are now counted separately, with tolerances of 8 and 3.

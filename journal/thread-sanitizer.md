@@ -68,3 +68,8 @@ suppressed.
 |---|---|---|
 | 829 integration tests | passed in 14 minutes | passed in 5 minutes |
 | `random --count 50`, for ASan with `--extended` | passed | passed |
+| The 100 tests in `tests/fault`, after those fixes | passed | passed |
+
+`tests/run_sanitizer sanitize` passed from start to finish at 2a5b822. With `thread-sanitize` it passed at
+39029cb, with the unit tests and 105 selected tests. As a control, with an empty suppression file three
+tests passed and the script failed on their servers' reports.

@@ -13,7 +13,7 @@ from tests.fault.testbed import MIB
 
 # By how much the median may grow from the second third of the samples to the last third.
 PROCESS_TOLERANCES = {"memory, MiB": 8, "mappings": 64, "descriptors": 4, "open table files": 8,
-                      "threads": 2}
+                      "threads": 3, "I/O threads": 8}
 DISK_TOLERANCES = {"WAL, MiB": 32, "other files, MiB": 64}
 MIN_SAMPLE_COUNT = 9
 IDLE, UNDER_LOAD = "idle", "under load"
@@ -33,7 +33,7 @@ def is_flat(values, tolerance):
 def map_existing_files(function, paths):
     """Skips the files that the node removes or closes meanwhile."""
     for path in paths:
-        with contextlib.suppress(FileNotFoundError):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             yield function(path)
 
 
@@ -47,12 +47,17 @@ def measure_resources(node):
     targets = list(map_existing_files(os.readlink, (process / "fd").iterdir()))
     # The target of a deleted table file has another suffix, so it counts as a descriptor.
     table_file_count = sum(target.endswith(".sst") for target in targets)
+    thread_names = list(map_existing_files(Path.read_text, (
+        task / "comm" for task in (process / "task").iterdir())))
+    # The I/O pool starts threads on demand, and ends them only after 10 s without a job.
+    io_thread_count = thread_names.count("io\n")
     wal_size = measure_directory_size(node.directory / "wal")
     return {"memory, MiB": read_anonymous_memory_kib(node.process.pid) // 1024,
             "mappings": len((process / "maps").read_text().splitlines()),
             "descriptors": len(targets) - table_file_count,
             "open table files": table_file_count,
-            "threads": len(list((process / "task").iterdir())),
+            "threads": len(thread_names) - io_thread_count,
+            "I/O threads": io_thread_count,
             "WAL, MiB": wal_size // MIB,
             "other files, MiB": (measure_directory_size(node.directory) - wal_size) // MIB}
 

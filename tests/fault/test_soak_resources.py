@@ -48,7 +48,7 @@ class FakeNode:
     ("mappings", "[mmap.mmap(-1, 1) for _ in range(30)]"),
     ("descriptors", "[open('/dev/null') for _ in range(2)]"),
     ("open table files", "[open('1.sst', 'w') for _ in range(3)]"),
-    ("threads", "_thread.start_new_thread(time.sleep, (600,))"),
+    ("threads", "[_thread.start_new_thread(time.sleep, (600,)) for _ in range(2)]"),
     ("WAL", "open(f'wal/{i}.wal', 'w').truncate(2**24)"),
     ("other files", "open(f'{i}.spill', 'w').truncate(2**25)")])
 def test_monitor_finds_each_kind_of_leak(tmp_path, resource, expression):
