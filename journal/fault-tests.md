@@ -85,6 +85,32 @@ and that a session then stalled whenever its one thread did. [The shared job que
 removed that dependence: b8a9d7f gave 81 and 69 ms on the same VM, with 27% more commits. Both full runs
 of 4401be0 passed, with the limit and the load unchanged.
 
+## Where the time of `standby-faults` goes
+
+It failed twice more on 8 cores. pgbench logs how long a transaction waited for its session, so the kept
+logs separate that queueing from the response time.
+
+| Commit | Fault | Latency | Its response time | Longest response in the run | Worst without a fault |
+|---|---|---|---|---|---|
+| bce0b34 | `kill:upstream`, `silence:standby` | 212, 291 ms | 11, 17 ms | 109 ms | 105 ms |
+| 77ef475 | `silence:upstream`, `delay:upstream` | 238, 270 ms | 23, 14 ms | 119 ms | 114 ms |
+
+All four came 0.6 to 3.4 s after the fault had healed, in seconds with 14 to 18% idle CPU instead of 22%,
+and a median response of 11 to 14 ms instead of 4 to 6. A session's transactions arrive 26 ms apart on
+average, so some queues grow. The probable cause is the CPU time that the returning standby and its
+consumer need to catch up; it was not profiled. CPU steal, the first guess, is not sufficient: it was 9%
+in the first two of those seconds, but 4% and 1% in the others.
+
+## Independent check of changes to the tests
+
+The changes from fedd21d to 125b6f9 leave the limits, counts and each seed's faults as they were. Three
+affect the existing scenarios:
+
+- `check_sqlstates` accepts 58030 during a failed sync, and 53100 for a large transaction on a filling disk.
+  Neither occurs in the 80 histories of `random` on 77ef475 and 125b6f9, so they satisfy the former rule too.
+- A consumer without deliveries waits one second longer in each new stream before it changes nodes.
+- A level check that lasts over 5 s disconnects once another node commits.
+
 ## A deposed primary that said it was the primary
 
 Seed 201 on 18b0c83 reported a local slot, created "on the primary", that delivered commits older than its
