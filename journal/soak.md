@@ -55,3 +55,26 @@ None of them violated a guarantee. Their binaries lack the fix for deletions.
 
 The I/O pool had 2 to 9 threads in idle samples, and the other threads were 22 to 25 on different nodes. The
 two are now counted separately, with tolerances of 8 and 3.
+
+## Independent review of the test changes
+
+From the code at cd7f510 and the runs' logs; nothing was rerun. The proposed changes were not made then.
+
+- **Flatness is less strict.** Idle samples and `dirty_decay_ms:0` still expose a persistent leak, and
+  the two failures above fit noise and role changes. But threads may now grow by 3 + 8 instead of 2, and
+  the self-test's leak was doubled to match. Proposed: sample after the I/O pool's idle timeout of 10 s,
+  and restore the tolerance of 2 and the self-test.
+- **A slow leak is not excluded.** Runs of 15 to 18 minutes detect only 80 to 96 MiB an hour. In all five
+  complete runs without decay, node4 grew by 2 to 3 MiB in the last third. That may be warmup; a run of
+  two hours should decide. The unexplained 12 MiB of files is far below its tolerance.
+- **60 s is less strict, and unnecessary.** ce2e9f8 fixed the consumers' overload. In the seven runs of
+  15 minutes or more, the slowest of 1,416 recoveries took 7.3 s. Proposed: restore 10 s.
+- **Abandoning `CHECKPOINT` is less strict, and hides a server fault.** A demotion only interrupts a
+  session, and `run_blocking` ignores interrupts, so on a hung disk the client never gets the documented
+  57P01. The test also disconnects under every other fault, and `check_levels` ignores that outcome.
+  Proposed: the server shuts down a demoted session's socket after a timeout. The test keeps the
+  connection, continues its cycles, and requires an answer within the recovery timeout after the fault.
+- **The sanitizer runs are stricter.** Neither newly suppressed function calls our code; `DeleteRange`
+  can hide only a race on the key bytes that it copies. No test that ran before is excluded. The older
+  `MemTable::Add` entry still hides races in `MemtableTree`. Proposed: run the deep `UNION` case too, and
+  accept 54001 at depth 20 under a sanitizer.
