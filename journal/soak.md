@@ -78,3 +78,7 @@ From the code at cd7f510 and the runs' logs; nothing was rerun. The proposed cha
   can hide only a race on the key bytes that it copies. No test that ran before is excluded. The older
   `MemTable::Add` entry still hides races in `MemtableTree`. Proposed: run the deep `UNION` case too, and
   accept 54001 at depth 20 under a sanitizer.
+
+Two proposals are now adopted. The recovery limit is 10 s again. A former primary shuts down the sockets
+of its remaining SQL sessions after 6 s, and the test no longer abandons a `CHECKPOINT`. The thread
+tolerances and the `UNION` case are unchanged.

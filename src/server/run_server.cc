@@ -27,6 +27,9 @@ constexpr int kReopenSignal = SIGUSR1;
 // cannot learn the outcome, and its clients must move on to the new primary.
 constexpr Duration kCommitResolutionTimeout = 5s;
 
+// How long a session may then take to send its error. A wait for a hung disk cannot be interrupted.
+constexpr Duration kDisconnectionTimeout = 1s;
+
 // Returns the signals that the main thread waits for. Threads that start later inherit the mask.
 sigset_t configure_process() {
   sigset_t signals;
@@ -89,10 +92,20 @@ void disconnect_demoted_sessions(const SessionRegistry& sessions, Term writable_
   });
 }
 
+void shut_down_demoted_sockets(const SessionRegistry& sessions, Term last_demoted_term) {
+  sessions.visit_sessions([=](const SessionStatus& status) {
+    const Term term = status.primary_term;
+    if (term != 0 && term <= last_demoted_term && !status.is_replication) {
+      status.socket->shut_down();
+    }
+  });
+}
+
 // Returns the signal that stopped the node.
 int serve_until_signal(SettingService& settings, const sigset_t& signals) {
   const Configuration& configuration = settings.get_configuration();
   SessionRegistry sessions;
+  std::atomic<Term> last_writable_term = 0;
 
   std::unique_ptr<node::Node> node;
   runtime::EventLoop timer_loop("demotion");
@@ -100,10 +113,14 @@ int serve_until_signal(SettingService& settings, const sigset_t& signals) {
       make_node_options(configuration, settings.get_snapshot()->values);
   node_options.on_writable_term_changed = [&] {
     disconnect_demoted_sessions(sessions, node->get_writable_term(), /*includes_commits=*/false);
-    if (node->get_writable_term() == 0) {
-      timer_loop.spawn([&] {
+    if (const Term writable_term = node->get_writable_term(); writable_term != 0) {
+      last_writable_term = writable_term;
+    } else {
+      timer_loop.spawn([&, demoted_term = last_writable_term.load()] {
         runtime::sleep_for(kCommitResolutionTimeout);
         disconnect_demoted_sessions(sessions, node->get_writable_term(), /*includes_commits=*/true);
+        runtime::sleep_for(kDisconnectionTimeout);
+        shut_down_demoted_sockets(sessions, demoted_term);
       });
     }
   };

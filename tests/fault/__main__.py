@@ -42,8 +42,7 @@ def parse_options():
         "--fault", action="append", default=[], choices=FAULT_NAMES + EXPLICIT_FAULT_NAMES,
         metavar="KIND:TARGET", help="inject this fault instead of random ones (repeatable)")
     soak_command = add_local_command("soak", soak.run_soak)
-    # The consumers share one process, which takes seconds to parse a backlog of large transactions.
-    soak_command.set_defaults(extended=True, recovery_timeout=60)
+    soak_command.set_defaults(extended=True)
     add_count_option(soak_command, "--seconds", 7200, "the time after which no round begins", 0)
     add_count_option(soak_command, "--round-seconds", 120, "the time of faults in a round", 0)
     for command in random, soak_command:

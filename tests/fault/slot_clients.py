@@ -1,11 +1,9 @@
 """Clients that create, stream and drop slots on all nodes, and so switch the mode."""
 
-import contextlib
 import itertools
 import math
 import random
 import select
-import socket
 import time
 from concurrent import futures
 
@@ -214,18 +212,6 @@ def check_level(session):
                     return
 
 
-def check_level_until_failover(workload, session, executor):
-    """Disconnects once another node commits, because a CHECKPOINT on a hung disk never returns."""
-    start_time = time.monotonic()
-    with socket.fromfd(session.connection.fileno(), socket.AF_INET, socket.SOCK_STREAM) as client:
-        check = executor.submit(check_level, session)
-        while not futures.wait([check], timeout=5).done:
-            if workload.has_progressed("commit", start_time, excluded_node=session.node):
-                with contextlib.suppress(OSError):
-                    client.shutdown(socket.SHUT_RDWR)
-        check.result()
-
-
 def switch_modes(workload, end_time=math.inf):
     """Runs cycles of a consumer on each node followed by a period without slots."""
     def is_running():
@@ -251,5 +237,5 @@ def switch_modes(workload, end_time=math.inf):
             for node in [] if pending else nodes:
                 with ignore_database_errors(), Session(workload, node) as session:
                     if session.is_on_primary():
-                        check_level_until_failover(workload, session, executor)
+                        check_level(session)
             time.sleep(random.uniform(0, min(0.5 * workload.slowdown, MAX_LEAN_SECONDS)))

@@ -91,10 +91,9 @@ class Workload:
         if times := self._progress.get(kind):
             times[node] = max(times[node], request_time)
 
-    def has_progressed(self, kind, start_time, excluded_node=None):
+    def has_progressed(self, kind, start_time):
         """Whether a request that began after `start_time` had the result `kind` on any node."""
-        return any(request_time > start_time and node != excluded_node
-                   for node, request_time in enumerate(self._progress[kind]))
+        return max(self._progress[kind]) > start_time
 
     def find_stalled_clients(self, start_time):
         """Names the clients without a successful request that began after `start_time`."""

@@ -1,5 +1,7 @@
 """A primary that still sends heartbeats, but can no longer complete commits."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 from slot_support import hold_injection_point
@@ -25,3 +27,16 @@ def test_stalled_primary_transfers_leadership(start_cluster, point):
     assert expected_count in (1, 101)
     wait_until(lambda: stalled_node.fetch_value("SELECT count(*) FROM items") == expected_count,
                "the former primary to catch up")
+
+
+def test_former_primary_disconnects_session_that_waits_for_disk(start_cluster):
+    cluster = start_cluster()
+    stalled_node = cluster.get_primary()
+    with (ThreadPoolExecutor(1) as executor,
+          hold_injection_point(stalled_node, "checkpoint_before_removal")):
+        checkpoint = executor.submit(stalled_node.execute, "CHECKPOINT")
+        wait_until(lambda: stalled_node.execute(
+            "SELECT 1 FROM pg_stat_activity WHERE query = 'CHECKPOINT'"), "CHECKPOINT to start")
+        cluster.switch_primary(cluster.get_standbys()[0])
+        with pytest.raises(psycopg.OperationalError):
+            checkpoint.result(timeout=30)

@@ -12,6 +12,7 @@ Session::Session(const ServerContext& server, protocol::Connection& connection,
                  SessionOptions options)
     : server_(server), connection_(connection), settings_(std::move(options.settings)) {
   status_.task = runtime::Task::get_current().shared_from_this();
+  status_.socket = &connection.get_socket();
   status_.user_oid = options.user_oid;
   status_.cancel_key = std::move(options.cancel_key);
   status_.user_name = std::move(options.user_name);

@@ -29,6 +29,7 @@ struct SessionStatus {
   int32_t process_id = 0;
   std::string cancel_key;
   std::shared_ptr<runtime::Task> task;
+  runtime::Socket* socket = nullptr;  // Other threads may only shut it down.
   Oid user_oid = kInvalidOid;
   std::string user_name;
   std::string database_name;
