@@ -116,3 +116,11 @@ checks, under its own shard, whether any holder waits at all (dd25b4f). The mix 
 
 A second series on the 8-core VM had to be discarded: the host took 1% to 30% of its CPU time, and the
 same variant ranged from a p99.9 of 24 ms to 1.2 s. The benchmark has printed CPU steal since.
+
+## Thirty minutes in rich mode
+
+The first such run had a p99.9 of 64 ms and a maximum of 368 ms. We guessed that removing a hundred WAL
+segments at once stalled the syncs. That was wrong: in a second run, which sampled the flushers' states every
+2 ms, no sync took more than 31 ms, and commits took 17 and 95 ms. The first run had shared its VM with
+another, on 16 cores with up to 32 session threads, because `hardware_concurrency` ignores the affinity mask
+(fixed in 73d58a4). We did not separate these two causes.
