@@ -109,7 +109,8 @@ affect the existing scenarios:
 - `check_sqlstates` accepts 58030 during a failed sync, and 53100 for a large transaction on a filling disk.
   Neither occurs in the 80 histories of `random` on 77ef475 and 125b6f9, so they satisfy the former rule too.
 - A consumer without deliveries waits one second longer in each new stream before it changes nodes.
-- A level check that lasts over 5 s disconnects once another node commits.
+- A level check that lasts over 5 s disconnects once another node commits. That hid a server fault, and
+  was [reverted](soak.md).
 
 ## A deposed primary that said it was the primary
 

@@ -10,7 +10,7 @@ namespace walshift::runtime {
 class Fiber {
  public:
   // `function` must not throw, and must have returned before the fiber is destroyed.
-  Fiber(std::function<void()> function);
+  explicit Fiber(std::function<void()> function);
 
   // Runs the function until it suspends or returns. Returns false in the second case.
   bool resume();

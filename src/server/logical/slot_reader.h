@@ -37,7 +37,7 @@ class SlotReader {
   using DecodeFunction = std::function<void(decoding::Decoder&, const wal::Record&)>;
 
   // Skips the transactions that end at or before `start_lsn` or the slot's confirmed position.
-  // Stops for good before the first record that ends after `end_lsn`.
+  // Stops permanently before the first record that ends after `end_lsn`.
   SlotReader(Session& session, const std::string& slot_name, Lsn start_lsn, Lsn end_lsn,
              const decoding::PluginOptions& options, decoding::MessageSink& sink);
 

@@ -111,8 +111,8 @@ class WalSender final : private decoding::MessageSink {
   void run_stream() {
     protocol::write_copy_response(connection_.get_output(), BackendType::kCopyBothResponse,
                                   protocol::Format::kText, 0);
-    read_client_messages();  // Input that arrived with the command no longer makes the socket
-                             // ready.
+    // Input that arrived with the command no longer makes the socket ready.
+    read_client_messages();
     while (is_transaction_partly_sent() || !has_received_copy_done_) {
       if (!is_transaction_partly_sent()) {
         runtime::check_interrupts();
