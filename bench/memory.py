@@ -1,0 +1,232 @@
+"""Runs memory-intensive clients beside order traffic, and checks each node's peak resident memory.
+
+The limit is 1.5 times memory_budget plus 128 KiB per session. Each scenario has a new cluster.
+"""
+
+import contextlib
+import itertools
+import re
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+
+from bench.checker import Violation
+from bench.cluster import Cluster, start_walshift
+from bench.program import add_count_option, create_parser, print_progress, run_program
+from bench.server import Connection, Server
+
+MIB = 1 << 20
+SESSION_ALLOWANCE = 128 << 10
+ORDER_SESSION_COUNT = 2
+
+Scenario = Callable[[Cluster, int], None]
+scenarios: dict[str, tuple[Scenario, int]] = {}
+
+
+def add_scenario(session_count: int) -> Callable[[Scenario], Scenario]:
+    """Registers run_NAME(cluster, session_count) as the scenario NAME."""
+    def register_function(function: Scenario) -> Scenario:
+        scenarios[function.__name__.removeprefix("run_")] = function, session_count
+        return function
+
+    return register_function
+
+
+def run_sessions(cluster: Cluster, session_count: int,
+                 run_session: Callable[[Connection, int], object]) -> None:
+    """Calls run_session(connection, index) concurrently. All sessions stay open until the end."""
+    primary = cluster.get_primary()
+    barrier = threading.Barrier(session_count)
+
+    def start_session(connection: Connection, index: int) -> None:
+        barrier.wait()
+        run_session(connection, index)
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(session_count) as executor:
+        connections = [stack.enter_context(contextlib.closing(primary.connect()))
+                       for _ in range(session_count)]
+        list(executor.map(start_session, connections, range(session_count)))
+
+
+def create_scans_table(cluster: Cluster) -> None:
+    cluster.get_primary().execute(
+        "CREATE TABLE scans (parcel_id int, depot_id int, state text, note text, weight int)")
+
+
+def format_insert(row_count: int) -> str:
+    return "INSERT INTO scans VALUES " + ",".join(
+        f"({index}, 7, 'sorted', 'belt {index}', 250)" for index in range(row_count))
+
+
+def prepare_wide_queries(cluster: Cluster, session_count: int, are_shared: bool) -> None:
+    names = [f"shipment_property_{index}" for index in range(80)]
+    cluster.get_primary().execute(
+        f"CREATE TABLE shipments (id int PRIMARY KEY, {' text, '.join(names)} text)")
+    columns = ", ".join(f"shipments.{name} AS selected_{name}" for name in names)
+
+    def run_queries(connection: Connection, index: int) -> None:
+        for limit in range(50):
+            connection.execute(f"SELECT {columns} FROM shipments WHERE id = %s LIMIT {limit} "
+                               f"OFFSET {0 if are_shared else index}", [1], prepare=True)
+
+    run_sessions(cluster, session_count, run_queries)
+
+
+@add_scenario(session_count=800)
+def run_shared_statements(cluster: Cluster, session_count: int) -> None:
+    prepare_wide_queries(cluster, session_count, are_shared=True)
+
+
+@add_scenario(session_count=400)
+def run_distinct_statements(cluster: Cluster, session_count: int) -> None:
+    prepare_wide_queries(cluster, session_count, are_shared=False)
+
+
+@add_scenario(session_count=1)
+def run_prepared_inserts(cluster: Cluster, session_count: int) -> None:
+    def prepare_inserts(connection: Connection, _: int) -> None:
+        for index in range(3000):
+            connection.execute(f"PREPARE insert{index} AS {format_insert(100 + index // 10)}")
+        connection.execute("EXECUTE insert0; EXECUTE insert2999")
+
+    create_scans_table(cluster)
+    run_sessions(cluster, session_count, prepare_inserts)
+
+
+@add_scenario(session_count=300)
+def run_concurrent_inserts(cluster: Cluster, session_count: int) -> None:
+    create_scans_table(cluster)
+    statement = f"BEGIN; {format_insert(2000)}; ROLLBACK"
+    run_sessions(cluster, session_count, lambda connection, _: connection.execute(statement))
+
+
+@add_scenario(session_count=300)
+def run_blocked_inserts(cluster: Cluster, session_count: int) -> None:
+    create_scans_table(cluster)
+    statement = format_insert(2000)
+    with cluster.get_primary().connect(autocommit=False) as blocker:
+        def run_insert(connection: Connection, index: int) -> None:
+            if index == 0:
+                blocker.execute("SELECT pg_sleep(3)")
+                blocker.execute(statement)
+                blocker.commit()
+            connection.execute(statement)
+
+        blocker.execute("LOCK scans")
+        run_sessions(cluster, session_count, run_insert)
+
+
+@add_scenario(session_count=800)
+def run_open_transactions(cluster: Cluster, session_count: int) -> None:
+    def write_rows(connection: Connection, _: int) -> None:
+        connection.execute("BEGIN")
+        connection.execute("INSERT INTO scans (parcel_id, note) "
+                           "SELECT i, repeat('x', 500) FROM generate_series(1, 1500) AS i")
+        connection.execute("SELECT count(DISTINCT i) FROM generate_series(1, 5000) AS i")
+
+    create_scans_table(cluster)
+    run_sessions(cluster, session_count, write_rows)
+
+
+@add_scenario(session_count=100)
+def run_large_parameters(cluster: Cluster, session_count: int) -> None:
+    document = b"x" * 8 * MIB
+    run_sessions(cluster, session_count, lambda connection, _: connection.execute(
+        "SELECT length(%b), pg_sleep(0.05)", [document]))
+
+
+@add_scenario(session_count=800)
+def run_idle_buffers(cluster: Cluster, session_count: int) -> None:
+    def fill_buffers(connection: Connection, _: int) -> None:
+        connection.execute("SELECT %b", [b"x" * 250_000])
+        connection.execute("SELECT 1" + " + 1" * 400)
+
+    run_sessions(cluster, session_count, fill_buffers)
+
+
+@add_scenario(session_count=1)
+def run_large_values(cluster: Cluster, _: int) -> None:
+    array = "('[' || repeat('1,', 15000000) || '1]')"
+    for query in [f"SELECT jsonb_array_length({array}::jsonb)",
+                  f"SELECT count(*) FROM json_array_elements({array}::json)",
+                  f"SELECT {array}::jsonb - 0 IS NULL",
+                  "SELECT split_part(repeat(',', 50000000), ',', -1)",
+                  "SELECT cardinality(('{' || repeat('1,', 30000000) || '1}')::int[])",
+                  "SELECT count(*) FROM regexp_split_to_table(repeat('a', 6000000), '')"]:
+        with contextlib.suppress(psycopg.errors.OutOfMemory):
+            cluster.get_primary().execute(query)
+
+
+@contextlib.contextmanager
+def run_orders(primary: Server) -> Iterator[list[float]]:
+    """Commits orders until the block ends. Yields the list of their durations in seconds."""
+    durations: list[float] = []
+    is_stopping = threading.Event()
+    order_ids = itertools.count()
+
+    def commit_orders() -> None:
+        with primary.connect() as connection:
+            while not is_stopping.wait(0.005):
+                start_time = time.monotonic()
+                connection.execute("INSERT INTO memory_orders VALUES (%s)", [next(order_ids)])
+                durations.append(time.monotonic() - start_time)
+
+    primary.execute("CREATE TABLE memory_orders (id bigint PRIMARY KEY)")
+    with ThreadPoolExecutor() as executor:
+        futures = [executor.submit(commit_orders) for _ in range(ORDER_SESSION_COUNT)]
+        try:
+            yield durations
+        finally:
+            is_stopping.set()
+        for future in futures:
+            future.result()
+
+
+def read_peak_memory(pid: int) -> int:
+    [size_kib] = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
+    return int(size_kib) << 10
+
+
+def measure_scenario(name: str, binary: Path, budget_mib: int, order_timeout: int) -> bool:
+    """Prints the scenario's figures, and returns whether they are within the limits."""
+    function, session_count = scenarios[name]
+    limit = 1.5 * budget_mib * MIB + (session_count + ORDER_SESSION_COUNT) * SESSION_ALLOWANCE
+    failures = []
+    with start_walshift(binary, {"memory_budget": f"{budget_mib}MB"}) as cluster:
+        with run_orders(cluster.get_primary()) as durations:
+            try:
+                function(cluster, session_count)
+            except psycopg.Error as error:
+                failures.append(f"error {error.sqlstate}: {error}")
+            cluster.wait_for_replay()
+        peaks = [read_peak_memory(pid) for pid in cluster.get_pids()]
+    longest_duration = max(durations, default=float("inf"))
+    if max(peaks) > limit:
+        failures.append("memory exceeds the limit")
+    if longest_duration > order_timeout:
+        failures.append("orders stalled")
+    print_progress(f"{name}: peaks of {', '.join(str(peak // MIB) for peak in peaks)} MiB "
+                   f"(limit {limit / MIB:.0f}); {len(durations)} orders, the slowest in "
+                   f"{longest_duration * 1000:.0f} ms; {'; '.join(failures) or 'ok'}")
+    return not failures
+
+
+def main() -> None:
+    parser = create_parser("bench.memory", __doc__)
+    add_count_option(parser, "--budget", 256, "each node's memory_budget in MiB")
+    add_count_option(parser, "--order-timeout", 5, "seconds that an order may take")
+    parser.add_argument("--scenarios", nargs="+", choices=scenarios, default=list(scenarios),
+                        metavar="NAME", help="the scenarios to run")
+    options = parser.parse_args()
+    failed_names = [name for name in options.scenarios if not measure_scenario(
+        name, options.binary, options.budget, options.order_timeout)]
+    if failed_names:
+        raise Violation(f"scenarios missed a limit: {', '.join(failed_names)}")
+
+
+if __name__ == "__main__":
+    run_program(main)
