@@ -30,14 +30,6 @@ struct Status {
   bool is_voter = false;         // False until peers have confirmed that the local disk is current.
   consensus::Membership membership;
   std::vector<PeerStatus> peers;  // Exactly the other members of `membership`.
-
-  // Why this node has been unable to vote for some seconds, or an empty string. If the cause is
-  // that members are absent, `awaited_names` lists them.
-  std::string election_wait;
-  std::vector<std::string> awaited_names;
-
-  // Describes the committed WAL that this node keeps although the primary lacks it, or is empty.
-  std::string history_conflict;
 };
 
 }  // namespace walshift::replication

@@ -1,13 +1,15 @@
 #include "replication/vote_file.h"
 
 #include "common/checksum.h"
-#include "consensus/history_loss.h"
 
 namespace walshift::replication {
 namespace {
 
 constexpr std::string_view kFileName = "vote";
 constexpr uint32_t kFormatVersion = 1;
+
+// Exceeds the number of elections that the lost members can have held without this node.
+constexpr Term kForcedTermIncrement = 1'000'000;
 
 std::string encode_state(uint32_t format_version, const consensus::DurableState& state) {
   std::string bytes;
@@ -58,7 +60,7 @@ void save_vote_file(const Path& directory, const consensus::DurableState& state)
 void force_primary_at_next_start(const Path& directory, NodeId node_id, Term highest_known_term) {
   const Term term = std::max(load_vote_file(directory).term, highest_known_term);
   // The factor keeps two forced nodes from choosing the same term.
-  save_vote_file(directory, {.term = term + consensus::kLossTermIncrement * node_id,
+  save_vote_file(directory, {.term = term + kForcedTermIncrement * node_id,
                              .is_recovering = false,
                              .is_primary_forced = true});
 }
