@@ -223,7 +223,8 @@ void switch_primary(const Path& data_directory, std::string_view node_name) {
 
   const TimePoint deadline = make_deadline(server::kHttpPromotionTimeout + 5s);
   const server::HttpResponse response = send_node_request(
-      node, {"POST", "/promote", server::sign_promotion(node.configuration, status["term"])},
+      node,
+      {"POST", "/promote", server::sign_request(node.configuration, "/promote", status["term"])},
       deadline);
   if (response.status_code != 200) {
     throw make_error(response.body);

@@ -11,6 +11,7 @@
 #include "common/error.h"
 #include "runtime/address.h"
 #include "runtime/certificate.h"
+#include "server/cluster_creation.h"
 
 namespace walshift::cli {
 namespace {
@@ -19,8 +20,6 @@ namespace fs = std::filesystem;
 
 // With at least this many nodes, the last one cascades from the one before it.
 constexpr int kMinCascadingNodeCount = 4;
-
-constexpr std::string_view kBasePortFileName = "base_port";
 
 std::string format_node_name(int index) { return fmt::format("node{}", index + 1); }
 
@@ -61,7 +60,8 @@ std::string escape_dsn_value(const std::string& value) {
 void write_cluster_files(const Path& directory, const std::string& name, int cluster_index,
                          const ClusterOptions& options) {
   const int base_port = options.base_port + cluster_index * kPortsPerCluster;
-  write_file_atomically(directory / kBasePortFileName, fmt::format("{}\n", base_port));
+  write_file_atomically(directory / server::kBasePortFileName, fmt::format("{}\n", base_port));
+  write_file_atomically(directory / server::kLayoutVersionFileName, "2\n");
   const auto format_address = [&](PortKind kind, int index) {
     const int port = base_port + get_port_offset(kind) + index;
     return runtime::format_address(
@@ -111,7 +111,7 @@ std::string NodeLayout::get_host() const {
 }
 
 int NodeLayout::read_base_port() const {
-  const Path path = configuration_path.parent_path() / kBasePortFileName;
+  const Path path = configuration_path.parent_path() / server::kBasePortFileName;
   int port = 0;
   if (!absl::SimpleAtoi(read_file(path), &port)) {
     throw Error(sql_state::kConfigFileError, "\"{}\" must contain a port number", path.native());

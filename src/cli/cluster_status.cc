@@ -23,6 +23,7 @@ Json describe_node(const NodeLayout& node) {
           {"directory", node.configuration.data_directory.native()},
           {"effective_wal_level", nullptr},
           {"lag_bytes", nullptr},
+          {"problems", Json::array()},
           {"listen_address", node.configuration.listen_address},
           {"system_identifier", std::to_string(node.configuration.system_identifier)}};
 }
@@ -73,14 +74,50 @@ Lsn get_applied_lsn(const Json& node) {
   return parse_lsn(node.value("applied_lsn", "0/0")).value();
 }
 
+// Returns the names of the members that `nodes` report and do not include.
+std::vector<std::string> list_unknown_members(const Json& nodes) {
+  std::vector<std::string> names;
+  for (const Json& member : get_newest_members(nodes)) {
+    if (find_by_name(nodes, member["name"].get<std::string>()) == nullptr) {
+      names.push_back(member["name"]);
+    }
+  }
+  return names;
+}
+
+// Returns the problems that no single node can see, and then those of the nodes.
+Json list_problems(const Json& nodes, const std::vector<std::string>& primary_names) {
+  Json problems = Json::array();
+  const auto add_problem = [&](const Json& node_name, const Json& code, const Json& message) {
+    problems.push_back({{"node", node_name}, {"code", code}, {"message", message}});
+  };
+  if (primary_names.size() > 1) {
+    add_problem(nullptr, "several_primaries",
+                fmt::format("{} are primaries at once; stop the nodes of all but one of them",
+                            fmt::join(primary_names, " and ")));
+  }
+  if (const auto names = list_unknown_members(nodes); !names.empty()) {
+    add_problem(nullptr, kStaleConfigurationCode,
+                fmt::format("this copy of the cluster's directory has no configuration for member "
+                            "{}; copy the files from the machine that added it",
+                            fmt::join(names, ", ")));
+  }
+  for (const Json& node : nodes) {
+    for (const Json& problem : node["problems"]) {
+      add_problem(node["name"], problem["code"], problem["message"]);
+    }
+  }
+  return problems;
+}
+
 void add_health_and_lag(Json& cluster) {
-  const Json* primary = nullptr;
+  std::vector<std::string> primary_names;
   bool is_complete = true;
   Lsn highest_lsn = kInvalidLsn;
   for (const Json& node : cluster["nodes"]) {
     highest_lsn = std::max(highest_lsn, get_applied_lsn(node));
-    if (node["role"] == "primary" && (primary == nullptr || node["term"] > (*primary)["term"])) {
-      primary = &node;
+    if (node["role"] == "primary") {
+      primary_names.push_back(node["name"]);
     }
     is_complete &=
         node["role"] == "primary" || (node["role"] == "standby" && !node["upstream"].is_null());
@@ -91,12 +128,28 @@ void add_health_and_lag(Json& cluster) {
       is_complete &= node["lag_bytes"] <= kMaxHealthyLag;
     }
   }
+  cluster["problems"] = list_problems(cluster["nodes"], primary_names);
   const auto& [unavailable, degraded, healthy] = kHealthNames;
-  const std::string_view health_with_primary = is_complete ? healthy : degraded;
-  cluster["health"] = primary == nullptr ? unavailable : health_with_primary;
+  const std::string_view health_with_primary =
+      is_complete && cluster["problems"].empty() ? healthy : degraded;
+  cluster["health"] = primary_names.empty() ? unavailable : health_with_primary;
 }
 
 }  // namespace
+
+const Json* find_by_name(const Json& entries, std::string_view name) {
+  const auto entry = std::find_if(entries.begin(), entries.end(),
+                                  [&](const Json& each) { return each["name"] == name; });
+  return entry == entries.end() ? nullptr : &*entry;
+}
+
+Json get_newest_members(const Json& nodes) {
+  const auto is_older = [](const Json& left, const Json& right) {
+    return left.value("membership_version", int64_t{-1}) <
+           right.value("membership_version", int64_t{-1});
+  };
+  return std::max_element(nodes.begin(), nodes.end(), is_older)->value("members", Json::array());
+}
 
 server::HttpResponse send_node_request(const NodeLayout& node, const server::HttpRequest& request,
                                        TimePoint deadline) {

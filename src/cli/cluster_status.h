@@ -14,6 +14,16 @@ using Json = nlohmann::ordered_json;
 inline constexpr std::array<std::string_view, 3> kHealthNames = {"unavailable", "degraded",
                                                                  "healthy"};
 
+// The code of the problem that a cluster has a member without a file in the data directory.
+inline constexpr std::string_view kStaleConfigurationCode = "stale_configuration";
+
+// Returns the element of `entries` whose "name" is `name`, or nullptr.
+const Json* find_by_name(const Json& entries, std::string_view name);
+
+// Returns the newest "members" that a cluster's `nodes` report. It is empty if none answers, or if
+// they run version 0.1.0.
+Json get_newest_members(const Json& nodes);
+
 // Sends `request` to the node's http_address, with TLS if the node has a certificate directory.
 server::HttpResponse send_node_request(const NodeLayout& node, const server::HttpRequest& request,
                                        TimePoint deadline);

@@ -29,6 +29,7 @@ struct Arguments {
   bool repeats = false;
   bool checks_health = false;
   bool accepts_data_loss = false;
+  bool creates_cluster = false;
 };
 
 void add_serve_command(CLI::App& app, Arguments& arguments) {
@@ -36,7 +37,9 @@ void add_serve_command(CLI::App& app, Arguments& arguments) {
   serve->add_option("--config", arguments.path, "The node's TOML file")
       ->required()
       ->type_name("FILE");
-  serve->callback([&] { server::run_server(arguments.path); });
+  serve->add_flag("--create-cluster", arguments.creates_cluster,
+                  "For the first start of a cluster whose FILE is in a read-only directory");
+  serve->callback([&] { server::run_server(arguments.path, arguments.creates_cluster); });
 }
 
 void add_setting(ClusterOptions& options, const std::string& assignment) {

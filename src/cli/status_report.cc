@@ -18,10 +18,13 @@ std::string format_cell(const Json& entry, const char* key) {
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
-// Returns why the node is down, or the slots that keep rich mode on.
+// Returns why the node is down, its first problem, or the slots that keep rich mode on.
 std::string format_detail(const Json& node) {
   if (node.contains("error")) {
     return node["error"];
+  }
+  if (!node["problems"].empty()) {
+    return "problem: " + format_cell(node["problems"][0], "code");
   }
   auto names = node.value("slots", std::vector<std::string>());
   names.resize(std::min(names.size(), kMaxPrintedSlotCount));
@@ -55,6 +58,12 @@ void print_health_summary(const Json& clusters) {
 
 }  // namespace
 
+std::string format_problem(const Json& cluster, const Json& problem) {
+  return fmt::format("{}{} has the problem {}: {}", format_cell(cluster, "name"),
+                     problem["node"].is_null() ? "" : "/" + format_cell(problem, "node"),
+                     format_cell(problem, "code"), format_cell(problem, "message"));
+}
+
 void print_status_table(const Json& status) {
   constexpr std::string_view kRowFormat =
       "{:<11} {:<11} {:<6} {:<10} {:<8} {:<9} {:<5} {:<10} {:<21} {}\n";
@@ -67,6 +76,11 @@ void print_status_table(const Json& status) {
                  format_cell(node, "upstream"), format_cell(node, "effective_wal_level"),
                  format_cell(node, "term"), format_cell(node, "lag_bytes"),
                  format_cell(node, "listen_address"), format_detail(node));
+    }
+  }
+  for (const Json& cluster : status["clusters"]) {
+    for (const Json& problem : cluster["problems"]) {
+      fmt::print("{}\n", format_problem(cluster, problem));
     }
   }
 }

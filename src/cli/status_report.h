@@ -4,7 +4,10 @@
 
 namespace walshift::cli {
 
-// Prints a row for each node in a result of fetch_status.
+// Returns a line for an element of the "problems" of `cluster`.
+std::string format_problem(const Json& cluster, const Json& problem);
+
+// Prints a row for each node in a result of fetch_status, and then the problems.
 void print_status_table(const Json& status);
 
 // `walshift cluster status`: unhealthy clusters come first. With `repeats`, it never returns.

@@ -4,12 +4,16 @@
 #include "common/corruption.h"
 #include "common/log.h"
 #include "node/disk_space.h"
+#include "node/initialization_marker.h"
 #include "storage/verification.h"
 #include "storage/waiting_file.h"
 #include "wal/reader.h"
 
 namespace walshift::node {
 namespace {
+
+// Exceeds the time from the loss of a primary to the election of its successor.
+constexpr Duration kFailoverTimeout = 2s;
 
 // Returns the LSN up to which `store` has applied `wal`. Throws XX001 unless replay can begin at
 // `redo_lsn` and reach the end of `wal`.
@@ -74,10 +78,28 @@ replication::Options Node::make_replication_options() {
   replication::Options options = options_.replication;
   options.directory = options_.directory;
   options.committed_lsn = redo_end_lsn_;
+  if (!options_.can_create_cluster) {
+    prevent_cluster_creation(options_.directory);
+  }
   return options;
 }
 
+void Node::record_initialization() const {
+  try {
+    if (!options_.initialization_marker_path.empty()) {
+      write_initialization_marker(options_.initialization_marker_path);
+    }
+  } catch (const Error& error) {
+    if (options_.can_create_cluster) {
+      log_fatal("cannot record that the cluster has data: {}", error.what());
+    }
+  }
+}
+
 void Node::start() {
+  if (wal_.get_flush_position().term > 0) {
+    record_initialization();
+  }
   database_.set_commit_watermark(replicator_.get_commit_watermark());
   log_info("recovery starts at {}; the WAL ends at {}", format_lsn(initial_checkpoint_.redo_lsn),
            format_lsn(wal_.get_flush_watermark().get_lsn()));
@@ -114,6 +136,23 @@ Role Node::get_role() const {
                                                                      : Role::kRecovering;
 }
 
+std::vector<Problem> Node::list_problems() const {
+  std::vector<Problem> problems = replicator_.get_status().problems;
+  if (!options_.can_create_cluster && wal_.get_flush_position().term == 0 &&
+      !has_recent_primary()) {
+    problems.push_back(
+        {"no_data",
+         fmt::format("data_directory \"{}\" has no data, and there is no primary to copy "
+                     "it from; mount its volume, or start the nodes that have the data",
+                     options_.directory.native())});
+  }
+  return problems;
+}
+
+bool Node::has_recent_primary() const {
+  return get_monotonic_time() < recent_primary_expiry_.load();
+}
+
 void Node::checkpoint() {
   slot_service_.prepare_checkpoint();
   runtime::run_blocking([this] { checkpointer_->take_checkpoint(); });
@@ -127,6 +166,12 @@ void Node::set_writable_term(Term term) {
 
 void Node::on_leadership_changed(const replication::Leadership& leadership) {
   won_election_count_ += leadership.is_primary ? 1 : 0;
+  if (leadership.primary_id == kNoNode) {
+    recent_primary_expiry_ =
+        std::min(recent_primary_expiry_.load(), make_deadline(kFailoverTimeout));
+  } else if (recent_primary_expiry_.exchange(kNoDeadline) == TimePoint()) {
+    record_initialization();  // Before the cluster's first write.
+  }
   // After this call the slot service can no longer enable writes for an earlier term.
   slot_service_.on_leadership_changed(leadership);
   if (Term term = writable_term_;

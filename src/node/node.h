@@ -25,6 +25,10 @@ struct NodeOptions {
   SlotLimits slot_limits;
   transaction::SpillOptions spill;  // The node sets `directory` and `get_usable_disk_size`.
 
+  // See initialization_marker.h. An empty path writes no marker.
+  bool can_create_cluster = true;
+  Path initialization_marker_path;
+
   // Called after get_writable_term has changed. Must not block.
   std::function<void()> on_writable_term_changed;
 
@@ -49,6 +53,12 @@ class Node final : private replication::Listener {
 
   Role get_role() const;
   uint64_t get_system_identifier() const { return options_.replication.system_identifier; }
+
+  // Returns the states that need an operator. Does not block.
+  std::vector<Problem> list_problems() const;
+
+  // Returns whether the node knows a primary, or has lost it more recently than a failover takes.
+  bool has_recent_primary() const;
 
   // Returns the term in which this node accepts writes, or 0.
   Term get_writable_term() const { return writable_term_; }
@@ -76,6 +86,7 @@ class Node final : private replication::Listener {
   replication::Options make_replication_options();
   transaction::SpillOptions make_spill_options() const;
   void set_writable_term(Term term);
+  void record_initialization() const;
 
   void on_leadership_changed(const replication::Leadership& leadership) override;
   void on_message_received(NodeId sender_id, std::string_view payload) override;
@@ -89,6 +100,7 @@ class Node final : private replication::Listener {
   const Checkpoint initial_checkpoint_;
   std::atomic<Term> writable_term_ = 0;
   std::atomic<uint64_t> won_election_count_ = 0;
+  std::atomic<TimePoint> recent_primary_expiry_;  // kNoDeadline while a primary is known.
   wal::Wal wal_;
   const std::unique_ptr<storage::Store> store_;
   const Lsn redo_end_lsn_;  // What the row store had when it was opened.

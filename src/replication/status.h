@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/problem.h"
 #include "consensus/membership.h"
 
 namespace walshift::replication {
@@ -30,6 +31,7 @@ struct Status {
   bool is_voter = false;         // False until peers have confirmed that the local disk is current.
   consensus::Membership membership;
   std::vector<PeerStatus> peers;  // Exactly the other members of `membership`.
+  std::vector<Problem> problems;
 };
 
 }  // namespace walshift::replication

@@ -6,12 +6,15 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <set>
 
 #include "common/log.h"
 #include "common/memory_budget.h"
+#include "node/initialization_marker.h"
 #include "node/node.h"
 #include "runtime/certificate.h"
 #include "server/client_listener.h"
+#include "server/cluster_creation.h"
 #include "server/http/http_server.h"
 #include "server/logical/registration.h"
 #include "server/session/node_settings.h"
@@ -29,6 +32,8 @@ constexpr Duration kCommitResolutionTimeout = 5s;
 
 // How long a session may then take to send its error. A wait for a hung disk cannot be interrupted.
 constexpr Duration kDisconnectionTimeout = 1s;
+
+constexpr Duration kProblemLogInterval = 1s;
 
 // Returns the signals that the main thread waits for. Threads that start later inherit the mask.
 sigset_t configure_process() {
@@ -81,6 +86,38 @@ node::NodeOptions make_node_options(const Configuration& configuration, const Se
   return options;
 }
 
+void configure_cluster_creation(const Path& configuration_path, bool creates_cluster,
+                                node::NodeOptions& options) {
+  // In a read-only directory, the absence of a marker proves nothing.
+  const bool can_write_marker = ::access(configuration_path.parent_path().c_str(), W_OK) == 0;
+  if (can_write_marker) {
+    options.initialization_marker_path = node::get_initialization_marker_path(configuration_path);
+  }
+  options.can_create_cluster =
+      (can_write_marker || creates_cluster) && !is_cluster_initialized(configuration_path);
+  if (!options.can_create_cluster && options.replication.members.size() == 1 &&
+      !exists(node::get_wal_directory(options.directory))) {
+    throw make_missing_data_error(options.directory);
+  }
+}
+
+// Logs each problem when it appears and when it ends.
+[[noreturn]] void log_problems(const node::Node& node) {
+  std::set<std::string> logged_codes;
+  while (true) {
+    runtime::sleep_for(kProblemLogInterval);
+    std::set<std::string> codes;
+    for (const Problem& problem : node.list_problems()) {
+      if (codes.insert(problem.code).second && logged_codes.erase(problem.code) == 0) {
+        log_warning("problem {}: {}", problem.code, problem.message);
+      }
+    }
+    for (const std::string& code : std::exchange(logged_codes, codes)) {
+      log_info("problem {} has ended", code);
+    }
+  }
+}
+
 void disconnect_demoted_sessions(const SessionRegistry& sessions, Term writable_term,
                                  bool includes_commits) {
   sessions.visit_sessions([=](const SessionStatus& status) {
@@ -102,7 +139,8 @@ void shut_down_demoted_sockets(const SessionRegistry& sessions, Term last_demote
 }
 
 // Returns the signal that stopped the node.
-int serve_until_signal(SettingService& settings, const sigset_t& signals) {
+int serve_until_signal(SettingService& settings, const Path& configuration_path,
+                       bool creates_cluster, const sigset_t& signals) {
   const Configuration& configuration = settings.get_configuration();
   SessionRegistry sessions;
   std::atomic<Term> last_writable_term = 0;
@@ -111,6 +149,7 @@ int serve_until_signal(SettingService& settings, const sigset_t& signals) {
   runtime::EventLoop timer_loop("demotion");
   node::NodeOptions node_options =
       make_node_options(configuration, settings.get_snapshot()->values);
+  configure_cluster_creation(configuration_path, creates_cluster, node_options);
   node_options.on_writable_term_changed = [&] {
     disconnect_demoted_sessions(sessions, node->get_writable_term(), /*includes_commits=*/false);
     if (const Term writable_term = node->get_writable_term(); writable_term != 0) {
@@ -141,6 +180,7 @@ int serve_until_signal(SettingService& settings, const sigset_t& signals) {
   HttpServer http_server(server);
   node->start();
   http_server.start();
+  timer_loop.spawn([&node] { log_problems(*node); });
   log_info("node \"{}\" of cluster \"{}\" listens on {}", configuration.node_name,
            configuration.cluster_name, configuration.listen_address);
 
@@ -151,10 +191,11 @@ int serve_until_signal(SettingService& settings, const sigset_t& signals) {
 
 }  // namespace
 
-void run_server(const Path& configuration_path) {
+void run_server(const Path& configuration_path, bool creates_cluster) {
   const sigset_t signals = configure_process();
   SettingService settings(configuration_path);
-  while (serve_until_signal(settings, signals) == kReopenSignal) {
+  while (serve_until_signal(settings, absolute(configuration_path), creates_cluster, signals) ==
+         kReopenSignal) {
     log_info("reopening the node");
   }
 }

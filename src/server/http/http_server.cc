@@ -30,12 +30,37 @@ std::vector<std::string> list_rich_mode_slots(node::Node& node) {
   return names;
 }
 
+nlohmann::json describe_problems(const node::Node& node) {
+  auto entries = nlohmann::json::array();
+  for (const Problem& problem : node.list_problems()) {
+    entries.push_back({{"code", problem.code}, {"message", problem.message}});
+  }
+  return entries;
+}
+
+nlohmann::json describe_members(const replication::Status& status) {
+  auto entries = nlohmann::json::array();
+  for (const replication::Member& member : status.membership.members) {
+    const auto peer = std::ranges::find(status.peers, member.id, &replication::PeerStatus::id);
+    entries.push_back({{"name", member.name},
+                       {"state", get_voting_state_name(member.state)},
+                       {"is_reachable", peer == status.peers.end() || peer->is_reachable}});
+  }
+  return entries;
+}
+
+nlohmann::json find_member_name(const replication::Status& status, NodeId id) {
+  const replication::Member* member = status.membership.find_member(id);
+  return member == nullptr ? nlohmann::json() : nlohmann::json(member->name);
+}
+
 }  // namespace
 
-std::string sign_promotion(const Configuration& configuration, Term term) {
-  return "Bearer " + absl::BytesToHexString(compute_hmac_sha256(
-                         read_secret_file(configuration.peer_secret_file),
-                         fmt::format("promote {} in term {}", configuration.node_name, term)));
+std::string sign_request(const Configuration& configuration, std::string_view target, Term term) {
+  return "Bearer " +
+         absl::BytesToHexString(compute_hmac_sha256(
+             read_secret_file(configuration.peer_secret_file),
+             fmt::format("{} {} in term {}", target.substr(1), configuration.node_name, term)));
 }
 
 HttpServer::HttpServer(const ServerContext& server)
@@ -66,8 +91,8 @@ HttpResponse HttpServer::handle_request(const HttpRequest& request) {
     if (request.method == "GET" || request.method == "HEAD" || request.method == "OPTIONS") {
       return read_resource(request.target);
     }
-    if (request.method == "POST" && request.target == "/promote") {
-      return promote_node(request);
+    if (request.method == "POST") {
+      return run_command(request);
     }
     return {404, "no such endpoint"};
   } catch (const Error& error) {
@@ -104,10 +129,15 @@ std::optional<bool> HttpServer::evaluate_health_check(std::string_view path) con
   if (path == "/primary" || path == "/read-write" || path == "/leader" || path == "/") {
     return role == node::Role::kPrimary && node_.get_replicator().wait_for_lease();
   }
+  // Without a primary, a standby's data can be arbitrarily old.
+  const bool is_replica = role == node::Role::kStandby && node_.has_recent_primary();
   if (path == "/replica") {
-    return role == node::Role::kStandby;
+    return is_replica;
   }
-  if (path == "/health" || path == "/read-only") {
+  if (path == "/read-only") {
+    return is_replica || role == node::Role::kPrimary;
+  }
+  if (path == "/health") {
     return role != node::Role::kRecovering;
   }
   return std::nullopt;
@@ -115,7 +145,6 @@ std::optional<bool> HttpServer::evaluate_health_check(std::string_view path) con
 
 HttpResponse HttpServer::report_status() const {
   const replication::Status replication = node_.get_replicator().get_status();
-  const replication::Member* upstream = replication.membership.find_member(replication.upstream_id);
   std::vector<std::string> slot_names = list_rich_mode_slots(node_);
   const size_t slot_count = slot_names.size();
   slot_names.resize(std::min(slot_count, kMaxReportedSlotCount));
@@ -124,7 +153,11 @@ HttpResponse HttpServer::report_status() const {
       {"system_identifier", std::to_string(configuration_.system_identifier)},
       {"pid", ::getpid()},
       {"role", node::get_role_name(node_.get_role())},
-      {"upstream", upstream == nullptr ? nullptr : nlohmann::json(upstream->name)},
+      {"upstream", find_member_name(replication, replication.upstream_id)},
+      {"primary", find_member_name(replication, replication.leadership.primary_id)},
+      {"members", describe_members(replication)},
+      {"membership_version", replication.membership.version},
+      {"problems", describe_problems(node_)},
       {"effective_wal_level", node_.get_effective_wal_level()},
       {"term", replication.leadership.term},
       {"oldest_lsn", format_lsn(node_.get_wal().get_retention().get_oldest_lsn())},
@@ -135,16 +168,25 @@ HttpResponse HttpServer::report_status() const {
       {"slots", slot_names},
       {"barrier_rejection_count", node_.get_wal().get_barrier_rejection_count()},
   };
-  return {200, status.dump(), "application/json"};
+  return {200,
+          status.dump(-1, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace),
+          "application/json"};
 }
 
-HttpResponse HttpServer::promote_node(const HttpRequest& request) {
-  replication::Replicator& replicator = node_.get_replicator();
-  const Term term = replicator.get_status().leadership.term;
-  if (!are_secrets_equal(request.authorization, sign_promotion(configuration_, term))) {
+HttpResponse HttpServer::run_command(const HttpRequest& request) {
+  const Term term = node_.get_replicator().get_status().leadership.term;
+  if (!are_secrets_equal(request.authorization,
+                         sign_request(configuration_, request.target, term))) {
     return {403, fmt::format("the request is not signed with the peer secret for term {}", term)};
   }
-  if (!replicator.promote(make_deadline(kHttpPromotionTimeout))) {
+  if (request.target == "/promote") {
+    return promote_node();
+  }
+  return {404, "no such endpoint"};
+}
+
+HttpResponse HttpServer::promote_node() {
+  if (!node_.get_replicator().promote(make_deadline(kHttpPromotionTimeout))) {
     return {503, fmt::format("not elected within {} s: an election needs a majority of the nodes",
                              kHttpPromotionTimeout / 1s)};
   }

@@ -15,9 +15,9 @@ struct ServerContext;
 
 inline constexpr Duration kHttpPromotionTimeout = 30s;
 
-// Returns the Authorization header of POST /promote. It proves knowledge of the peer secret without
-// revealing it, and is valid for one node in one term.
-std::string sign_promotion(const Configuration& configuration, Term term);
+// Returns the Authorization header of a POST to `target`. It proves knowledge of the peer secret
+// without revealing it, and is valid for one node in one term.
+std::string sign_request(const Configuration& configuration, std::string_view target, Term term);
 
 // Serves status, metrics, health checks and administration on the node's http_address until it is
 // destroyed. Its own thread keeps it responsive under load. `server` must outlive it.
@@ -35,7 +35,8 @@ class HttpServer {
   HttpResponse read_resource(std::string_view target) const;
   std::optional<bool> evaluate_health_check(std::string_view path) const;
   HttpResponse report_status() const;
-  HttpResponse promote_node(const HttpRequest& request);
+  HttpResponse run_command(const HttpRequest& request);
+  HttpResponse promote_node();
 
   const ServerContext& server_;
   const Configuration& configuration_;

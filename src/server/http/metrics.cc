@@ -5,6 +5,7 @@
 
 #include <ctime>
 #include <fstream>
+#include <set>
 
 #include "common/memory_budget.h"
 #include "node/disk_space.h"
@@ -157,6 +158,19 @@ void collect_slot_metrics(node::Node& node, const Settings& settings, const node
   }
 }
 
+void collect_problem_metrics(const node::Node& node, const SampleWriter& writer) {
+  constexpr std::string_view kProblemHelp = "1 for each state that needs an operator, else 0.";
+  std::set<std::string> codes;
+  for (const Problem& problem : node.list_problems()) {
+    if (codes.insert(problem.code).second) {
+      writer.extend_labels({{"code", problem.code}}).add_gauge("walshift_problem", 1, kProblemHelp);
+    }
+  }
+  if (codes.empty()) {
+    writer.add_gauge("walshift_problem", 0, kProblemHelp);
+  }
+}
+
 void collect_resource_metrics(const node::DiskSpace& space, const SampleWriter& writer) {
   int64_t virtual_page_count = 0;
   int64_t resident_page_count = 0;
@@ -197,6 +211,7 @@ std::string format_metrics(const ServerContext& server) {
   collect_wal_metrics(server.node, writer);
   collect_replication_metrics(server, writer);
   collect_slot_metrics(server.node, settings->values, space, writer);
+  collect_problem_metrics(server.node, writer);
   collect_resource_metrics(space, writer);
 
   std::vector<prometheus::MetricFamily> family_list;

@@ -1,0 +1,20 @@
+#include "node/initialization_marker.h"
+
+#include "replication/vote_file.h"
+
+namespace walshift::node {
+
+void write_initialization_marker(const Path& marker_path) {
+  if (!std::filesystem::exists(marker_path)) {
+    write_file_atomically(marker_path, "");
+  }
+}
+
+void prevent_cluster_creation(const Path& directory) {
+  // The first election needs every member to report term 0.
+  if (replication::load_vote_file(directory).term == 0) {
+    replication::save_vote_file(directory, {.term = 1, .is_recovering = true});
+  }
+}
+
+}  // namespace walshift::node

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "common/file.h"
+
+// A new cluster and one whose directories are all missing, as on unmounted volumes, look the same
+// to its nodes. A marker file beside each node's configuration tells them apart.
+namespace walshift::node {
+
+inline Path get_initialization_marker_path(Path configuration_path) {
+  return configuration_path.replace_extension("initialized");
+}
+
+// Records durably that the cluster has data. Does nothing if `marker_path` exists.
+void write_initialization_marker(const Path& marker_path);
+
+// Makes a node without data wait for a primary, instead of taking part in a first election. The
+// caller has locked `directory`.
+void prevent_cluster_creation(const Path& directory);
+
+}  // namespace walshift::node
