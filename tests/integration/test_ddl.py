@@ -37,7 +37,7 @@ def test_outcomes_equal_postgres(connection, postgres, name):
     "CREATE TEMPORARY TABLE child (a int)",
     "CREATE MATERIALIZED VIEW child AS SELECT 1",
     "CREATE RECURSIVE VIEW child (a) AS SELECT 1",
-    "CREATE VIEW child WITH (security_barrier) AS SELECT 1",
+    "CREATE VIEW child WITH (security_invoker) AS SELECT 1",
     "CREATE VIEW child AS SELECT * FROM parent WITH CHECK OPTION",
     "CREATE VIEW child AS SELECT * FROM parent FOR UPDATE",
     "CREATE VIEW child AS SELECT parent::text FROM parent",

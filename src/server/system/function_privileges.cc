@@ -27,24 +27,11 @@ constexpr std::string_view kReplicationFunctions[] = {
     "pg_logical_slot_peek_changes",       "pg_replication_slot_advance",
     "pg_sync_replication_slots"};
 
-// The default of an identity column needs only `table_privileges`, on the column's table. The
-// function itself reports an `oid` that is not a sequence.
-void check_sequence_access(sql::SessionContext& session, Oid oid, sql::Privileges privileges,
-                           sql::Privileges table_privileges) {
-  if (session.get_role_oid() == sql::kInitialRoleOid) {
-    return;
-  }
-  const catalog::Catalog& catalog = *session.get_transaction().get_catalog();
-  const catalog::Sequence* sequence = catalog.find_sequence(oid);
-  if (sequence == nullptr) {
-    return;
-  }
-  const Authorizer authorizer(session);
-  const catalog::Table* table = catalog.find_table(sequence->owner_table_oid);
-  if (table == nullptr ||
-      table->get_column(sequence->owner_column).identity == catalog::Identity::kNone ||
-      !authorizer.has_privilege(table->oid, table_privileges)) {
-    authorizer.check_privilege(oid, privileges);
+// The function itself reports an `oid` that is not a sequence.
+void check_sequence_access(sql::SessionContext& session, Oid oid, sql::Privileges privileges) {
+  if (session.get_role_oid() != sql::kInitialRoleOid &&
+      session.get_transaction().get_catalog()->find_sequence(oid) != nullptr) {
+    Authorizer(session).check_privilege(oid, privileges);
   }
 }
 
@@ -61,19 +48,17 @@ void restrict_privileged_functions(sql::FunctionRegistry& functions) {
       Authorizer(call.session).check_replication("use replication slots");
     });
   }
-  const auto restrict_sequence_function = [&](std::string_view name, sql::Privileges privileges,
-                                              sql::Privileges table_privileges) {
+  const auto restrict_sequence_function = [&](std::string_view name, sql::Privileges privileges) {
     functions.add_precondition(name, [=](const FunctionCall& call) {
-      check_sequence_access(call.session, static_cast<Oid>(call[0].get_integer()), privileges,
-                            table_privileges);
+      check_sequence_access(call.session, static_cast<Oid>(call[0].get_integer()), privileges);
     });
   };
-  restrict_sequence_function("nextval", kUsage | kUpdate, kInsert | kUpdate);
-  restrict_sequence_function("currval", kUsage | kSelect, kNone);
-  restrict_sequence_function("setval", kUpdate, kNone);
+  restrict_sequence_function("nextval", kUsage | kUpdate);
+  restrict_sequence_function("currval", kUsage | kSelect);
+  restrict_sequence_function("setval", kUpdate);
   functions.add_precondition("lastval", [](const FunctionCall& call) {
     check_sequence_access(call.session, call.session.get_sequence_values().last_advanced_oid,
-                          kUsage | kSelect, kNone);
+                          kUsage | kSelect);
   });
 }
 

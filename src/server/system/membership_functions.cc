@@ -34,12 +34,13 @@ Value remove_node(const sql::FunctionCall& call) {
 }
 
 sql::VirtualRows read_members(sql::SessionContext& context) {
+  const bool is_superuser = get_session(context).is_superuser();
   const consensus::Membership membership = get_replicator(context).get_status().membership;
   sql::VirtualRows rows;
   for (const consensus::Member& member : membership.members) {
     const consensus::Member* upstream = membership.find_member(member.upstream);
     rows.push_back({Value::from_integer(member.id), Value::from_text(member.name),
-                    Value::from_text(member.peer_address),
+                    is_superuser ? Value::from_text(member.peer_address) : Value(),
                     upstream == nullptr ? Value() : Value::from_text(upstream->name),
                     Value::from_text(consensus::get_voting_state_name(member.state))});
   }

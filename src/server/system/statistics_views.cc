@@ -14,6 +14,17 @@ Value make_text_or_null(std::string_view text) {
 Value make_time_or_null(WallTime time) { return time == 0 ? Value() : Value::from_integer(time); }
 Value make_lsn_or_null(Lsn lsn) { return lsn == kInvalidLsn ? Value() : Value::from_lsn(lsn); }
 
+// The columns that every role may read come first.
+constexpr size_t kPublicActivityColumnCount = 4;
+constexpr size_t kPublicReplicationColumnCount = 3;
+// In pg_stat_replication, those that a connection's own user may read follow.
+constexpr size_t kOwnReplicationColumnCount = 6;
+constexpr size_t kQueryColumnIndex = 12;
+
+void hide_columns(types::Row& row, size_t visible_count) {
+  std::ranges::fill(std::span(row).subspan(visible_count), Value());
+}
+
 sql::VirtualRows read_settings(sql::SessionContext& context) {
   // Indexed by SettingType and SettingContext.
   constexpr std::string_view kTypeNames[] = {"bool",    "integer", "integer",
@@ -68,10 +79,12 @@ sql::VirtualRows read_activity(sql::SessionContext& context) {
          make_time_or_null(status.statement_start_time),
          make_text_or_null(is_waiting ? "Lock" : ""), make_text_or_null(is_waiting ? "object" : ""),
          Value::from_text(kStateNames[static_cast<size_t>(status.state.load())]),
-         Value::from_text(authorizer.has_privileges_of(status.user_oid)
-                              ? status.query
-                              : "<insufficient privilege>"),
+         Value::from_text(status.query),
          Value::from_text(status.is_replication ? "walsender" : "client backend")});
+    if (!authorizer.has_privileges_of(status.user_oid)) {
+      hide_columns(rows.back(), kPublicActivityColumnCount);
+      rows.back()[kQueryColumnIndex] = Value::from_text("<insufficient privilege>");
+    }
   });
   return rows;
 }
@@ -105,7 +118,13 @@ sql::VirtualRows read_replication(sql::SessionContext& context) {
   const ServerContext& server = get_session(context).get_server();
   sql::VirtualRows rows;
   append_standby_rows(server, rows);
-  server.sessions.visit_sessions([&rows](const SessionStatus& status) {
+  const sql::Authorizer authorizer(context);
+  if (!authorizer.is_superuser()) {
+    for (types::Row& row : rows) {
+      hide_columns(row, kPublicReplicationColumnCount);
+    }
+  }
+  server.sessions.visit_sessions([&](const SessionStatus& status) {
     if (!status.is_replication) {
       return;
     }
@@ -119,6 +138,11 @@ sql::VirtualRows read_replication(sql::SessionContext& context) {
          make_lsn_or_null(stream.sent_lsn), make_lsn_or_null(stream.write_lsn),
          make_lsn_or_null(stream.flush_lsn), make_lsn_or_null(stream.replay_lsn),
          Value::from_text("async")});
+    if (!authorizer.is_superuser()) {
+      hide_columns(rows.back(), authorizer.has_privileges_of(status.user_oid)
+                                    ? kOwnReplicationColumnCount
+                                    : kPublicReplicationColumnCount);
+    }
   });
   return rows;
 }

@@ -4,6 +4,7 @@
 
 #include "sql/binder/index_binder.h"
 #include "sql/binder/query_binder.h"
+#include "sql/functions/sequence_functions.h"
 #include "sql/parser/parser.h"
 #include "types/input_memory.h"
 
@@ -322,7 +323,12 @@ Expression bind_column_default(const Node& node, const Column& column, BindState
   Scope scope(state);
   scope.clause = {
       .name = "DEFAULT expressions", .allows_subqueries = false, .allows_columns = false};
-  return bind_column_value(node, column, scope);
+  Expression value = bind_column_value(node, column, scope);
+  if (column.identity != catalog::Identity::kNone) {
+    (value.kind == ExpressionKind::kCast ? value.arguments[0] : value).function =
+        &get_identity_function();
+  }
+  return value;
 }
 
 }  // namespace walshift::sql

@@ -57,6 +57,9 @@ enum class FromKind : uint8_t {
   kWorkingTable,
   kSetOperation,
   kJoin,
+  // The rows of a view: those of the only child that satisfy `condition`. No expression of the
+  // enclosing query may reveal any other row through an error or a side effect.
+  kBarrier,
 };
 enum class JoinKind : uint8_t { kInner, kLeft, kRight, kFull };
 enum class SetOperator : uint8_t { kUnion, kIntersect, kExcept };

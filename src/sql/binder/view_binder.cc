@@ -18,8 +18,7 @@ bool is_variable(const OutputColumn& output) {
   return output.expression.kind == ExpressionKind::kVariable;
 }
 
-// True if `query` is equivalent to `from JOIN LATERAL (SELECT computed outputs) ON where`. Over a
-// join, the planner could compute an output, and fail, for a row that the join then removes.
+// True if `query` is equivalent to `(from WHERE where) JOIN LATERAL (SELECT computed outputs)`.
 bool can_inline(const Query& query) {
   if (!query.from || query.is_grouped || query.limit || query.offset ||
       !query.common_tables.empty() || !query.windows.empty() || !query.row_functions.empty() ||
@@ -31,9 +30,16 @@ bool can_inline(const Query& query) {
            contains_node(output.expression,
                          [](const Expression& node) { return node.query != nullptr; });
   };
-  return (query.from->kind == FromKind::kJoin && std::ranges::all_of(query.outputs, is_variable)) ||
-         (query.from->kind == FromKind::kTable &&
-          std::ranges::none_of(query.outputs, can_be_volatile));
+  return std::ranges::none_of(query.outputs, can_be_volatile);
+}
+
+FromItem add_barrier(FromItem item, std::optional<Expression> condition) {
+  if (!condition && (item.kind == FromKind::kTable || item.kind == FromKind::kBarrier)) {
+    return item;
+  }
+  FromItem barrier{.kind = FromKind::kBarrier, .condition = std::move(condition)};
+  barrier.children.push_back(std::move(item));
+  return barrier;
 }
 
 // Exposes the tables of `query` to the enclosing query, whose conditions can then use their
@@ -52,10 +58,10 @@ FromItem inline_query(const std::shared_ptr<Query>& query, ScopeRelation& relati
     }
   }
   query->visible_count = query->outputs.size();
-  std::optional<FromItem> from = std::exchange(query->from, std::nullopt);
-  if (query->where || !query->outputs.empty()) {
+  std::optional<FromItem> from = add_barrier(*std::exchange(query->from, std::nullopt),
+                                             std::exchange(query->where, std::nullopt));
+  if (!query->outputs.empty()) {
     append_from_item(from, std::move(projection), scope);
-    from->condition = std::exchange(query->where, std::nullopt);
   }
   return std::move(*from);
 }
@@ -83,6 +89,7 @@ FromItem expand_view(const catalog::Table& view, ScopeRelation& relation, Scope&
   } else {
     relation.columns = describe_result_columns(*query);
     item.variables = scope.allocate_columns(relation.columns);
+    item = add_barrier(std::move(item), std::nullopt);
   }
   relation.is_view = true;
   for (const catalog::Column& column : view.columns) {

@@ -6,6 +6,7 @@
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/ddl/view.h"
 #include "sql/parser/statement_name.h"
 
 namespace walshift::sql::ddl {
@@ -153,7 +154,9 @@ std::string execute_alter_table(const Node& statement, Context& context) {
       commands.size() == 1 && commands.at(0)["subtype"].get_string() == "AT_ChangeOwner") {
     return execute_alter_relation_owner(statement, context);
   }
-  if (const std::string& type = statement["objtype"].get_string(); type != "OBJECT_TABLE") {
+  if (const std::string& type = statement["objtype"].get_string(); type == "OBJECT_VIEW") {
+    return execute_alter_view(statement, context);
+  } else if (type != "OBJECT_TABLE") {
     throw_unsupported("this form of ALTER " + describe_enumerator(type));
   }
   bool only_adds_columns = true;

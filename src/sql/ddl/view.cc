@@ -8,7 +8,9 @@
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/parser/lexer.h"
+#include "sql/parser/options.h"
 #include "sql/parser/parser.h"
+#include "sql/parser/statement_name.h"
 #include "sql/planner/usage.h"
 
 namespace walshift::sql::ddl {
@@ -98,6 +100,27 @@ void define_view(Table& view, const Node& statement, Context& context) {
           .sources;
 }
 
+// Every view is a security barrier, whatever that option says.
+void check_view_options(const Node& options) {
+  for (const auto& [name, argument] : read_options(options)) {
+    if (name == "check_option") {
+      throw_unsupported("WITH CHECK OPTION");
+    }
+    if (name != "security_barrier" && name != "security_invoker") {
+      throw Error(sql_state::kInvalidParameterValue, "unrecognized parameter \"{}\"", name);
+    }
+    const std::string text = *argument ? read_string_option(*argument) : "true";
+    const std::optional<bool> is_on = types::parse_bool(text);
+    if (!is_on) {
+      throw Error(sql_state::kInvalidParameterValue, "invalid value for boolean option \"{}\": {}",
+                  name, text);
+    }
+    if (*is_on && name == "security_invoker") {
+      throw_unsupported("view option \"security_invoker\"");
+    }
+  }
+}
+
 void check_replacement(const Table& old_view, const Table& new_view) {
   if (new_view.columns.size() < old_view.columns.size()) {
     throw Error(sql_state::kInvalidTableDefinition, "cannot drop columns from view");
@@ -143,7 +166,7 @@ void drop_matching_views(const ViewPredicate& is_dependent, std::string_view obj
 }  // namespace
 
 std::string execute_create_view(const Node& statement, Context& context) {
-  reject_fields(statement, {{"options", "a view option"}});
+  check_view_options(statement["options"]);
   if (statement["withCheckOption"].get_string() != "NO_CHECK_OPTION") {
     throw_unsupported("WITH CHECK OPTION");
   }
@@ -169,6 +192,19 @@ std::string execute_create_view(const Node& statement, Context& context) {
   check_replacement(old_view, view);
   context.put_object(std::move(view));
   return "CREATE VIEW";
+}
+
+std::string execute_alter_view(const Node& statement, Context& context) {
+  context.open_relation(read_range_variable(statement["relation"]), RelationKind::kView,
+                        LockMode::kAccessExclusive, statement["missing_ok"].get_boolean());
+  for (const Node& command : statement["cmds"]) {
+    if (const std::string& type = command["subtype"].get_string(); type == "AT_SetRelOptions") {
+      check_view_options(command["def"]);
+    } else if (type != "AT_ResetRelOptions") {
+      throw_unsupported("ALTER VIEW ... " + describe_enumerator(type));
+    }
+  }
+  return "ALTER VIEW";
 }
 
 std::string execute_create_table_as(const Node& statement, Context& context) {

@@ -6,6 +6,7 @@
 namespace walshift::sql::ddl {
 
 std::string execute_create_view(const Node& statement, Context& context);
+std::string execute_alter_view(const Node& statement, Context& context);
 std::string execute_create_table_as(const Node& statement, Context& context);
 
 // The following need the kAccessExclusive lock of `relation_oid`. `column` = 0 stands for the

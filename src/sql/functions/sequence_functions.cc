@@ -1,3 +1,5 @@
+#include "sql/functions/sequence_functions.h"
+
 #include "catalog/catalog.h"
 #include "sql/functions/builtins.h"
 #include "sql/session_context.h"
@@ -70,6 +72,15 @@ Value get_last_value(const FunctionCall& call) {
 }
 
 }  // namespace
+
+const Function& get_identity_function() {
+  static const Function function{.name = "nextval",
+                                 .parameters = {kRegclass},
+                                 .result_type = kInt8,
+                                 .volatility = Volatility::kVolatile,
+                                 .evaluate = advance_sequence};
+  return function;
+}
 
 void add_sequence_functions(FunctionRegistry& registry) {
   registry.add_scalar("nextval", {kRegclass}, kInt8, advance_sequence, Volatility::kVolatile);

@@ -3,9 +3,11 @@
 
 #include "common/log.h"
 #include "runtime/task.h"
+#include "sql/executor/aggregate.h"
 #include "sql/executor/join.h"
 #include "sql/executor/relational.h"
 #include "sql/executor/sources.h"
+#include "sql/planner/barrier.h"
 #include "sql/planner/planner.h"
 
 namespace walshift::sql {
@@ -45,10 +47,12 @@ std::pair<Selectivity, size_t> rate_access(const FromItem& item, const Expressio
       item.children[1].kind == FromKind::kSubquery && !item.children[1].query->from) {
     return rate_access(item.children[0], conditions);
   }
-  if (item.kind != FromKind::kTable) {
-    return {Selectivity::kWholeTable, 0};
+  AccessChoice choice;
+  if (item.kind == FromKind::kTable) {
+    choice = choose_access_path(item, conditions);
+  } else if (item.kind == FromKind::kBarrier) {
+    choice = choose_barrier_access(item, conditions);
   }
-  const AccessChoice choice = choose_access_path(item, conditions);
   return {choice.selectivity, choice.path.equalities.size()};
 }
 
@@ -196,6 +200,9 @@ Operator Planner::plan_cached_lookup(const FromItem& item, const Conjuncts& conj
 // Plans the inner side of a nested loop. Lookups by equality can change to a hash table at run
 // time.
 Operator Planner::plan_index_join(const FromItem& item, const Conjuncts& conjuncts) {
+  if (item.kind == FromKind::kBarrier) {
+    return plan_barrier(item, conjuncts, /*is_index_join=*/true);
+  }
   if (item.kind != FromKind::kTable) {
     return plan_item(item, conjuncts);
   }
@@ -245,8 +252,29 @@ Operator Planner::plan_source(const FromItem& item, Conjuncts conjuncts) {
     case FromKind::kJoin:
       return item.join_kind == JoinKind::kInner ? plan_inner_join({&item}, std::move(conjuncts))
                                                 : plan_outer_join(item, std::move(conjuncts));
+    case FromKind::kBarrier:
+      return plan_barrier(item, std::move(conjuncts), /*is_index_join=*/false);
   }
   log_fatal("invalid FROM item kind {}", static_cast<int>(item.kind));
+}
+
+Operator Planner::plan_barrier(const FromItem& barrier, Conjuncts conjuncts, bool is_index_join) {
+  stack_guard_.check_depth();
+  BarrierConjuncts split = split_at_barrier(barrier, std::move(conjuncts));
+  append_conjuncts(split.inside, barrier.condition);
+  Operator plan = is_index_join ? plan_index_join(barrier.children[0], split.inside)
+                                : plan_item(barrier.children[0], std::move(split.inside));
+  if (const size_t count = split.fallible_operands.size(); count > 0) {
+    plan = NestedLoopJoin{Project{SingleRow{}, std::move(split.fallible_operands),
+                                  list_variables(allocate_variables(count))},
+                          std::move(plan)};
+  }
+  for (const Query* query : split.fallible_subqueries) {
+    // Without keys and calls, an aggregation reads all of its input and produces one row.
+    plan = NestedLoopJoin{Aggregate{plan_query(*query, allocate_variables(query->visible_count))},
+                          std::move(plan)};
+  }
+  return add_filter(std::move(plan), list_expressions(split.outside));
 }
 
 Operator Planner::plan_table(const FromItem& item, AccessChoice choice) {

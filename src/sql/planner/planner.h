@@ -47,6 +47,7 @@ class Planner {
   Operator plan_source(const FromItem& item, Conjuncts conjuncts);
   Operator plan_cached_lookup(const FromItem& item, const Conjuncts& conjuncts);
   Operator plan_index_join(const FromItem& item, const Conjuncts& conjuncts);
+  Operator plan_barrier(const FromItem& barrier, Conjuncts conjuncts, bool is_index_join);
   Operator plan_table(const FromItem& item, AccessChoice choice);
   Operator plan_inner_join(const FromItems& items, Conjuncts conjuncts);
   Operator plan_outer_join(const FromItem& join, Conjuncts conjuncts);

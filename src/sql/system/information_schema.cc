@@ -6,6 +6,22 @@ namespace {
 
 using catalog::Catalog;
 
+// The privileges that SQL defines for columns.
+constexpr Privileges kColumnPrivileges =
+    privilege::kSelect | privilege::kInsert | privilege::kUpdate | privilege::kReferences;
+
+// Returns the tables and views that the session's role owns or has one of `privileges` on.
+std::vector<std::pair<Oid, catalog::TablePtr>> list_visible_tables(
+    const Catalog& catalog, const RowBuilder& rows,
+    Privileges privileges = privilege::kAllOnTable) {
+  const Authorizer authorizer(rows.get_session());
+  auto tables = catalog.list_tables();
+  std::erase_if(tables, [&](const auto& entry) {
+    return !authorizer.has_privilege(entry.first, privileges | privilege::kOwnership);
+  });
+  return tables;
+}
+
 void add_table_row(const Catalog& catalog, const catalog::Table& table, RowBuilder& rows) {
   rows.add_row({{"table_catalog", rows.get_session().get_database_name()},
                 {"table_schema", catalog.find_schema(table.schema_oid)->name},
@@ -21,7 +37,12 @@ void add_constraint_row(const Catalog& catalog, const catalog::Table& table, std
 }
 
 void add_schema_rows(const Catalog& catalog, RowBuilder& rows) {
+  const Authorizer authorizer(rows.get_session());
   for (const auto& [oid, schema] : catalog.get_schemas()) {
+    if (!authorizer.has_privilege(oid,
+                                  privilege::kOwnership | privilege::kUsage | privilege::kCreate)) {
+      continue;
+    }
     rows.add_row({{"catalog_name", rows.get_session().get_database_name()},
                   {"schema_name", schema->name},
                   {"schema_owner", get_owner_name(catalog, schema->oid)}});
@@ -29,7 +50,7 @@ void add_schema_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_table_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, table] : catalog.list_tables()) {
+  for (const auto& [oid, table] : list_visible_tables(catalog, rows)) {
     add_table_row(catalog, *table, rows);
     rows.update_last_row({{"table_type", table->is_view() ? "VIEW" : "BASE TABLE"}});
   }
@@ -54,7 +75,7 @@ void assign_type_limits(types::Type type, RowBuilder& rows) {
 }
 
 void add_column_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, table] : catalog.list_tables()) {
+  for (const auto& [oid, table] : list_visible_tables(catalog, rows, kColumnPrivileges)) {
     for (const catalog::Column& column : table->columns) {
       if (column.is_dropped) {
         continue;
@@ -80,7 +101,8 @@ void add_column_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, table] : catalog.list_tables()) {
+  for (const auto& [oid, table] :
+       list_visible_tables(catalog, rows, privilege::kAllOnTable & ~privilege::kSelect)) {
     for (const catalog::Index* index : table->list_indexes()) {
       if (index->constraint_oid != kInvalidOid) {
         add_constraint_row(catalog, *table, index->name, rows);
@@ -107,7 +129,7 @@ void add_key_column_rows(const Catalog& catalog, RowBuilder& rows) {
       rows.update_last_row({{"column_name", name}, {"ordinal_position", ++position}});
     }
   };
-  for (const auto& [oid, table] : catalog.list_tables()) {
+  for (const auto& [oid, table] : list_visible_tables(catalog, rows, kColumnPrivileges)) {
     for (const catalog::Index* index : table->list_indexes()) {
       if (index->constraint_oid != kInvalidOid) {
         add_key(*table, *index);

@@ -45,6 +45,7 @@ Value get_database_size(const FunctionCall& call) {
     throw Error(sql_state::kInvalidCatalogName, "database \"{}\" does not exist",
                 format_text(call[0], type));
   }
+  Authorizer(call.session).check_privilege(kDatabaseOid, privilege::kConnect);
   uint64_t size = 0;
   for (const auto& [oid, table] : get_session_catalog(call.session).list_tables()) {
     size += estimate_size({table.get()}, {true, true}, call.session);
