@@ -1,6 +1,7 @@
 """A local Walshift cluster, driven through the `walshift cluster` commands."""
 
 import contextlib
+import http.client
 import json
 import re
 import signal
@@ -20,6 +21,13 @@ ABORT_PATTERN = re.compile(r"^(?:\S+ critical: |terminate called|SUMMARY: \w+San
 NodeStatus = dict[str, Any]
 
 
+def make_token_headers(token_path: Path | None) -> dict[str, str]:
+    """Returns the headers for /status and /metrics. A cluster of version 0.1.0 has no token."""
+    if token_path is None or not token_path.exists():
+        return {}
+    return {"Authorization": f"Bearer {token_path.read_text().strip()}"}
+
+
 class Node(Server):
     """One node. `pid` is None unless its process is expected to be running."""
 
@@ -29,12 +37,20 @@ class Node(Server):
         self.directory = Path(status["directory"])
         self.log_path = self.directory.with_suffix(".log")
         self.http_address: str = status["http_address"]
+        self.token_path = self.directory.parent / "monitoring_token"
         self.port = int(status["listen_address"].rpartition(":")[2])
         self.password = (self.directory.parent / "password").read_text().strip()
         self.pid: int | None = status["pid"]
 
     def get_status(self) -> NodeStatus:
         return self.cluster.get_status()[self.name]
+
+    def fetch_text(self, target: str) -> str:
+        """Returns the body of an authorized GET without TLS, which works only on loopback."""
+        client = http.client.HTTPConnection(self.http_address, timeout=60)
+        with contextlib.closing(client):
+            client.request("GET", target, headers=make_token_headers(self.token_path))
+            return client.getresponse().read().decode()
 
     def get_wal_level(self) -> str:
         return str(self.fetch_value("SHOW effective_wal_level"))

@@ -70,6 +70,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--metrics-url", nargs="+", default=[], metavar="URL",
                         help="the /metrics address of each of those nodes")
     parser.add_argument("--ca-file", type=Path, help="that cluster's certificates/ca.crt")
+    parser.add_argument("--token-file", type=Path, help="that cluster's monitoring_token")
     options = parser.parse_args()
     if len(options.walshift_dsn) != len(options.metrics_url):
         parser.error("--walshift-dsn and --metrics-url need the same number of values")
@@ -77,13 +78,15 @@ def parse_options() -> argparse.Namespace:
 
 
 @contextlib.contextmanager
-def open_cluster(options: argparse.Namespace) -> Iterator[tuple[BaseCluster, list[str]]]:
-    """Yields the cluster and the URLs of its metrics."""
+def open_cluster(
+        options: argparse.Namespace) -> Iterator[tuple[BaseCluster, list[str], Path | None]]:
+    """Yields the cluster, the URLs of its metrics and their token's file."""
     if options.walshift_dsn:
-        yield AttachedCluster(options.walshift_dsn), options.metrics_url
+        yield AttachedCluster(options.walshift_dsn), options.metrics_url, options.token_file
     else:
         with start_walshift(options.binary, {"memory_budget": f"{options.memory_mb}MB"}) as cluster:
-            yield cluster, [f"http://{node.http_address}/metrics" for node in cluster.nodes]
+            yield (cluster, [f"http://{node.http_address}/metrics" for node in cluster.nodes],
+                   cluster.nodes[0].token_path)
 
 
 def main() -> None:
@@ -94,11 +97,11 @@ def main() -> None:
     print_progress(describe_machine())
     ceiling_load = replace(load, seconds=min(load.seconds, MAX_CEILING_SECONDS))
     figures = {CEILING: measure_ceiling(options, ceiling_load, load.target_rate, MIX_WEIGHTS)}
-    with (open_cluster(options) as (cluster, metrics_urls),
+    with (open_cluster(options) as (cluster, metrics_urls, token_file),
           Experiment(cluster, load.parcel_count, load.clients) as experiment):
         print_progress(describe_round_trip(cluster.get_primary()))
         os.sync()
-        with record_resources(metrics_urls, options.ca_file, resource_path):
+        with record_resources(metrics_urls, options.ca_file, token_file, resource_path):
             figures[WALSHIFT] = (measure_latency(experiment, load) if options.scenario == "switches"
                                  else measure_rich_latency(experiment, load, options.cycles))
         figures[WALSHIFT] |= experiment.runs[-1].cpu_usage

@@ -14,6 +14,7 @@ from pathlib import Path
 import numpy as np
 
 from bench.checker.arrays import Array
+from bench.cluster import make_token_headers
 from bench.report import Figures
 
 SAMPLE_INTERVAL_SECONDS = 1
@@ -30,12 +31,14 @@ METRICS = {"cpu_seconds": "process_cpu_seconds_total",
 
 
 @contextlib.contextmanager
-def record_resources(urls: Sequence[str], ca_file: Path | None, path: Path) -> Iterator[None]:
+def record_resources(urls: Sequence[str], ca_file: Path | None, token_file: Path | None,
+                     path: Path) -> Iterator[None]:
     """Writes a CSV row for each node every second. The first of `urls` is the primary's."""
     context = ssl.create_default_context(cafile=ca_file)
     context.check_hostname = ca_file is None  # A cluster's own certificate names no host.
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
                                          urllib.request.HTTPSHandler(context=context))
+    opener.addheaders += make_token_headers(token_file).items()
     stop_event = threading.Event()
 
     def fetch_metrics(url: str) -> dict[str, float]:

@@ -6,19 +6,22 @@ import http.client
 import json
 import ssl
 
+from bench.cluster import make_token_headers
+
 
 class HttpClient:
-    """Uses TLS if the certificate authority's file `authority_path` exists."""
+    """Uses TLS if `cluster_directory` has certificates."""
 
-    def __init__(self, address, authority_path, timeout):
+    def __init__(self, address, cluster_directory, timeout):
         self._address = address
-        self._authority_path = authority_path
+        self._authority_path = cluster_directory / "certificates/ca.crt"
+        self._token_path = cluster_directory / "monitoring_token"
         self._timeout = timeout
 
     def fetch_text(self, target):
         connection = self._open_connection(self._address, timeout=self._timeout)
         with contextlib.closing(connection):
-            connection.request("GET", target)
+            connection.request("GET", target, headers=make_token_headers(self._token_path))
             return connection.getresponse().read().decode()
 
     def fetch_status(self):

@@ -8,6 +8,7 @@
 #include "common/memory_budget.h"
 #include "consensus/membership.h"
 #include "replication/vote_file.h"
+#include "server/http/credentials.h"
 #include "server/http/http_server.h"
 
 namespace walshift::cli {

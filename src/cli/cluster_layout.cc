@@ -12,6 +12,7 @@
 #include "runtime/address.h"
 #include "runtime/certificate.h"
 #include "server/cluster_creation.h"
+#include "server/http/credentials.h"
 
 namespace walshift::cli {
 namespace {
@@ -146,6 +147,7 @@ void create_missing_clusters(const Path& data_directory, const ClusterOptions& o
         "--base-port {} with --clusters {} needs ports up to {}, but the highest port is {}",
         options.base_port, options.cluster_count, end_port - 1, UINT16_MAX);
   }
+  const std::string monitoring_token = generate_secret();  // One scrape job serves all clusters.
   for (int index = 0; index < options.cluster_count; ++index) {
     const std::string name = fmt::format("cluster{}", index + 1);
     if (fs::exists(data_directory / name)) {
@@ -156,6 +158,8 @@ void create_missing_clusters(const Path& data_directory, const ClusterOptions& o
     create_directories_durably(temporary_directory);
     fs::permissions(temporary_directory, fs::perms::owner_all);
     write_cluster_files(temporary_directory, name, index, options);
+    write_file_atomically(temporary_directory / server::kMonitoringTokenFileName,
+                          monitoring_token + "\n");
     fs::rename(temporary_directory, data_directory / name);
     sync_directory(data_directory);
   }

@@ -4,6 +4,7 @@
 
 #include "cli/node_process.h"
 #include "runtime/certificate.h"
+#include "server/http/credentials.h"
 
 namespace walshift::cli {
 namespace {
@@ -40,9 +41,14 @@ std::unique_ptr<runtime::TlsContext> make_tls_context(const NodeLayout& node) {
 // Returns the node's GET /status, or an object with only the key "error".
 Json fetch_report(runtime::EventLoop& loop, const server::Configuration& configuration,
                   const runtime::TlsContext* tls) {
+  const server::HttpRequest request{"GET", "/status",
+                                    server::make_monitoring_authorization(configuration)};
   try {
     const server::HttpResponse response = server::send_http_request(
-        loop, configuration.http_address, tls, {"GET", "/status"}, make_deadline(kStatusTimeout));
+        loop, configuration.http_address, tls, request, make_deadline(kStatusTimeout));
+    if (response.status_code == 401) {
+      return {{"error", kWrongTokenError}};
+    }
     if (Json report = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
         report.is_object() && report["name"] == configuration.node_name &&
         report["system_identifier"] == std::to_string(configuration.system_identifier)) {

@@ -17,6 +17,10 @@ inline constexpr std::array<std::string_view, 3> kHealthNames = {"unavailable", 
 // The code of the problem that a cluster has a member without a file in the data directory.
 inline constexpr std::string_view kStaleConfigurationCode = "stale_configuration";
 
+// The "error" of a node whose address answers with status 401.
+inline constexpr std::string_view kWrongTokenError =
+    "the node at this address has another monitoring_token";
+
 // Returns the element of `entries` whose "name" is `name`, or nullptr.
 const Json* find_by_name(const Json& entries, std::string_view name);
 

@@ -46,8 +46,7 @@ class Node(Server):
         self._fault_path.write_bytes(bytes(ProcessFaults()))
         with self._fault_path.open("r+b") as file:
             self.faults = ProcessFaults.from_buffer(mmap.mmap(file.fileno(), 0))
-        self._http = HttpClient(local_node.http_address,
-                                self.disk.with_name("certificates") / "ca.crt", timeout=2)
+        self._http = HttpClient(local_node.http_address, self.disk.parent, timeout=2)
         text = self._configuration_path.read_text()
         self._configuration_path.write_text(
             re.sub(r"(?m)^data_directory = .*", f"data_directory = '{self.directory}'", text))

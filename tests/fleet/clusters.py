@@ -16,8 +16,7 @@ class FleetNode(Server):
     def __init__(self, index, status):
         super().__init__(status["name"], status["dsn"])
         self.index = index
-        self._http = HttpClient(status["http_address"],
-                                Path(status["directory"]).parent / "certificates/ca.crt",
+        self._http = HttpClient(status["http_address"], Path(status["directory"]).parent,
                                 HTTP_TIMEOUT)
 
     def get_status(self):

@@ -100,7 +100,7 @@ def test_default_cluster_has_cascading_standby(shared_cluster):
 
 
 def test_credentials_are_private(shared_cluster):
-    for name in "password", "pgpass", "peer_secret":
+    for name in "password", "pgpass", "peer_secret", "monitoring_token":
         assert stat.S_IMODE((shared_cluster.directory / "cluster1" / name).stat().st_mode) == 0o600
 
 

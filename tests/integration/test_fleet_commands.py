@@ -3,17 +3,16 @@
 import collections
 import json
 import shutil
-import ssl
 import stat
 import subprocess
 import tomllib
-import urllib.request
 
 import psycopg
 import pytest
 
 from bench.server import Server
 from bench.system import run_command, wait_until
+from tests.http_client import HttpClient
 
 HOSTS = [f"127.0.0.{number}" for number in range(2, 6)]
 
@@ -110,11 +109,8 @@ def test_hosts_start_in_sequence_and_use_tls(initialize_fleet, run_cluster_comma
     with pytest.raises(psycopg.OperationalError, match="requires TLS"):
         psycopg.connect(primary.dsn, sslmode="disable")
 
-    context = ssl.create_default_context(cafile=tmp_path / "fleet/cluster1/certificates/ca.crt")
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
-                                         urllib.request.HTTPSHandler(context=context))
-    with opener.open(f"https://{nodes[1]['http_address']}/status") as response:
-        assert json.load(response)["role"] == "primary"
+    client = HttpClient(nodes[1]["http_address"], tmp_path / "fleet/cluster1", timeout=60)
+    assert client.fetch_status()["role"] == "primary"
 
 
 def test_status_puts_unhealthy_clusters_first(run_cluster_command, base_port):

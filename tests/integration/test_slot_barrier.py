@@ -5,7 +5,6 @@ import contextlib
 import json
 import re
 import subprocess
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -29,8 +28,7 @@ def primary(cluster):
 
 
 def get_rejection_count(node):
-    with urllib.request.urlopen(f"http://{node.http_address}/status") as response:
-        return json.load(response)["barrier_rejection_count"]
+    return json.loads(node.fetch_text("/status"))["barrier_rejection_count"]
 
 
 def read_amounts(node):

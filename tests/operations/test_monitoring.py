@@ -21,17 +21,18 @@ CREATE_SLOT = "SELECT pg_create_logical_replication_slot(%s, 'pgoutput')"
 WRITE_WAL = "SELECT pg_logical_emit_message(true, 'padding', repeat('x', 1500000))"
 
 
-def send_request(address, path, method="GET"):
+def send_request(address, path, method="GET", token=None):
     """Returns the status code and the body."""
     with contextlib.closing(http.client.HTTPConnection(address, timeout=60)) as connection:
-        connection.request(method, path)
+        connection.request(method, path,
+                           headers={} if token is None else {"Authorization": f"Bearer {token}"})
         response = connection.getresponse()
         return response.status, response.read().decode()
 
 
 def read_metric(node, name, label=""):
     """Returns the values of the series of `name` whose labels contain `label`."""
-    text = send_request(node.http_address, "/metrics")[1]
+    text = node.fetch_text("/metrics")
     return [float(value) for value in re.findall(rf"^{name}{{.*{label}.*}} (.*)", text, re.M)]
 
 
@@ -68,6 +69,7 @@ def query_prometheus(cluster, base_port, tmp_path):
         "rule_files": [str(MONITORING_DIRECTORY / "alerts.yml")],
         "scrape_configs": [{
             "job_name": "walshift", "scheme": "https",
+            "authorization": {"credentials_file": str(cluster.nodes[0].token_path)},
             "tls_config": {"ca_file": str(cluster.directory / AUTHORITY_PATH),
                            "server_name": "walshift"},
             "static_configs": [{"targets": [node.http_address for node in cluster.nodes]}]}]}))
@@ -103,7 +105,7 @@ def test_abandoned_slot_in_alerts_and_dashboard(cluster, query_prometheus):
             wait_until(lambda: any(series["value"][1] != "NaN"
                                    for series in query_prometheus(query)), query)
 
-    text = send_request(primary.http_address, "/metrics")[1]
+    text = primary.fetch_text("/metrics")
     run_command("promtool", "check", "metrics", input=text)
     name_pattern = re.compile(r"\b(?:walshift|process)_\w+")
     assert (set(name_pattern.findall((MONITORING_DIRECTORY / "alerts.yml").read_text()))
@@ -166,6 +168,49 @@ def test_health_checks(start_cluster):
         wait_until(lambda: standby.get_status()["role"] == "recovering")
         check_status_codes(standby, [503, 503, 503])
         assert read_metric(standby, "walshift_role", "recovering") == [1]
+
+
+def test_standby_without_a_primary_is_no_replica(start_cluster):
+    cluster = start_cluster(3)
+    standby = cluster.get_standbys()[0]
+    cluster.kill([node for node in cluster.nodes if node is not standby])
+    wait_until(lambda: send_request(standby.http_address, "/replica")[0] == 503, timeout=20)
+    assert [send_request(standby.http_address, path)[0]
+            for path in ("/read-only", "/health", "/liveness")] == [503, 200, 200]
+    cluster.start()
+    wait_until(lambda: send_request(standby.http_address, "/replica")[0] == 200)
+
+
+def test_only_the_monitoring_token_reveals_names(node):
+    node.execute(CREATE_SLOT, ["secret_project"])
+    peer_secret = node.directory.with_name("peer_secret").read_text().strip()
+    for path in "/status", "/metrics":
+        for token in None, "", node.password, peer_secret:
+            status, body = send_request(node.http_address, path, token=token)
+            assert status == 401 and "secret_project" not in body
+        assert "secret_project" in node.fetch_text(path)
+    for path in "/", "/primary", "/replica", "/read-only", "/health", "/liveness":
+        assert json.loads(send_request(node.http_address, path)[1]) == {"role": "primary"}
+
+    old_token = node.token_path.read_text().strip()
+    assert send_request(node.http_address, "/promote", "POST", old_token)[0] == 403
+    node.token_path.write_text("replacement\r\n")
+    assert [send_request(node.http_address, "/status", token=token)[0]
+            for token in (old_token, "replacement")] == [401, 200]
+    node.token_path.write_text("")
+    assert send_request(node.http_address, "/status", token="")[0] == 500
+
+
+def test_directory_without_a_token_gets_the_same_one_on_every_node(start_cluster):
+    cluster, tokens = start_cluster(2), set()
+    for node in cluster.nodes:
+        node.token_path.unlink(missing_ok=True)
+        assert node.get_status()["role"] != "down"
+        assert send_request(node.http_address, "/status")[0] == 401
+        node.restart()
+        tokens.add(node.token_path.read_text())
+        assert "walshift_role" in node.fetch_text("/metrics")
+    assert len(tokens) == 1 and node.directory.with_name("peer_secret").read_text() not in tokens
 
 
 def test_oversized_chunk_header_is_refused(node):

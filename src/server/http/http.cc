@@ -66,6 +66,9 @@ void serve_http_request(runtime::Socket socket, const runtime::TlsContext* tls,
   http::response<http::string_body> message;
   message.result(response.status_code);
   message.set(http::field::content_type, response.content_type);
+  if (message.result() == http::status::unauthorized) {
+    message.set(http::field::www_authenticate, "Bearer realm=\"walshift\"");
+  }
   if (request.method() != http::verb::options) {
     message.body() = response.body;
   }

@@ -1,13 +1,14 @@
 #include "server/http/http_server.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/escaping.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
 #include "common/crypto.h"
+#include "common/log.h"
 #include "node/node.h"
+#include "server/http/credentials.h"
 #include "server/http/metrics.h"
 #include "server/session/session.h"
 
@@ -56,13 +57,6 @@ nlohmann::json find_member_name(const replication::Status& status, NodeId id) {
 
 }  // namespace
 
-std::string sign_request(const Configuration& configuration, std::string_view target, Term term) {
-  return "Bearer " +
-         absl::BytesToHexString(compute_hmac_sha256(
-             read_secret_file(configuration.peer_secret_file),
-             fmt::format("{} {} in term {}", target.substr(1), configuration.node_name, term)));
-}
-
 HttpServer::HttpServer(const ServerContext& server)
     : server_(server),
       configuration_(server.configuration),
@@ -70,6 +64,12 @@ HttpServer::HttpServer(const ServerContext& server)
       listener_(loop_, runtime::parse_address(configuration_.http_address)) {}
 
 void HttpServer::start() {
+  try {
+    create_monitoring_token_file(configuration_);
+  } catch (const Error& error) {
+    log_warning("Prometheus needs the file {} beside peer_secret_file: {}",
+                kMonitoringTokenFileName, error.what());
+  }
   loop_.spawn([this] {
     while (true) {
       auto socket = std::make_shared<runtime::Socket>(listener_.accept(loop_));
@@ -89,7 +89,7 @@ void HttpServer::start() {
 HttpResponse HttpServer::handle_request(const HttpRequest& request) {
   try {
     if (request.method == "GET" || request.method == "HEAD" || request.method == "OPTIONS") {
-      return read_resource(request.target);
+      return read_resource(request);
     }
     if (request.method == "POST") {
       return run_command(request);
@@ -102,25 +102,28 @@ HttpResponse HttpServer::handle_request(const HttpRequest& request) {
   }
 }
 
-HttpResponse HttpServer::read_resource(std::string_view target) const {
+HttpResponse HttpServer::read_resource(const HttpRequest& request) const {
+  const std::string_view target = request.target;
   // Ignoring a condition, such as Patroni's /replica?lag=1MB, would send clients to the wrong node.
   if (target.find('?') != std::string_view::npos) {
     return {400, "query parameters are not supported"};
   }
-  if (target == "/metrics") {
-    HttpResponse response{.content_type = "text/plain; version=0.0.4; charset=utf-8"};
-    runtime::run_blocking([&] { response.body = format_metrics(server_); });
-    return response;
+  if (const std::optional<bool> is_passing = evaluate_health_check(target)) {
+    const nlohmann::json body = {{"role", node::get_role_name(node_.get_role())}};
+    return {*is_passing ? 200U : 503U, body.dump(), "application/json"};
+  }
+  if (target != "/status" && target != "/metrics") {
+    return {404, "no such endpoint"};
+  }
+  if (!are_secrets_equal(request.authorization, make_monitoring_authorization(configuration_))) {
+    return {401, "send the contents of the cluster's file monitoring_token as a bearer token\n"};
   }
   if (target == "/status") {
     return report_status();
   }
-  if (const std::optional<bool> is_passing = evaluate_health_check(target)) {
-    HttpResponse response = report_status();
-    response.status_code = *is_passing ? 200 : 503;
-    return response;
-  }
-  return {404, "no such endpoint"};
+  HttpResponse response{.content_type = "text/plain; version=0.0.4; charset=utf-8"};
+  runtime::run_blocking([&] { response.body = format_metrics(server_); });
+  return response;
 }
 
 // Returns nullopt if `path` is not one of these endpoints of Patroni.
@@ -140,7 +143,7 @@ std::optional<bool> HttpServer::evaluate_health_check(std::string_view path) con
   if (path == "/health") {
     return role != node::Role::kRecovering;
   }
-  return std::nullopt;
+  return path == "/liveness" ? std::optional(true) : std::nullopt;
 }
 
 HttpResponse HttpServer::report_status() const {

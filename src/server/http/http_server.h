@@ -15,10 +15,6 @@ struct ServerContext;
 
 inline constexpr Duration kHttpPromotionTimeout = 30s;
 
-// Returns the Authorization header of a POST to `target`. It proves knowledge of the peer secret
-// without revealing it, and is valid for one node in one term.
-std::string sign_request(const Configuration& configuration, std::string_view target, Term term);
-
 // Serves status, metrics, health checks and administration on the node's http_address until it is
 // destroyed. Its own thread keeps it responsive under load. `server` must outlive it.
 class HttpServer {
@@ -32,7 +28,7 @@ class HttpServer {
 
  private:
   HttpResponse handle_request(const HttpRequest& request);
-  HttpResponse read_resource(std::string_view target) const;
+  HttpResponse read_resource(const HttpRequest& request) const;
   std::optional<bool> evaluate_health_check(std::string_view path) const;
   HttpResponse report_status() const;
   HttpResponse run_command(const HttpRequest& request);

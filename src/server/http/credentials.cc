@@ -1,0 +1,45 @@
+#include "server/http/credentials.h"
+
+#include <absl/strings/escaping.h>
+
+#include "common/crypto.h"
+#include "common/error.h"
+
+namespace walshift::server {
+namespace {
+
+Path get_token_path(const Configuration& configuration) {
+  return configuration.peer_secret_file.parent_path() / kMonitoringTokenFileName;
+}
+
+std::string sign_message(const Configuration& configuration, std::string_view message) {
+  return absl::BytesToHexString(
+      compute_hmac_sha256(read_secret_file(configuration.peer_secret_file), message));
+}
+
+std::string read_monitoring_token(const Configuration& configuration) {
+  const Path path = get_token_path(configuration);
+  return exists(path) ? read_secret_file(path) : sign_message(configuration, "monitoring token");
+}
+
+}  // namespace
+
+std::string make_monitoring_authorization(const Configuration& configuration) {
+  return "Bearer " + read_monitoring_token(configuration);
+}
+
+void create_monitoring_token_file(const Configuration& configuration) {
+  if (const Path path = get_token_path(configuration); !exists(path)) {
+    // Nodes that share the directory can start at once, so each has its own temporary file.
+    const Path temporary_path = Path(path).replace_extension(configuration.node_name);
+    write_file_atomically(temporary_path, read_monitoring_token(configuration) + "\n");
+    rename(temporary_path, path);
+  }
+}
+
+std::string sign_request(const Configuration& configuration, std::string_view target, Term term) {
+  return "Bearer " + sign_message(configuration, fmt::format("{} {} in term {}", target.substr(1),
+                                                             configuration.node_name, term));
+}
+
+}  // namespace walshift::server
