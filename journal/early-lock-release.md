@@ -28,3 +28,35 @@ new row. A store clustered by primary key cannot show both rows, so that insert 
 the primary missed rows that a consumer had already received (79 of 5,652 reads on an overloaded
 machine). The commit LSN at the start of a statement now counts as a dependency: snapshot reads wait
 for it, and writes by key still do not.
+
+## Row counts and side effects
+
+**Problem.** We assumed that a row count is harmless until COMMIT. It is not: a client that gets
+`INSERT 0 0` from `ON CONFLICT DO NOTHING` discards its message and rolls back, and a failover then
+discards the conflicting row. `set_config` and advisory locks also carried pending values out of the
+transaction. `tests/integration/test_unconfirmed_commits.py` holds a sync to show each case.
+
+| Option | Why not, or why |
+|---|---|
+| Every statement waits for what it has seen | It is late release again, a third of the peak (above). |
+| ROLLBACK waits | The client has acted by then, and may just disconnect. |
+| A statement with a count of 0 waits for all dependencies | It misses partial counts and inserts over a pending delete. It also makes a transaction that holds a hot row wait when it deletes an unrelated absent key. |
+| Chosen: the lock entry remembers the last pending commit that created or deleted its key. A statement waits for that one, and for the version of a row that it skipped or whose keys it changed. | Updates of a hot row, its child inserts and `DO NOTHING` on it still never wait. The cost is one more LSN per lock entry. |
+
+Volatile functions wait by default, in one wrapper in the registry, so a new one is safe. Six value
+generators are exempt. These options were compared by reasoning, not timed.
+
+## Rechecks and queue order
+
+PostgreSQL runs `EXISTS` and `IN` as joins, and its recheck after a lock wait keeps the joined row. Our
+recheck ran the subquery again, and could pair the row's new version with another row of the old snapshot.
+It now finds the first match of the old version and tests that. `NOT EXISTS` is still run again:
+PostgreSQL's recheck always passes there, and so updates a row that fails the condition.
+
+A related fault was found by reading: an update by key saw a row from a pending insert, while its subquery
+read a snapshot without that commit. Statements with subqueries now start from the snapshot.
+
+A first-come queue made child inserts wait behind a blocked `FOR UPDATE` of their parent. PostgreSQL lets
+them pass, and can starve the waiter. A plain limit on passes would stall all child inserts behind one long
+holder. Requests therefore pass as long as the first waiter is blocked by a holder that was granted at
+most 100 grants after its arrival.

@@ -160,6 +160,12 @@ void Transaction::wait_for_dependencies() {
   }
 }
 
+void Transaction::wait_for_revealed_commits() {
+  if (revealed_lsn_ != kInvalidLsn) {
+    primary_state_->wait_until_visible(revealed_lsn_);
+  }
+}
+
 TimePoint Transaction::get_lock_deadline() const {
   return lock_timeout_ == Duration::zero() ? kNoDeadline : make_deadline(lock_timeout_);
 }

@@ -49,7 +49,8 @@ struct LockedRow {
   // The current statement wrote this version: UPDATE and DELETE skip it; an upsert raises 21000.
   bool is_written_by_statement = false;
 
-  // For Transaction. They point into `write_set`.
+  // For Transaction. The views and `new_lock` point into `write_set`.
+  Lsn dependency_lsn = kInvalidLsn;  // The values are confirmed once this LSN is visible.
   std::string_view key;
   std::string_view encoded_row;
   LockRequest* new_lock = nullptr;
@@ -163,6 +164,9 @@ class Transaction {
   // Undoes lock_row for a row that was not written, because it fails the statement's condition.
   void unlock_row(const LockedRow& row);
 
+  // Records that the statement's result tells the client something about the values of `row`.
+  void reveal_row(const LockedRow& row);
+
   // For ON CONFLICT: finds the newest row that equals `values` in the unique `index`. If there is
   // none, that key stays locked, so that insert_row cannot conflict on `index`.
   bool has_conflicting_row(const catalog::Table& table, const catalog::Index& index,
@@ -178,9 +182,13 @@ class Transaction {
   void delete_row(const catalog::Table& table, const LockedRow& row);
 
   // A locked row can be a version whose commit is not confirmed yet (early lock release). Call this
-  // before sending the client anything derived from one: RETURNING, FOR UPDATE, or any error. It
-  // costs one comparison if there is no such version, and also works after rollback.
+  // before anything derived from one leaves the transaction: RETURNING, FOR UPDATE, an error or a
+  // side effect. It costs one comparison without such a version, and also works after rollback.
   void wait_for_dependencies();
+
+  // Call this before reporting a row count. It waits only for the commits that created or deleted a
+  // key that the transaction has looked up, and for those that reveal_row has recorded.
+  void wait_for_revealed_commits();
 
   // Also allocates storage ids and sequence counter ids.
   Oid allocate_oid();
@@ -305,6 +313,7 @@ class Transaction {
 
   // The end of the latest commit whose pending version this transaction has seen.
   Lsn dependency_lsn_ = kInvalidLsn;
+  Lsn revealed_lsn_ = kInvalidLsn;  // What wait_for_revealed_commits waits for.
 
   // Both are created on first use.
   std::shared_ptr<PrimaryState> primary_state_;

@@ -69,6 +69,7 @@ std::optional<Transaction::LockedKey> Transaction::try_lock_key(std::string_view
   }
   if (version.lsn != kInvalidLsn) {
     dependency_lsn_ = std::max(dependency_lsn_, version.lsn);
+    revealed_lsn_ = std::max(revealed_lsn_, version.existence_lsn);
   } else if (const auto lsn = workspace.get_key_gap().read_newest_value(
                  database_, key, workspace.get_value_buffer())) {
     version = {*lsn, workspace.get_value_buffer()};
@@ -95,7 +96,14 @@ void Transaction::release_lock(LockRequest* lock) {
   }
 }
 
-void Transaction::unlock_row(const LockedRow& row) { release_lock(row.new_lock); }
+void Transaction::unlock_row(const LockedRow& row) {
+  reveal_row(row);
+  release_lock(row.new_lock);
+}
+
+void Transaction::reveal_row(const LockedRow& row) {
+  revealed_lsn_ = std::max(revealed_lsn_, row.dependency_lsn);
+}
 
 bool Transaction::is_in_snapshot(std::string_view key) {
   return read_value(database_.store_, *view_.snapshot, key, workspace_->get_value_buffer())
@@ -147,9 +155,12 @@ std::optional<LockedRow> Transaction::lock_row(const catalog::Table& table, std:
 }
 
 LockedRow Transaction::make_locked_row(const catalog::Table& table, const LockedKey& locked) const {
+  // An own write can derive from any pending version that the transaction has seen.
+  const bool is_own_write = locked.lsn == kInvalidLsn;
   LockedRow row{{},
                 locked.lsn > view_.snapshot->lsn,
                 locked.is_written_by_statement,
+                is_own_write ? dependency_lsn_ : std::min(locked.lsn, dependency_lsn_),
                 locked.key,
                 *locked.value,
                 locked.new_lock,

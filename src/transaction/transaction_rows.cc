@@ -123,6 +123,7 @@ void Transaction::update_row(const catalog::Table& table, const LockedRow& row,
   if (new_key == row.key) {
     write_set.add_write({EntryType::kUpdate, table.oid, old.key, new_row, old.value});
   } else {
+    reveal_row(row);  // Later statements can test for the new key.
     upgrade_row_lock(row.key);
     const LockedKey locked = lock_key(new_key);
     if (locked.value) {
@@ -140,6 +141,9 @@ void Transaction::update_row(const catalog::Table& table, const LockedRow& row,
                                : make_index_entry(table, index, new_values, new_key, evaluator);
     if (!new_entry || old_entry == new_entry) {
       continue;
+    }
+    if (index.is_unique) {
+      reveal_row(row);
     }
     if (is_referenceable(index)) {
       upgrade_row_lock(row.key);

@@ -237,7 +237,10 @@ void Workspace::release_written_keys(Lsn commit_lsn) {
       continue;
     }
     if (const Write* write = write_set_->find_write(LockTable::get_key(*lock))) {
-      lock_table_.release_lock_early(*lock, {commit_lsn, write->value});
+      const bool changes_existence =
+          write->value.has_value() != write_set_->get_original_value(*write).has_value();
+      lock_table_.release_lock_early(
+          *lock, {commit_lsn, write->value, changes_existence ? commit_lsn : kInvalidLsn});
       runtime::yield_if_due(runtime::Interrupts::kNone);
     }
   }

@@ -81,19 +81,22 @@ std::vector<const Write*> WriteSet::list_writes() const {
   return writes;
 }
 
+std::optional<std::string_view> WriteSet::get_original_value(const Write& write) const {
+  const LinkedWrite* first = &writes_[write.index - spilled_count_];
+  while (first->previous_index != kNoIndex) {
+    first = &writes_[first->previous_index];
+  }
+  return first->get_replaced_value();
+}
+
 void WriteSet::encode_lean_entries(std::string& output) const {
   output.reserve(memory_size_);
   WriteEncoder encoder;
   for (const LinkedWrite& write : writes_) {
     runtime::yield_if_due();
-    if (write.is_overwritten) {
-      continue;
+    if (!write.is_overwritten) {
+      encoder.append_lean_entry(write, get_original_value(write), output);
     }
-    const LinkedWrite* first = &write;
-    while (first->previous_index != kNoIndex) {
-      first = &writes_[first->previous_index];
-    }
-    encoder.append_lean_entry(write, first->get_replaced_value(), output);
   }
 }
 

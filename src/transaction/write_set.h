@@ -42,6 +42,8 @@ class WriteSet {
 
   // These cover only the writes in memory.
   std::vector<const Write*> list_writes() const;
+  // Returns what the key of `write` had before the transaction.
+  std::optional<std::string_view> get_original_value(const Write& write) const;
   void encode_lean_entries(std::string& output) const;
   void encode_rich_entries(std::string& output) const;
   // Returns the net change of key of each row that existed before the transaction.

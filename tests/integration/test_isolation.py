@@ -262,6 +262,50 @@ def test_waiting_delete_of_a_parent_does_not_block_the_child_writer(runners, lev
                       setup=FOREIGN_KEY_SETUP.format(key="PRIMARY KEY", action="CASCADE"))
 
 
+@pytest.mark.parametrize("waiter", ["SELECT * FROM parent WHERE id = 1 FOR UPDATE",
+                                    "DELETE FROM parent WHERE id = 1"])
+def test_row_lock_passes_a_waiter_if_no_holder_conflicts(runners, level, waiter):
+    compare_schedules(runners, level, [
+        [f"a: {INSERT_CHILD}", f"b: {waiter}", "c: SET LOCAL lock_timeout = '1s'",
+         f"c: {statement}", "c: COMMIT", "a: COMMIT"]
+        for statement in ["INSERT INTO child VALUES (11, 1)",
+                          "SELECT * FROM parent WHERE id = 1 FOR SHARE",
+                          "SELECT * FROM parent WHERE id = 1 FOR KEY SHARE SKIP LOCKED",
+                          "SELECT * FROM parent WHERE id = 1 FOR NO KEY UPDATE NOWAIT"]
+    ], final_read=READ_FAMILIES,
+        setup=FOREIGN_KEY_SETUP.format(key="PRIMARY KEY", action="NO ACTION"))
+
+
+SUBQUERY_SETUP = SETUP + """;
+    DROP TABLE IF EXISTS tiers;
+    CREATE TABLE tiers (low int PRIMARY KEY, high int, label text);
+    INSERT INTO tiers VALUES (10, 11, 'a'), (12, 13, 'a'), (20, 21, 'b')"""
+
+
+@pytest.mark.parametrize("condition", [
+    "EXISTS (SELECT FROM tiers WHERE low = amount)",
+    "EXISTS (SELECT FROM tiers WHERE high = amount + 1)",
+    "EXISTS (SELECT 1 FROM tiers WHERE amount BETWEEN low AND high LIMIT 1)",
+    "id = 1 AND EXISTS (SELECT FROM tiers WHERE low = amount)",
+    "EXISTS (SELECT FROM tiers a JOIN tiers b USING (high) WHERE b.low = amount)",
+    "EXISTS (SELECT FROM tiers a WHERE a.low = 10 * id AND EXISTS ("
+    "SELECT FROM tiers b WHERE b.high = a.high))",
+    "EXISTS (SELECT count(*) FROM tiers WHERE low = amount HAVING count(*) > 0)",
+    "code = 0 OR EXISTS (SELECT FROM tiers WHERE low = amount)",
+    "amount IN (SELECT low FROM tiers)",
+    "amount / 2 IN (SELECT max(low) / 2 FROM tiers GROUP BY high)",
+    "amount <= ANY (SELECT high FROM tiers)",
+    "id IN (SELECT low / 10 FROM tiers)",
+])
+def test_recheck_of_a_subquery_matches_postgres(runners, condition):
+    compare_schedules(runners, "READ COMMITTED", [
+        [f"a: UPDATE t SET amount = {amount} WHERE id = 1", f"b: {statement}", "a: COMMIT"]
+        for amount in (10, 11, 12)
+        for statement in [f"UPDATE t SET code = -code WHERE {condition}",
+                          f"SELECT * FROM t WHERE {condition} ORDER BY code FOR UPDATE"]
+    ], setup=SUBQUERY_SETUP)
+
+
 @pytest.mark.parametrize("action", ["CASCADE", "SET NULL"])
 def test_referential_action_and_index_build_exclude_each_other(runners, action):
     pair = ["UPDATE parent SET id = 3 WHERE id = 2", "CREATE INDEX ON child (parent_id)"]

@@ -72,6 +72,7 @@ void TableWriter::finish_statement() {
   if (key_changes_.has_rows()) {
     enforce_foreign_keys(target_.table, take_key_changes(), execution_.get_session());
   }
+  transaction_.wait_for_revealed_commits();
 }
 
 void TableWriter::insert_row(const Insert& insert, const std::vector<Expression>& expressions) {
@@ -113,6 +114,8 @@ bool TableWriter::resolve_conflict(const OnConflict& on_conflict) {
     execution_.copy_to_variables(target_.old_row, row->values);
     if (evaluate_condition(on_conflict.where, execution_)) {
       update_row(*row, on_conflict.assignments);
+    } else {
+      transaction_.reveal_row(*row);
     }
     return true;
   }

@@ -23,7 +23,8 @@ class TableWriter {
   void update_row(const transaction::LockedRow& row, const std::vector<Assignment>& assignments);
   void delete_row(const transaction::LockedRow& row);
 
-  // Enforces foreign keys. Call it after the last row of the statement.
+  // Enforces foreign keys, and waits until the row count may be reported. Call it after the last
+  // row of the statement.
   void finish_statement();
   // For a referential action, which instead passes its changes on to the statement.
   SpillQueue take_key_changes() { return std::exchange(key_changes_, {}); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/executor/evaluator.h"
+#include "sql/executor/subquery.h"
 
 namespace walshift::sql {
 namespace {
@@ -69,9 +70,49 @@ bool recheck_joins(const FromItem& item, Execution& execution) {
   return true;
 }
 
-bool recheck_conditions(const LockRows& step, Execution& execution) {
+// Evaluates the bindings of `join`. For a hashed test, also appends its probe key to `keys` and
+// returns true: such a test leaves no row in the frame, but equal keys match the same row.
+bool evaluate_probe(const SemiJoin& join, Execution& execution, std::vector<std::string>& keys) {
+  for (const Expression* binding : join.bindings) {
+    execution.get_variable(binding->index) = evaluate_expression(binding->arguments[0], execution);
+  }
+  const auto& hashed_tests = execution.get_subplans().hashed_tests;
+  const auto entry = hashed_tests.find(join.test);
+  if (entry == hashed_tests.end()) {
+    return false;
+  }
+  evaluate_key(entry->second.probes, execution, keys.emplace_back());
+  return true;
+}
+
+// Leaves the first matching row of each semi-join in the frame. Returns the probe keys.
+std::vector<std::string> find_semi_join_rows(const LockRows& step, Execution& execution) {
+  std::vector<std::string> probe_keys;
+  for (const SemiJoin& join : step.semi_joins) {
+    if (!evaluate_probe(join, execution, probe_keys)) {
+      evaluate_expression(*join.test, execution);
+    }
+  }
+  return probe_keys;
+}
+
+bool recheck_semi_joins(const LockRows& step, const std::vector<std::string>& snapshot_probe_keys,
+                        Execution& execution) {
+  std::vector<std::string> probe_keys;
+  for (const SemiJoin& join : step.semi_joins) {
+    if (!evaluate_probe(join, execution, probe_keys) &&
+        !evaluate_conditions(join.conditions, execution)) {
+      return false;
+    }
+  }
+  return probe_keys == snapshot_probe_keys;
+}
+
+bool recheck_conditions(const LockRows& step, const std::vector<std::string>& snapshot_probe_keys,
+                        Execution& execution) {
   return std::ranges::all_of(
              step.items, [&](const FromItem* item) { return recheck_joins(*item, execution); }) &&
+         recheck_semi_joins(step, snapshot_probe_keys, execution) &&
          evaluate_condition(*step.where, execution);
 }
 
@@ -79,6 +120,7 @@ bool recheck_conditions(const LockRows& step, Execution& execution) {
 bool lock_targets(const LockRows& step, Execution& execution,
                   std::optional<types::Row>& snapshot_values) {
   std::optional<LockedRow> row;
+  std::vector<std::string> probe_keys;
   for (const auto& [item, row_key_variable] : step.targets) {
     const std::string_view key = execution.get_variable(row_key_variable).get_bytes();
     row = execution.get_transaction().lock_scanned_row(*item->table, key, item->wait_policy,
@@ -89,11 +131,13 @@ bool lock_targets(const LockRows& step, Execution& execution,
     if (row->is_newer_than_snapshot) {
       if (!snapshot_values) {
         execution.save_variables(step.input_variables, snapshot_values.emplace());
+        probe_keys = find_semi_join_rows(step, execution);
       }
       execution.copy_to_variables(item->variables, row->values);
     }
   }
-  return keep_row_if(!snapshot_values || recheck_conditions(step, execution), row, execution);
+  return keep_row_if(!snapshot_values || recheck_conditions(step, probe_keys, execution), row,
+                     execution);
 }
 
 }  // namespace

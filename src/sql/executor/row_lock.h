@@ -28,6 +28,14 @@ struct LockTarget {
   VariableIndex row_key_variable;
 };
 
+// An EXISTS or IN test that PostgreSQL runs as a join. A recheck therefore keeps the row of the
+// subquery that the snapshot's version has matched.
+struct SemiJoin {
+  Expressions bindings;  // The kLet expressions around `test`, outermost first.
+  const Expression* test;
+  Expressions conditions;  // They read the variables of that row.
+};
+
 // Locks the rows that `input` read from the snapshot. If one has changed since, the conditions are
 // evaluated again on its newest version and the same rows of the other tables, as in PostgreSQL.
 struct LockRows {
@@ -35,6 +43,7 @@ struct LockRows {
   std::vector<LockTarget> targets;
   std::vector<const FromItem*> items;
   const std::optional<Expression>* where;
+  std::vector<SemiJoin> semi_joins;  // Each precedes those that are nested in it.
   Variables input_variables;
 
   RowStream open_stream(Execution& execution) const;

@@ -6,6 +6,8 @@
 #include "sql/functions/builtins.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/functions/unsupported_functions.h"
+#include "sql/session_context.h"
+#include "transaction/transaction.h"
 
 namespace walshift::sql {
 namespace {
@@ -58,6 +60,28 @@ const std::list<Function>& find_overloads(const auto& overloads_by_name, std::st
 
 constexpr const char* kCastHint = "You might need to add explicit type casts.";
 
+// Makes the scalar or set-returning `function` call `step` first.
+void prepend_step(Function& function, const std::function<void(const FunctionCall&)>& step) {
+  const auto wrap_implementation = [&step](auto& implementation) {
+    if (implementation) {
+      implementation = [step, implementation](const FunctionCall& call) {
+        step(call);
+        return implementation(call);
+      };
+    }
+  };
+  wrap_implementation(function.evaluate);
+  wrap_implementation(function.generate);
+}
+
+// The exceptions only generate a value, and are common in updates of contended rows.
+bool may_have_side_effects(const Function& function) {
+  constexpr std::string_view kGenerators[] = {"clock_timestamp", "currval", "gen_random_uuid",
+                                              "lastval",         "nextval", "random"};
+  return function.volatility == Volatility::kVolatile &&
+         std::ranges::count(kGenerators, function.name) == 0;
+}
+
 }  // namespace
 
 RowGenerator make_row_generator(std::vector<Row> rows) {
@@ -100,6 +124,12 @@ FunctionRegistry::FunctionRegistry() {
 }
 
 void FunctionRegistry::add_function(Function function) {
+  // A side effect can outlast the transaction, so it must not derive from an unconfirmed commit.
+  if (may_have_side_effects(function)) {
+    prepend_step(function, [](const FunctionCall& call) {
+      call.session.get_transaction().wait_for_dependencies();
+    });
+  }
   if (function.is_variadic) {
     replace_overload(variadic_array_overloads_[function.name],
                      make_variadic_array_adapter(function));
@@ -110,19 +140,10 @@ void FunctionRegistry::add_function(Function function) {
 
 void FunctionRegistry::add_precondition(std::string_view name,
                                         const std::function<void(const FunctionCall&)>& check) {
-  const auto prepend_check = [&check](auto& implementation) {
-    if (implementation) {
-      implementation = [check, implementation](const FunctionCall& call) {
-        check(call);
-        return implementation(call);
-      };
-    }
-  };
   for (Overloads* overloads : {&overloads_, &variadic_array_overloads_}) {
     if (const auto entry = overloads->find(name); entry != overloads->end()) {
       for (Function& function : entry->second) {
-        prepend_check(function.evaluate);
-        prepend_check(function.generate);
+        prepend_step(function, check);
       }
     }
   }

@@ -9,6 +9,7 @@
 #include "sql/executor/sources.h"
 #include "sql/planner/barrier.h"
 #include "sql/planner/planner.h"
+#include "sql/planner/semi_joins.h"
 
 namespace walshift::sql {
 
@@ -374,7 +375,9 @@ Operator Planner::add_join(Operator left, const VariableSet& left_variables, con
 Operator Planner::plan_locking_scan(const FromItems& items,
                                     const std::optional<Expression>& where) {
   Operator snapshot_plan = add_row_locks(plan_from(items, where), items, where);
-  if (items.size() > 1 || items[0]->kind != FromKind::kTable || !where) {
+  // A subquery reads the snapshot, so the row must not come from a later commit's insert.
+  if (items.size() > 1 || items[0]->kind != FromKind::kTable || !where ||
+      !usage_.subqueries.empty()) {
     return snapshot_plan;
   }
   AccessChoice choice = choose_access_path(*items[0], split_conjunction(*where));
@@ -388,7 +391,10 @@ Operator Planner::plan_locking_scan(const FromItems& items,
 
 Operator Planner::add_row_locks(Operator input, const FromItems& items,
                                 const std::optional<Expression>& where) {
-  LockRows step{.input = std::move(input), .items = items, .where = &where};
+  LockRows step{.input = std::move(input),
+                .items = items,
+                .where = &where,
+                .semi_joins = list_semi_joins(items, where)};
   for (const FromItem* item : items) {
     collect_lock_targets(*item, step.targets);
     const VariableSet variables = collect_live_variables(*item);

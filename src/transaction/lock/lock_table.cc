@@ -20,6 +20,8 @@ using runtime::WakeupList;
 
 constexpr size_t kShardCount = 32;
 constexpr size_t kModeCount = 8;
+// The number of row locks that can extend the wait of an earlier request.
+constexpr uint64_t kMaxPassCount = 100;
 
 // Bit j of element i is set if the modes with the indexes i and j conflict.
 constexpr std::array<uint8_t, kModeCount> kConflictMasks = {
@@ -70,7 +72,18 @@ struct LockEntry {
                                [&](auto* holder) { return is_conflict(request, *holder); });
   }
 
+  // Returns whether a request that conflicts with no holder may pass the waiters. That ends when
+  // only much later requests block the first waiter, which would otherwise starve.
+  bool can_pass_waiters() const {
+    const LockRequest& waiter = *waiting.front();
+    return is_row_lock && std::ranges::any_of(granted, [&](auto* holder) {
+             return is_conflict(waiter, *holder) &&
+                    holder->grant_number <= waiter.grant_number + kMaxPassCount;
+           });
+  }
+
   void add_holder(LockRequest& request) {
+    request.grant_number = ++grant_count;
     request.granted_index = static_cast<uint32_t>(granted.size());
     granted.push_back(&request);
     ++granted_counts[get_mode_index(request)];
@@ -94,21 +107,28 @@ struct LockEntry {
   }
 
   void add_waiter(LockRequest& request, bool is_first) {
+    request.grant_number = grant_count;
     waiting_mask = (waiting.empty() ? 0 : waiting_mask) | get_mode_bit(request);
     waiting.insert(is_first ? waiting.begin() : waiting.end(), &request);
   }
 
-  // Grants each request that conflicts with no holder and no earlier waiter. It stops when all
+  // Grants each request that is blocked by no holder and no earlier waiter. It stops when all
   // remaining modes are blocked, because nearly every session can be waiting for one row.
   void grant_waiters(WakeupList& wakeups) {
     unsigned blocked_mask = 0;
+    bool can_pass = false;
     for (auto next = waiting.begin();
          next != waiting.end() && (waiting_mask & ~blocked_mask) != 0;) {
       LockRequest& request = **next;
       if ((blocked_mask & get_mode_bit(request)) != 0 || is_blocked_by_holder(request)) {
-        blocked_mask |= get_conflict_mask(request);
-        ++next;
+        if (next++ == waiting.begin()) {
+          can_pass = can_pass_waiters();
+        }
+        // What blocks a row lock mode also blocks the stronger ones.
+        const unsigned passing_mask = can_pass ? get_mode_bit(request) - 1 : 0;
+        blocked_mask |= get_conflict_mask(request) & ~passing_mask;
       } else {
+        blocked_mask |= get_conflict_mask(request);
         next = waiting.erase(next);
         wakeups.add_task(end_wait(*request.owner));
         add_holder(request);
@@ -123,12 +143,15 @@ struct LockEntry {
     if (!pending_version.value) {
       return pending_version;
     }
-    return {pending_version.lsn, buffer->assign(*pending_version.value)};
+    return {pending_version.lsn, buffer->assign(*pending_version.value),
+            pending_version.existence_lsn};
   }
 
   LockShard& shard;
   const std::string key;
+  bool is_row_lock = false;
   uint32_t reference_count = 0;
+  uint64_t grant_count = 0;
   unsigned granted_mask = 0;
   std::array<uint32_t, kModeCount> granted_counts{};
   absl::InlinedVector<LockRequest*, 2> granted;
@@ -217,11 +240,12 @@ LockTable::AcquireResult LockTable::acquire_lock(std::string_view key, LockReque
   LockShard& shard = get_shard(key);
   std::unique_lock guard(shard.mutex);
   LockEntry& entry = shard.find_or_add_entry(key);
+  entry.is_row_lock = options.value_buffer != nullptr;
   bool is_blocked = false;
   bool is_upgrade = options.is_upgrade;
   // Callers remember their table locks, but not the shared row locks that they hold.
   if ((entry.granted_mask & get_conflict_mask(request)) != 0 || !entry.waiting.empty() ||
-      options.value_buffer != nullptr) {
+      entry.is_row_lock) {
     for (const LockRequest* holder : entry.granted) {
       if (holder->owner == request.owner && holder->mode == request.mode) {
         return {Outcome::kAlreadyHeld, entry.copy_pending_version(options.value_buffer)};
@@ -230,9 +254,10 @@ LockTable::AcquireResult LockTable::acquire_lock(std::string_view key, LockReque
     }
     // An upgrade precedes the waiters, which may be waiting for its owner.
     is_blocked = entry.is_blocked_by_holder(request) ||
-                 (!is_upgrade && std::ranges::any_of(entry.waiting, [&](auto* waiter) {
-                   return is_conflict(request, *waiter);
-                 }));
+                 (!is_upgrade &&
+                  std::ranges::any_of(
+                      entry.waiting, [&](auto* waiter) { return is_conflict(request, *waiter); }) &&
+                  !entry.can_pass_waiters());
   }
   if (is_blocked && !options.should_wait) {
     return {Outcome::kUnavailable};
@@ -336,7 +361,8 @@ void LockTable::release_lock_early(LockRequest& request, const PendingVersion& v
   LockEntry& entry = *request.entry;
   WakeupList wakeups;
   const std::lock_guard guard(entry.shard.mutex);
-  entry.pending_version = version;
+  entry.pending_version = {version.lsn, version.value,
+                           std::max(version.existence_lsn, entry.pending_version.existence_lsn)};
   entry.pending_writer = &request;
   entry.remove_holder(request);
   entry.grant_waiters(wakeups);

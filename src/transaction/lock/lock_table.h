@@ -20,6 +20,7 @@ struct LockShard;
 struct PendingVersion {
   Lsn lsn = kInvalidLsn;                  // kInvalidLsn if the store has the newest version.
   std::optional<std::string_view> value;  // nullopt if the commit deleted the key.
+  Lsn existence_lsn = kInvalidLsn;  // The last pending commit that created or deleted the key.
 };
 
 // One session, as a node of the wait-for graph. Its fields belong to LockTable.
@@ -35,11 +36,13 @@ struct LockRequest {
   LockMode mode = LockMode::kExclusive;
   std::atomic<bool> is_granted = false;
   uint32_t granted_index = 0;
+  uint64_t grant_number = 0;  // The grant count of the key when the request was queued or granted.
   LockEntry* entry = nullptr;
 };
 
-// First-come, first-served locks on keys, with deadlock detection, and the pending version of each
-// key whose lock was released early. Thread-safe.
+// Locks on keys, with deadlock detection, and the pending version of each key whose lock was
+// released early. Requests are served in order, except that a row lock which conflicts with no
+// holder passes the waiters, as in PostgreSQL. Thread-safe.
 class LockTable {
  public:
   enum class Outcome { kAcquired, kAcquiredAfterWait, kAlreadyHeld, kUnavailable };
@@ -51,7 +54,7 @@ class LockTable {
   struct AcquireOptions {
     bool should_wait = true;
     TimePoint deadline = kNoDeadline;
-    // If set, receives the bytes of the pending version.
+    // Set for a row lock. Receives the bytes of the pending version.
     std::string* value_buffer = nullptr;
     // If set, is true while the request is queued.
     std::atomic<bool>* is_waiting = nullptr;

@@ -176,6 +176,32 @@ TEST_F(ConcurrencyTest, CycleThroughQueueOrderAbortsNothing) {
   EXPECT_EQ(exclusive_task.get(), "00000");
 }
 
+TEST_F(ConcurrencyTest, OverlappingSharedRowLocksPassAWaiterWithoutStarvingIt) {
+  const auto try_share = [&](Transaction& transaction) {
+    return transaction.lock_row(table, make_key(1), WaitPolicy::kSkip, RowLockMode::kKeyShare)
+        .has_value();
+  };
+  ASSERT_TRUE(try_share(*first));
+  std::atomic<bool> is_waiting = false;
+  const auto writer = database->begin({.term = term, .is_waiting_for_lock = &is_waiting});
+  auto lock = start_task(
+      [&] { writer->lock_row(table, make_key(1), WaitPolicy::kWait, RowLockMode::kUpdate); });
+  while (!is_waiting) {
+    std::this_thread::yield();
+  }
+  // These do not delay the waiter, because `first` outlasts them.
+  for (int count = 0; count < 50; ++count) {
+    EXPECT_TRUE(try_share(*begin_transaction()));
+  }
+  int pass_count = 0;
+  for (; pass_count < 1000 && try_share(*second); ++pass_count) {
+    first = std::exchange(second, begin_transaction());
+  }
+  EXPECT_EQ(pass_count, 51);
+  first = nullptr;
+  EXPECT_EQ(lock.get(), "00000");
+}
+
 TEST_F(ConcurrencyTest, IndexBuildIncludesAnAppendedCommit) {
   is_apply_paused = true;
   add_amount(*first, 1, 10);
