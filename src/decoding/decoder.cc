@@ -58,6 +58,8 @@ class Decoder::Implementation {
   bool is_inside_transaction() const { return chunk_reader_.has_value(); }
 
   void decode_transaction(const wal::Record& record) {
+    // An interrupt must not end the stream inside a transaction.
+    const runtime::InterruptDeferral deferral;
     transaction::CommitRecordReader reader(record.payload, true);
     if (prepare_transaction(record, reader.get_header())) {
       dry_run_->decode_transaction(record);
@@ -78,8 +80,7 @@ class Decoder::Implementation {
     // the commit LSN. Some clients confirm that position after each message.
     for (; entry; entry = reader.read_entry(), ++state_.change_lsn) {
       decode_entry(*entry);
-      // An interrupt must not end the stream inside a transaction.
-      runtime::yield_if_due(runtime::Interrupts::kNone);
+      runtime::yield_if_due();
     }
     commit_transaction();
   }
@@ -98,6 +99,7 @@ class Decoder::Implementation {
   }
 
   void continue_transaction() {
+    const runtime::InterruptDeferral deferral;
     if (dry_run_ && dry_run_->is_inside_transaction()) {
       return dry_run_->continue_transaction();
     }
@@ -111,7 +113,7 @@ class Decoder::Implementation {
       state_.change_lsn = chunk_reader_->get_entry_lsn();
       decode_entry(*entry);
       size += entry->key.size() + entry->value.size() + entry->old_row.size();
-      runtime::yield_if_due(runtime::Interrupts::kNone);
+      runtime::yield_if_due();
     }
   }
 

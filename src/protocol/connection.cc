@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "types/input_memory.h"
-
 namespace walshift::protocol {
 namespace {
 
@@ -13,6 +11,14 @@ constexpr size_t kInitialInputSize = 8 << 10;
 
 // A buffer that a large message has grown beyond this size is freed once it is empty.
 constexpr size_t kMaxRetainedBufferSize = 256 << 10;
+constexpr size_t kMaxIdleBufferSize = 16 << 10;
+constexpr size_t kMaxInputGrowth = 64 << 10;
+
+// How long a client may pause inside a large message while others wait for its memory.
+constexpr Duration kStallTimeout = 10s;
+
+// A parameter is copied to a value, a row and a WAL record.
+runtime::MemoryPool message_pool("a client message", /*copy_count=*/4);
 
 void check_not_closed(size_t received_size) {
   if (received_size == 0) {
@@ -40,7 +46,7 @@ std::optional<std::string_view> Connection::read_startup_packet(TimePoint deadli
   return frame->substr(kLengthSize);
 }
 
-size_t Connection::get_buffered_frame_size(size_t type_size) const {
+size_t Connection::get_frame_size(size_t type_size) const {
   const size_t buffered_size = input_end_ - input_start_;
   if (buffered_size < type_size + kLengthSize) {
     return 0;
@@ -52,49 +58,94 @@ size_t Connection::get_buffered_frame_size(size_t type_size) const {
                 length, max_message_size_)
         .mark_fatal();
   }
-  return buffered_size >= type_size + length ? type_size + length : 0;
+  return type_size + length;
 }
 
 std::optional<std::string_view> Connection::read_frame(size_t type_size, TimePoint deadline,
                                                        runtime::Interrupts interrupts) {
+  if (message_memory_ && input_start_ != 0) [[unlikely]] {
+    shrink_input();
+  }
   while (true) {
-    if (const size_t frame_size = get_buffered_frame_size(type_size)) {
+    const size_t frame_size = get_frame_size(type_size);
+    if (frame_size != 0 && frame_size <= input_end_ - input_start_) {
       const std::string_view frame(input_.data() + input_start_, frame_size);
       input_start_ += frame_size;
       return frame;
     }
-    if (deadline == kNoDeadline) {
+    if (frame_size > runtime::MemoryPool::kMaxExemptSize && !message_memory_ &&
+        !acquire_message_memory(frame_size, deadline, interrupts)) {
+      return std::nullopt;
+    }
+    if (deadline == kNoDeadline && !message_memory_) {
       add_input(socket_.read_some(reserve_input(), kNoDeadline, interrupts));
     } else if (const std::optional<size_t> size = socket_.try_read(reserve_input())) {
       add_input(*size);
+      stall_deadline_ = message_memory_ ? make_deadline(kStallTimeout) : kNoDeadline;
     } else if (get_monotonic_time() >= deadline) {
       return std::nullopt;
     } else {
       runtime::Task::get_current().check_interrupts(interrupts);
-      socket_.wait_readable(deadline);
+      wait_for_input(deadline);
     }
   }
 }
 
-// The buffer grows with the bytes received, never with the length that a client only announces.
+bool Connection::acquire_message_memory(size_t frame_size, TimePoint deadline,
+                                        runtime::Interrupts interrupts) {
+  shrink_input();
+  try {
+    message_memory_ = message_pool.acquire_memory({frame_size, holds_locks_, deadline, interrupts});
+  } catch (Error& error) {
+    // The message stays unread, and after an interrupt the next call reads it.
+    throw error.get_state() == sql_state::kOutOfMemory ? std::move(error).mark_fatal()
+                                                       : std::move(error);
+  }
+  if (message_memory_) {
+    // Only the pages that receive input become resident.
+    input_.reserve(frame_size + 2 * kMaxInputGrowth);
+    stall_deadline_ = make_deadline(kStallTimeout);
+  }
+  return message_memory_ != nullptr;
+}
+
+void Connection::wait_for_input(TimePoint deadline) {
+  if (message_memory_ && get_monotonic_time() >= stall_deadline_) {
+    if (message_pool.has_waiters()) {
+      throw Error(sql_state::kConnectionFailure,
+                  "terminating connection because its incomplete message holds memory that other "
+                  "sessions need")
+          .mark_fatal();
+    }
+    stall_deadline_ = make_deadline(kStallTimeout / 10);
+  }
+  socket_.wait_readable(message_memory_ ? std::min(deadline, stall_deadline_) : deadline);
+}
+
+void Connection::shrink_input() {
+  input_end_ -= input_start_;
+  std::string(input_, std::exchange(input_start_, 0), input_end_).swap(input_);
+  message_memory_.reset();
+}
+
+void Connection::shrink_buffers() {
+  if (input_.capacity() > kMaxIdleBufferSize) [[unlikely]] {
+    shrink_input();
+  }
+  if (output_.capacity() + encrypted_output_.capacity() > 2 * kMaxIdleBufferSize) [[unlikely]] {
+    output_.shrink_to_fit();
+    encrypted_output_.shrink_to_fit();
+  }
+}
+
 std::span<char> Connection::reserve_input() {
   if (input_start_ != 0) {
     input_end_ -= input_start_;
     std::memmove(input_.data(), input_.data() + input_start_, input_end_);
     input_start_ = 0;
   }
-  if (input_end_ == 0 && input_.size() > kMaxRetainedBufferSize) {
-    std::string().swap(input_);
-    input_memory_.release_all();
-  }
-  if (input_end_ == input_.size()) {
-    const size_t size = std::max(kInitialInputSize, 2 * input_.size());
-    try {
-      input_memory_ = types::reserve_input_memory(size, "a client message");
-    } catch (Error& error) {
-      throw std::move(error).mark_fatal();  // The rest of the message is unread.
-    }
-    input_.resize(size);
+  if (input_end_ == input_.size() || input_.size() < kInitialInputSize) {
+    input_.resize(input_.size() + std::clamp(input_.size(), kInitialInputSize, kMaxInputGrowth));
   }
   return std::span(input_).subspan(input_end_);
 }

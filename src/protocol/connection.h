@@ -6,8 +6,8 @@
 #include <string_view>
 
 #include "common/clock.h"
-#include "common/memory_budget.h"
 #include "protocol/message.h"
+#include "runtime/memory_pool.h"
 #include "runtime/socket.h"
 #include "runtime/tls.h"
 
@@ -18,8 +18,8 @@ inline constexpr size_t kMaxStartupMessageSize = 10'000;
 inline constexpr size_t kMaxMessageSize = size_t{256} << 20;
 
 // The server's end of a client connection, with an input and an output buffer. One task uses it.
-// A lost connection throws a fatal 08006, broken framing a fatal 08P01, and a message that
-// exceeds the free work memory a fatal 53200. By default, only fatal interrupts end a wait.
+// A lost connection throws a fatal 08006, broken framing a fatal 08P01, and a large message
+// that has waited for memory in vain a fatal 53200. By default, only fatal interrupts end a wait.
 class Connection {
  public:
   explicit Connection(runtime::Socket socket) : socket_(std::move(socket)) {}
@@ -44,6 +44,16 @@ class Connection {
   }
 
   void set_max_message_size(size_t size) { max_message_size_ = size; }
+
+  // The value of MemoryPool::Request::holds_locks for this client's requests.
+  void set_holds_locks(bool holds_locks) { holds_locks_ = holds_locks; }
+  bool holds_locks() const { return holds_locks_; }
+
+  // Returns the memory of the last message, or null if it is small.
+  const runtime::MemoryPool::GrantPtr& get_message_memory() const { return message_memory_; }
+
+  // Frees the buffers that have grown. Invalidates the last message.
+  void shrink_buffers();
 
   // Callers append whole messages to this buffer.
   std::string& get_output() { return output_; }
@@ -73,9 +83,13 @@ class Connection {
   static constexpr size_t kFlushThreshold = 64 << 10;
 
   // `type_size` is 1 for a message and 0 for a startup packet. A frame includes its header.
-  size_t get_buffered_frame_size(size_t type_size) const;  // 0 if the frame is incomplete.
+  size_t get_frame_size(size_t type_size) const;  // 0 if the header is incomplete.
   std::optional<std::string_view> read_frame(size_t type_size, TimePoint deadline,
                                              runtime::Interrupts interrupts);
+  bool acquire_message_memory(size_t frame_size, TimePoint deadline,
+                              runtime::Interrupts interrupts);
+  void wait_for_input(TimePoint deadline);
+  void shrink_input();
   std::span<char> reserve_input();
   void add_input(size_t size);
   void decrypt_input();
@@ -85,7 +99,9 @@ class Connection {
   runtime::Socket socket_;
   size_t max_message_size_ = kMaxStartupMessageSize;
   std::string input_;  // The unread bytes are [input_start_, input_end_).
-  MemoryReservation input_memory_;
+  runtime::MemoryPool::GrantPtr message_memory_;  // For the frame at the start of input_.
+  TimePoint stall_deadline_;                      // For the next bytes of that frame.
+  bool holds_locks_ = false;
   size_t input_start_ = 0;
   size_t input_end_ = 0;
   std::string output_;

@@ -5,6 +5,7 @@
 #include "common/adaptive_mutex.h"
 #include "common/log.h"
 #include "runtime/background_job.h"
+#include "runtime/crash_report.h"
 #include "runtime/task.h"
 #include "runtime/wait.h"
 
@@ -49,6 +50,7 @@ class IoPool {
 
   void run_jobs() {
     set_thread_name("io");
+    const SignalStack signal_stack;
     const std::shared_ptr<Task> task = Task::get_current().shared_from_this();
     while (const std::function<void()> job = wait_for_job(task)) {
       job();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/crash_report.h"
+
 namespace walshift::runtime {
 namespace {
 
@@ -103,6 +105,7 @@ void Scheduler::start_thread(bool is_watchdog) {
 
 void Scheduler::run_thread(bool is_watchdog) {
   set_thread_name(thread_name_);
+  const SignalStack signal_stack;
   Guard guard(*this);
   if (is_watchdog) {
     is_watchdog_starting_ = false;

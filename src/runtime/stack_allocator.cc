@@ -1,7 +1,10 @@
 #include "runtime/stack_allocator.h"
 
+#include <sys/mman.h>
+
 #include <boost/context/protected_fixedsize_stack.hpp>
 #include <mutex>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -18,7 +21,16 @@ class StackPool {
     if (const std::lock_guard lock(mutex_); !free_stacks_.empty()) {
       return pop_stack_unlocked();
     }
-    return allocator_.allocate();
+    const Stack stack = allocator_.allocate();
+    const std::lock_guard lock(mutex_);
+    stack_ends_.insert(static_cast<char*>(stack.sp));
+    return stack;
+  }
+
+  // Returns the highest address, exclusive, of the stack that contains `address`.
+  char* get_stack_end(char* address) {
+    const std::lock_guard lock(mutex_);
+    return *stack_ends_.upper_bound(address);
   }
 
   void release_stack(const Stack& stack) {
@@ -50,6 +62,7 @@ class StackPool {
     std::unique_lock lock(mutex_);
     while (!free_stacks_.empty()) {
       Stack stack = pop_stack_unlocked();
+      stack_ends_.erase(static_cast<char*>(stack.sp));
       lock.unlock();
       allocator_.deallocate(stack);
       std::this_thread::sleep_for(kUnmapInterval);
@@ -61,6 +74,7 @@ class StackPool {
   boost::context::protected_fixedsize_stack allocator_{EventLoop::kStackSize};
   std::mutex mutex_;
   std::vector<Stack> free_stacks_;
+  std::set<char*> stack_ends_;
   bool is_unmapping_ = false;
 };
 
@@ -75,5 +89,24 @@ StackPool& get_pool() {
 Stack StackAllocator::allocate() { return get_pool().acquire_stack(); }
 
 void StackAllocator::deallocate(const Stack& stack) { get_pool().release_stack(stack); }
+
+[[gnu::no_sanitize_address]] void release_unused_stack() {
+  constexpr size_t kRetainedSize = size_t{64} << 10;
+  constexpr size_t kProbeWordCount = 512;
+  if (!Task::get_current().is_coroutine()) {
+    return;
+  }
+  char* const frame = static_cast<char*>(__builtin_frame_address(0));
+  char* const end = get_pool().get_stack_end(frame);
+  // An unused page reads as zeros, and the frames of a recursion are smaller than the probe.
+  const auto* probe = reinterpret_cast<const uint64_t*>(end - kRetainedSize) - kProbeWordCount;
+  uint64_t used_bits = 0;
+  for (size_t index = 0; index < kProbeWordCount; ++index) {
+    used_bits |= probe[index];
+  }
+  if (used_bits != 0 && frame > end - kRetainedSize / 2) {
+    madvise(end - EventLoop::kStackSize, EventLoop::kStackSize - kRetainedSize, MADV_DONTNEED);
+  }
+}
 
 }  // namespace walshift::runtime

@@ -15,4 +15,8 @@ struct StackAllocator {
   static void deallocate(const boost::context::stack_context& stack);
 };
 
+// Returns the pages that a deep recursion has left on the calling coroutine's stack to the kernel.
+// Makes no system call if there are none, and does nothing on a plain thread.
+void release_unused_stack();
+
 }  // namespace walshift::runtime

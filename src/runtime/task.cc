@@ -112,7 +112,12 @@ void Task::check_interrupts(Interrupts interrupts) {
   } else if (get_monotonic_time() >= slice_deadline) {
     task.yield();
   }
-  task.check_interrupts(interrupts);
+  task.check_interrupts(task.are_interrupts_deferred_ ? Interrupts::kNone : interrupts);
+}
+
+[[gnu::noinline]] void yield_after_long_step() {
+  slice_call_count += kCallsPerClockRead - 1 - slice_call_count % kCallsPerClockRead;
+  yield_if_due();
 }
 
 void sleep_for(Duration duration, Interrupts interrupts) {

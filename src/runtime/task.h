@@ -74,7 +74,11 @@ class Task : public std::enable_shared_from_this<Task> {
   static void set_current(Task* task);
 
  private:
+  friend class InterruptDeferral;
+  friend void yield_if_due(Interrupts interrupts);
+
   std::atomic<bool> is_urgent_ = false;
+  bool are_interrupts_deferred_ = false;
   std::atomic<bool> has_interrupt_ = false;
   std::mutex interrupt_mutex_;
   std::optional<Error> interrupt_;
@@ -87,11 +91,33 @@ inline void check_interrupts() { Task::get_current().check_interrupts(); }
 // and yields when the coroutine has used its time slice.
 void yield_if_due(Interrupts interrupts = Interrupts::kAll);
 
+// Like yield_if_due, but each call reads the clock. For a step that can use up a time slice.
+void yield_after_long_step();
+
+// While one exists, the two functions above throw no interrupt in the current task. Waits and
+// check_interrupts still do.
+class InterruptDeferral {
+ public:
+  InterruptDeferral() = default;
+  InterruptDeferral(const InterruptDeferral&) = delete;
+  InterruptDeferral& operator=(const InterruptDeferral&) = delete;
+  ~InterruptDeferral() { task_.are_interrupts_deferred_ = were_deferred_; }
+
+ private:
+  Task& task_ = Task::get_current();
+  const bool were_deferred_ = std::exchange(task_.are_interrupts_deferred_, true);
+};
+
 void sleep_for(Duration duration, Interrupts interrupts = Interrupts::kAll);
 
 // Runs `function`, which may block on the disk, on the I/O pool, waits for it without interruption
 // and rethrows its exception. A plain thread runs it directly.
 void run_blocking(const std::function<void()>& function);
+
+// Runs `function`, a computation that cannot check interrupts, on a new thread, waits for it and
+// rethrows its exception. An interrupt ends only the wait, so `function` must own all that it uses.
+// At most one function per core runs at a time, abandoned ones included, with a low priority.
+void run_abandonable(std::function<void()> function);
 
 // Waits while a test holds the injection point `name`. Interrupts stay pending.
 inline void pause_at_injection_point(std::string_view name) {

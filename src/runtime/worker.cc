@@ -3,6 +3,7 @@
 #include <future>
 
 #include "common/log.h"
+#include "runtime/crash_report.h"
 
 namespace walshift::runtime {
 
@@ -27,6 +28,7 @@ Worker::Worker(std::string thread_name, std::function<void()> function) {
   thread_ = std::thread([thread_name = std::move(thread_name), function = std::move(function),
                          promise = std::move(promise)]() mutable {
     set_thread_name(thread_name);
+    const SignalStack signal_stack;
     promise.set_value(Task::get_current().shared_from_this());
     run_to_completion(function);
   });

@@ -4,6 +4,7 @@
 #include "server/logical/replication_command.h"
 #include "server/session/session.h"
 #include "server/utility/utility.h"
+#include "types/input_memory.h"
 
 namespace walshift::server {
 namespace {
@@ -12,6 +13,9 @@ using protocol::BackendType;
 using protocol::Format;
 using protocol::FrontendType;
 using protocol::MessageReader;
+
+// How long a session keeps the memory of a large statement between two messages of a pipeline.
+constexpr Duration kRequestMemoryTimeout = 100ms;
 
 void read_formats(MessageReader& reader, Formats& formats) {
   formats.resize(reader.read_big_endian<uint16_t>());
@@ -85,6 +89,12 @@ class QueryProcessor {
   protocol::Message read_message() {
     // A client that pipelines reads never makes its session wait.
     runtime::yield_if_due(runtime::Interrupts::kFatalOnly);
+    if (session_.has_request_memory()) [[unlikely]] {
+      if (const auto message = connection_.read_message(make_deadline(kRequestMemoryTimeout))) {
+        return *message;
+      }
+      session_.release_request_memory();
+    }
     TimePoint deadline = kNoDeadline;
     if (block_.is_explicit()) {
       const Duration timeout =
@@ -175,6 +185,7 @@ class QueryProcessor {
     session_.begin_statement();
     statements_.remove_statement("");
     statements_.close_portal("");
+    session_.release_request_memory();
     if (session_.get_status().is_replication && is_replication_command(text)) {
       block_.check_not_failed();
       session_.get_status().task->set_statement_deadline(kNoDeadline);
@@ -186,7 +197,7 @@ class QueryProcessor {
       return;
     }
 
-    std::vector<sql::Statement> statements = session_.get_engine().parse_statements(text);
+    std::vector<sql::Statement> statements = session_.parse_statements(text);
     if (statements.empty()) {
       commit_implicit_transaction();
       write_empty_message(connection_.get_output(), BackendType::kEmptyQueryResponse);
@@ -242,7 +253,8 @@ class QueryProcessor {
     if (name.empty()) {
       statements_.remove_statement(name);
     }
-    std::vector<sql::Statement> statements = session_.get_engine().parse_statements(text);
+    session_.release_request_memory();
+    std::vector<sql::Statement> statements = session_.parse_statements(text);
     if (statements.size() > 1) {
       throw Error(sql_state::kSyntaxError,
                   "cannot insert multiple commands into a prepared statement");
@@ -256,7 +268,7 @@ class QueryProcessor {
   void handle_bind(MessageReader& reader) {
     const std::string_view portal_name = reader.read_c_string();
     session_.begin_statement();
-    const PreparedStatementPtr& statement = statements_.get_statement(reader.read_c_string());
+    PreparedStatementPtr statement = statements_.load_statement(reader.read_c_string());
     statement->check_transaction_state(session_);
     block_.get_transaction();  // Its end closes the portal.
     types::Row parameters = read_parameters(reader, statement->get_parameter_types());
@@ -266,9 +278,14 @@ class QueryProcessor {
     if (const ResultColumns* columns = statement->find_result_columns()) {
       check_format_count(result_formats, columns->size(), "result columns");
     }
-    auto portal =
-        std::make_shared<Portal>(statement, std::move(parameters), std::move(result_formats));
-    if (!portal_name.empty() && statement->is_select()) {
+    size_t parameter_size = parameters.size() * sizeof(types::Value);
+    for (const types::Value& parameter : parameters) {
+      parameter_size += parameter.get_shared_size() == 0 ? 0 : types::get_expanded_size(parameter);
+    }
+    session_.get_request_memory().hold_message();
+    auto portal = std::make_shared<Portal>(std::move(statement), std::move(parameters),
+                                           std::move(result_formats), parameter_size);
+    if (!portal_name.empty() && portal->get_statement().is_select()) {
       portal->start(
           session_);  // Other statements can precede Execute, and must not affect the result.
     }
@@ -321,8 +338,9 @@ class QueryProcessor {
 
   void handle_describe(Target target) {
     std::string& output = connection_.get_output();
-    const PreparedStatement& statement = target.is_portal ? get_portal(target.name)->get_statement()
-                                                          : *statements_.get_statement(target.name);
+    const PreparedStatement& statement = target.is_portal
+                                             ? get_portal(target.name)->get_statement()
+                                             : *statements_.load_statement(target.name);
     if (statement.find_result_columns() != nullptr) {
       block_.check_not_failed();
     }
@@ -358,6 +376,7 @@ class QueryProcessor {
     } else {
       write_empty_message(output, BackendType::kPortalSuspended);
     }
+    session_.get_request_memory().release_message();
     session_.end_statement();
   }
 

@@ -13,6 +13,7 @@
 #include "node/initialization_marker.h"
 #include "node/node.h"
 #include "runtime/certificate.h"
+#include "runtime/crash_report.h"
 #include "server/client_listener.h"
 #include "server/cluster_creation.h"
 #include "server/http/http_server.h"
@@ -45,6 +46,7 @@ sigset_t configure_process() {
   sigaddset(&signals, SIGHUP);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
+  runtime::install_crash_handler();
   umask(S_IRWXG | S_IRWXO);
 
   // The usual soft limit of 1,024 descriptors is below the number of sessions.

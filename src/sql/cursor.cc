@@ -17,10 +17,14 @@ void check_same_columns(const std::vector<ResultColumn>* current_columns,
           ? std::ranges::equal(*current_columns, *described_columns, {}, get_key, get_key)
           : current_columns == described_columns;
   if (!are_same) {
-    // asyncpg and pgjdbc prepare the statement again only if PostgreSQL's routine is named.
-    throw Error(sql_state::kFeatureNotSupported, "cached plan must not change result type")
-        .with_field(ErrorField::kRoutine, "RevalidateCachedQuery");
+    throw_changed_columns();
   }
+}
+
+void throw_changed_columns() {
+  // asyncpg and pgjdbc prepare the statement again only if PostgreSQL's routine is named.
+  throw Error(sql_state::kFeatureNotSupported, "cached plan must not change result type")
+      .with_field(ErrorField::kRoutine, "RevalidateCachedQuery");
 }
 
 }  // namespace walshift::sql

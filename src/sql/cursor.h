@@ -23,6 +23,7 @@ struct ResultColumn {
 // knows. A null pointer stands for a statement that returns no rows.
 void check_same_columns(const std::vector<ResultColumn>* current_columns,
                         const std::vector<ResultColumn>* described_columns);
+[[noreturn]] void throw_changed_columns();
 
 // One execution of a statement. Not thread-safe. Destroy it before its transaction ends, and use
 // it no further once a call has thrown.

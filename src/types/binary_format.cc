@@ -1,6 +1,8 @@
 #include "common/bytes.h"
+#include "runtime/task.h"
 #include "types/cast.h"
 #include "types/enum.h"
+#include "types/input_memory.h"
 #include "types/interval.h"
 #include "types/numeric.h"
 
@@ -30,6 +32,7 @@ void append_array(std::string& output, const Array& array, Oid element_type) {
     writer.write_big_endian(array.lower_bound);
   }
   for (const Value& element : array.elements) {
+    runtime::yield_if_due();
     append_member(output, element, element_type);
   }
 }
@@ -52,6 +55,7 @@ Value read_array(ByteReader& reader, Oid element_type, const FormatOptions& opti
   const auto lower_bound = reader.read_big_endian<int32_t>();
   std::vector<Value> elements;
   while (elements.size() < element_count) {
+    continue_building_value(elements.size() * sizeof(Value));
     const auto size = reader.read_big_endian<int32_t>();
     elements.push_back(
         size == kNullSize ? Value() : parse_binary(reader.read_bytes(size), element_type, options));
@@ -155,6 +159,7 @@ void append_binary(std::string& output, const Value& value, Oid type) {
     const Record& record = value.get_record();
     writer.write_big_endian(static_cast<int32_t>(record.fields.size()));
     for (size_t i = 0; i < record.fields.size(); ++i) {
+      runtime::yield_if_due();
       writer.write_big_endian(record.field_types[i]);
       append_member(output, record.fields[i], record.field_types[i]);
     }

@@ -3,18 +3,26 @@
 #include <absl/strings/escaping.h>
 
 #include "common/error.h"
+#include "types/byte_loops.h"
 #include "types/text.h"
 #include "types/type.h"
 
 namespace walshift::types {
 
 std::string encode_hex(std::string_view bytes) {
-  return absl::BytesToHexString({bytes.data(), bytes.size()});
+  std::string text;
+  text.reserve(2 * bytes.size());
+  visit_blocks(bytes, [&](std::string_view block) {
+    text += absl::BytesToHexString({block.data(), block.size()});
+  });
+  return text;
 }
 
 std::string decode_hex(std::string_view text) {
   std::string bytes;
+  YieldCounter counter;
   for (Scanner scanner(trim_spaces(text)); !scanner.is_at_end(); scanner.skip_spaces()) {
+    counter.count_iteration();
     const int high = get_digit_value(scanner.read_character());
     const int low = get_digit_value(scanner.read_character());
     if (high > 15 || low > 15) {
@@ -28,7 +36,9 @@ std::string decode_hex(std::string_view text) {
 
 std::string encode_escape(std::string_view bytes) {
   std::string text;
+  YieldCounter counter;
   for (const char byte : bytes) {
+    counter.count_iteration();
     if (byte == '\0' || !absl::ascii_isascii(byte)) {
       text += fmt::format("\\{:03o}", static_cast<uint8_t>(byte));
     } else {
@@ -40,7 +50,9 @@ std::string encode_escape(std::string_view bytes) {
 
 std::string decode_escape(std::string_view text) {
   std::string bytes;
+  YieldCounter counter;
   for (Scanner scanner(text); !scanner.is_at_end();) {
+    counter.count_iteration();
     if (!scanner.consume('\\') || scanner.peek_character() == '\\') {
       bytes += scanner.read_character();
       continue;

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "common/error.h"
+#include "types/input_memory.h"
 #include "types/interval.h"
 #include "types/json.h"
 #include "types/numeric.h"
@@ -272,9 +273,11 @@ Value cast_value(const Value& value, Oid source, Type target, CastContext contex
     return apply_typmod(convert_scalar(value, source, target.oid, options), target, context);
   }
   std::vector<Value> elements = value.get_array().elements;
+  size_t size = elements.size() * sizeof(Value);
   for (Value& element : elements) {
     element = cast_value(element, get_element_type(source),
                          {get_element_type(target.oid), target.typmod}, context, options);
+    continue_building_value(size += element.get_shared_size());
   }
   return Value::from_array(std::move(elements), value.get_array().lower_bound);
 }

@@ -1,6 +1,7 @@
 #include "types/compare.h"
 
 #include "common/error.h"
+#include "runtime/task.h"
 #include "types/sort_form.h"
 
 namespace walshift::types {
@@ -10,6 +11,7 @@ int compare_integers(__int128 left, __int128 right) { return (left > right) - (l
 
 int compare_composites(const CompositeView& left, const CompositeView& right) {
   for (size_t i = 0; i < std::min(left.get_member_count(), right.get_member_count()); ++i) {
+    runtime::yield_if_due();
     const Oid type = left.get_member_type(i);
     if (type != right.get_member_type(i)) {
       throw Error(sql_state::kDatatypeMismatch,

@@ -20,30 +20,34 @@ inline MemoryReservation reserve_input_memory(size_t size, std::string_view purp
   return reservation;
 }
 
-// Like check_value_size, but also throws 53200 if `size` exceeds all of the work memory. Not for a
+// Returns the size of `value` if it shared no members, which approximates that of its encodings.
+size_t get_expanded_size(const Value& value);
+
+namespace internal {
+void check_large_new_value(size_t size);
+void check_shared_computed_value(const Value& value);
+}  // namespace internal
+
+// Like check_value_size, but also throws 53200 unless the memory budget has room for all large
+// values and twice `size`: the buffer in which a function builds a value, and the value. Not for a
 // stored value, which must stay readable with any memory budget.
 inline void check_new_value_size(size_t size) {
   if (size > kUnchargedInputSize) [[unlikely]] {
-    check_value_size(size);
-    if (size > get_work_memory_limit()) {
-      throw Error(sql_state::kOutOfMemory, "value size {} exceeds the work memory of {} bytes",
-                  size, get_work_memory_limit())
-          .with_hint("Increase \"memory_budget\".");
-    }
+    internal::check_large_new_value(size);
   }
 }
 
+// For each iteration of a loop that builds a value, which has reached `size`. Also checks
+// interrupts and yields, like runtime::yield_if_due.
+void continue_building_value(size_t size);
+
 // Throws 53200 if `value`, which an expression has computed, is large and all large values together
-// exceed the memory budget. That leaves room for a function's argument and result, or for a sort
-// that holds all of the work memory.
+// exceed the memory budget, or if its expanded size exceeds the work memory. After a large value
+// it also checks interrupts and yields.
 inline void check_computed_value(const Value& value) {
-  if (value.get_shared_size() >= kLargeValueSize) [[unlikely]] {
-    if (const size_t size = get_large_value_memory(); size > get_memory_budget()) {
-      throw Error(sql_state::kOutOfMemory,
-                  "large values use {} bytes, which exceeds the memory budget of {} bytes", size,
-                  get_memory_budget())
-          .with_hint("Increase \"memory_budget\".");
-    }
+  if (value.get_shared_size() >= kLargeValueSize || value.get_kind() >= Value::Kind::kArray)
+      [[unlikely]] {
+    internal::check_shared_computed_value(value);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <simdjson.h>
 
 #include "common/error.h"
+#include "runtime/task.h"
 #include "types/input_memory.h"
 #include "types/key_codec.h"
 #include "types/numeric.h"
@@ -13,20 +14,35 @@ namespace {
 
 constexpr size_t kMaxDepth = 100;
 
+constexpr auto is_plain_character = [](unsigned char byte) {
+  return byte >= ' ' && byte != '"' && byte != '\\';
+};
+
 // Checks syntax and finds the extent of values. simdjson's DOM rejects numbers beyond 64 bits and
 // does not keep the source text.
 class JsonReader {
  public:
   explicit JsonReader(std::string_view text) : text_(text), scanner_(text) {}
 
-  void read_document(std::vector<JsonMember>* members) {
-    read_value(0, members);
+  void read_document() {
+    read_value(0);
     check_syntax(scanner_.is_at_end());
   }
 
- private:
+  // Returns the member's key, which is empty in an array, and its value.
+  std::pair<std::string_view, std::string_view> read_member(bool has_key, size_t depth) {
+    runtime::yield_if_due();
+    std::string_view key;
+    if (has_key) {
+      key = read_value(depth);
+      check_syntax(key.starts_with('"') && scanner_.consume(':'));
+    }
+    return {key, read_value(depth)};
+  }
+
   size_t get_offset() const { return text_.size() - scanner_.get_remaining_size(); }
 
+ private:
   void check_syntax(bool is_valid) const {
     if (!is_valid) {
       throw Error(sql_state::kInvalidTextRepresentation, "invalid input syntax for type json")
@@ -39,16 +55,16 @@ class JsonReader {
         [](char byte) { return byte == ' ' || byte == '\n' || byte == '\t' || byte == '\r'; });
   }
 
-  // Also skips the surrounding whitespace. Adds a container's members to `members` if it is set.
-  std::string_view read_value(size_t depth, std::vector<JsonMember>* members = nullptr) {
+  // Also skips the surrounding whitespace.
+  std::string_view read_value(size_t depth) {
     skip_whitespace();
     const size_t start_offset = get_offset();
     if (scanner_.consume('"')) {
       read_string();
     } else if (scanner_.consume('[')) {
-      read_members(']', depth + 1, members);
+      read_members(']', depth + 1);
     } else if (scanner_.consume('{')) {
-      read_members('}', depth + 1, members);
+      read_members('}', depth + 1);
     } else if (const std::string_view word = scanner_.read_while(absl::ascii_isalpha);
                word.empty()) {
       read_number();
@@ -60,7 +76,7 @@ class JsonReader {
     return json;
   }
 
-  void read_members(char closing_bracket, size_t depth, std::vector<JsonMember>* members) {
+  void read_members(char closing_bracket, size_t depth) {
     if (depth > kMaxDepth) {
       throw Error(sql_state::kStatementTooComplex, "JSON value is nested more than {} levels deep",
                   kMaxDepth);
@@ -70,23 +86,16 @@ class JsonReader {
       return;
     }
     do {
-      std::string_view key = "\"\"";
-      if (closing_bracket == '}') {
-        key = read_value(depth);
-        check_syntax(key.starts_with('"') && scanner_.consume(':'));
-      }
-      const std::string_view value = read_value(depth);
-      if (members != nullptr) {
-        members->push_back({decode_json_string(key), value});
-      }
+      read_member(closing_bracket == '}', depth);
     } while (scanner_.consume(','));
     check_syntax(scanner_.consume(closing_bracket));
   }
 
   void read_string() {
     while (!scanner_.consume('"')) {
+      runtime::yield_if_due();
       if (!scanner_.consume('\\')) {
-        check_syntax(static_cast<unsigned char>(scanner_.read_character()) >= ' ');
+        check_syntax(!scanner_.read_while(is_plain_character).empty());
       } else if (scanner_.consume('u')) {
         for (int index = 0; index < 4; ++index) {
           check_syntax(absl::ascii_isxdigit(scanner_.read_character()));
@@ -121,12 +130,56 @@ void append_sort_bytes(std::string& output, std::string_view json) {
                kind == JsonKind::kNumber ? kNumeric : kText);
     return;
   }
-  const std::vector<JsonMember> members = list_json_members(json);
-  append_key(output, Value::from_integer(std::ssize(members)), kInt8);
-  for (const JsonMember& member : members) {
-    append_key(output, Value::from_text(member.key), kText);
-    append_sort_bytes(output, member.json);
+  append_key(output, Value::from_integer(static_cast<int64_t>(count_json_members(json))), kInt8);
+  for (JsonMemberReader reader(json); const auto member = reader.read_member();) {
+    append_key(output, Value::from_text(member->key), kText);
+    append_sort_bytes(output, member->json);
   }
+}
+
+// Shorter keys come first, and the last duplicate is kept.
+std::vector<JsonMember> list_sorted_members(std::string_view object) {
+  std::vector<JsonMember> members = list_json_members(object);
+  const auto get_order = [&](const JsonMember& member) {
+    return std::tuple(member.key.size(), std::string_view(member.key),
+                      object.data() - member.json.data());
+  };
+  std::ranges::sort(members, [&](const JsonMember& left, const JsonMember& right) {
+    runtime::yield_if_due();
+    return get_order(left) < get_order(right);
+  });
+  members.erase(std::ranges::unique(members, {}, &JsonMember::key).begin(), members.end());
+  return members;
+}
+
+void append_normalized_json(std::string& output, std::string_view json) {
+  std::string_view separator;
+  switch (get_json_kind(json)) {
+    case JsonKind::kString:
+      append_json_string(output, decode_json_string(json));
+      break;
+    case JsonKind::kNumber:
+      output += parse_numeric(json).get_text();
+      break;
+    case JsonKind::kArray:
+      output += '[';
+      for (JsonMemberReader reader(json); const auto member = reader.read_member();) {
+        append_normalized_json(output.append(std::exchange(separator, ", ")), member->json);
+      }
+      output += ']';
+      break;
+    case JsonKind::kObject:
+      output += '{';
+      for (const JsonMember& member : list_sorted_members(json)) {
+        append_json_string(output.append(std::exchange(separator, ", ")), member.key);
+        append_normalized_json(output.append(": "), member.json);
+      }
+      output += '}';
+      break;
+    default:
+      output += json;
+  }
+  check_new_value_size(output.size());
 }
 
 // Converts "2020-01-02 03:04:05+06" to "2020-01-02T03:04:05+06:00".
@@ -156,7 +209,7 @@ void append_scalar_as_json(std::string& output, std::string text, Oid type) {
 
 }  // namespace
 
-void check_json(std::string_view text) { JsonReader(text).read_document(nullptr); }
+void check_json(std::string_view text) { JsonReader(text).read_document(); }
 
 JsonKind get_json_kind(std::string_view json) {
   switch (trim_spaces(json).front()) {
@@ -176,9 +229,40 @@ JsonKind get_json_kind(std::string_view json) {
   }
 }
 
+JsonMemberReader::JsonMemberReader(std::string_view json)
+    : is_object_(get_json_kind(json) == JsonKind::kObject) {
+  if (is_json_container(json)) {
+    json = trim_spaces(json);
+    unread_text_ = trim_spaces(json.substr(1, json.size() - 2));
+  }
+}
+
+std::optional<JsonMember> JsonMemberReader::read_member() {
+  if (unread_text_.empty()) {
+    return std::nullopt;
+  }
+  JsonReader reader(unread_text_);
+  const auto [key, json] = reader.read_member(is_object_, 1);
+  // A comma follows each member but the last.
+  unread_text_.remove_prefix(std::min(reader.get_offset() + 1, unread_text_.size()));
+  return JsonMember{is_object_ ? decode_json_string(key) : std::string(), json};
+}
+
+size_t count_json_members(std::string_view json) {
+  size_t count = 0;
+  for (JsonMemberReader reader(json); reader.read_member();) {
+    ++count;
+  }
+  return count;
+}
+
 std::vector<JsonMember> list_json_members(std::string_view json) {
   std::vector<JsonMember> members;
-  JsonReader(json).read_document(&members);
+  for (JsonMemberReader reader(json); auto member = reader.read_member();) {
+    // A growing vector has its old and its new elements at once.
+    check_new_value_size(2 * members.size() * sizeof(JsonMember));
+    members.push_back(*std::move(member));
+  }
   return members;
 }
 
@@ -191,7 +275,7 @@ std::string format_json_container(JsonKind kind, std::span<const JsonMember> mem
       append_json_string(output, member.key);
       output += ": ";
     }
-    output += member.json;
+    continue_building_value(output.append(member.json).size());
   }
   output += is_object ? '}' : ']';
   return output;
@@ -218,13 +302,10 @@ std::string decode_json_string(std::string_view json) {
 void append_json_string(std::string& output, std::string_view text) {
   constexpr std::string_view kSpecialCharacters = "\"\\\b\f\n\r\t";
   constexpr std::string_view kEscapeLetters = "\"\\bfnrt";
-  const auto is_plain = [](unsigned char byte) {
-    return byte >= ' ' && byte != '"' && byte != '\\';
-  };
   Scanner scanner(text);
   output += '"';
-  for (output += scanner.read_while(is_plain); !scanner.is_at_end();
-       output += scanner.read_while(is_plain)) {
+  for (output += scanner.read_while(is_plain_character); !scanner.is_at_end();
+       output += scanner.read_while(is_plain_character)) {
     const char character = scanner.read_character();
     const size_t index = kSpecialCharacters.find(character);
     output += index == std::string_view::npos ? fmt::format("\\u{:04x}", int{character})
@@ -234,32 +315,9 @@ void append_json_string(std::string& output, std::string_view text) {
 }
 
 std::string normalize_json(std::string_view json) {
-  json = trim_spaces(json);
-  const JsonKind kind = get_json_kind(json);
-  if (kind == JsonKind::kString) {
-    std::string output;
-    append_json_string(output, decode_json_string(json));
-    return output;
-  }
-  if (!is_json_container(json)) {
-    return std::string(kind == JsonKind::kNumber ? parse_numeric(json).get_text() : json);
-  }
-  std::vector<JsonMember> members = list_json_members(json);
-  if (kind == JsonKind::kObject) {
-    // Shorter keys come first, and the last duplicate is kept.
-    std::ranges::sort(members, {}, [&](const JsonMember& member) {
-      return std::tuple(member.key.size(), std::string_view(member.key),
-                        json.data() - member.json.data());
-    });
-    members.erase(std::ranges::unique(members, {}, &JsonMember::key).begin(), members.end());
-  }
-  std::vector<std::string> values(members.size());
-  size_t total_size = 0;
-  for (size_t index = 0; index < members.size(); ++index) {
-    members[index].json = values[index] = normalize_json(members[index].json);
-    check_new_value_size(total_size += values[index].size());
-  }
-  return format_json_container(kind, members);
+  std::string output;
+  append_normalized_json(output, trim_spaces(json));
+  return output;
 }
 
 std::string make_jsonb_sort_bytes(std::string_view json) {
@@ -298,7 +356,7 @@ void append_as_json(std::string& output, const Value& value, Oid type,
   } else {
     append_scalar_as_json(output, format_text(value, type, options), type);
   }
-  check_value_size(output.size());
+  continue_building_value(output.size());
 }
 
 }  // namespace walshift::types

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -9,6 +10,7 @@
 
 // The types json and jsonb. A value is its output text: as written for json, normalized for jsonb.
 // A `json` parameter must have passed check_json. Returned views point into it. Thread-safe.
+// The functions that read containers check interrupts and yield.
 namespace walshift::types {
 
 // In jsonb's sort order.
@@ -26,7 +28,22 @@ JsonKind get_json_kind(std::string_view json);
 inline bool is_json_container(std::string_view json) {
   return get_json_kind(json) >= JsonKind::kArray;
 }
-// Returns the members of an array or object, and none for a scalar.
+
+// Reads the members of an array or object in constant memory. A scalar has none.
+class JsonMemberReader {
+ public:
+  explicit JsonMemberReader(std::string_view json);
+
+  // Returns nullopt after the last member.
+  std::optional<JsonMember> read_member();
+
+ private:
+  bool is_object_;
+  std::string_view unread_text_;  // Without the closing bracket.
+};
+
+size_t count_json_members(std::string_view json);
+// Throws 53200 if the list is too large for check_new_value_size.
 std::vector<JsonMember> list_json_members(std::string_view json);
 // Returns the array or object with `members`.
 std::string format_json_container(JsonKind kind, std::span<const JsonMember> members);

@@ -1,6 +1,7 @@
 #include "types/key_codec.h"
 
 #include "common/bytes.h"
+#include "runtime/task.h"
 #include "types/sort_form.h"
 
 namespace walshift::types {
@@ -76,6 +77,7 @@ void append_key(std::string& output, const Value& value, Oid type, KeyOrder orde
     const CompositeView composite(value, type);
     output += static_cast<char>(kCompositeTag);
     for (size_t i = 0; i < composite.get_member_count(); ++i) {
+      runtime::yield_if_due();
       append_key(output, composite.get_member(i), composite.get_member_type(i));
     }
     output += static_cast<char>(kCompositeEndTag);

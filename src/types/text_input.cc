@@ -7,6 +7,7 @@
 #include "types/bytea.h"
 #include "types/cast.h"
 #include "types/identifier.h"
+#include "types/input_memory.h"
 #include "types/interval.h"
 #include "types/json.h"
 #include "types/numeric.h"
@@ -131,6 +132,7 @@ Value parse_object_name(std::string_view text, Oid alias_type, const FormatOptio
 Value parse_vector(std::string_view text, Oid element_type) {
   std::vector<Value> elements;
   for (Scanner scanner(trim_spaces(text)); !scanner.is_at_end(); scanner.skip_spaces()) {
+    continue_building_value(elements.size() * sizeof(Value));
     elements.push_back(
         parse_text(scanner.read_while(std::not_fn(absl::ascii_isspace)), element_type));
   }
@@ -158,6 +160,7 @@ class ArrayParser {
     std::vector<Value> elements;
     if (!consume_token('}')) {
       do {
+        continue_building_value(elements.size() * sizeof(Value));
         const auto element = read_element();
         elements.push_back(element ? parse_text(*element, element_type, options) : Value());
       } while (consume_token(','));

@@ -3,9 +3,11 @@
 #include <charconv>
 #include <cmath>
 
+#include "runtime/task.h"
 #include "types/bytea.h"
 #include "types/enum.h"
 #include "types/format.h"
+#include "types/input_memory.h"
 #include "types/interval.h"
 
 namespace walshift::types {
@@ -96,6 +98,7 @@ void append_array(std::string& output, const Array& array, Oid type, const Forma
   output += is_vector ? "" : "{";
   const char* separator = "";
   for (const Value& element : array.elements) {
+    runtime::yield_if_due();
     output += std::exchange(separator, is_vector ? " " : ",");
     if (element.is_null()) {
       output += "NULL";
@@ -107,6 +110,7 @@ void append_array(std::string& output, const Array& array, Oid type, const Forma
 }
 
 void append_record(std::string& output, const Record& record, const FormatOptions& options) {
+  const size_t start_offset = output.size();
   output += '(';
   for (size_t i = 0; i < record.fields.size(); ++i) {
     output += i == 0 ? "" : ",";
@@ -116,7 +120,7 @@ void append_record(std::string& output, const Record& record, const FormatOption
   }
   output += ')';
   // Each level of nesting doubles the quotes.
-  check_value_size(output.size());
+  continue_building_value(output.size() - start_offset);
 }
 
 }  // namespace

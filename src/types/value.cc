@@ -4,15 +4,59 @@
 #include <bit>
 
 #include "common/error.h"
+#include "types/input_memory.h"
 
 namespace walshift::types {
 namespace {
 
 std::atomic<size_t> large_value_memory = 0;
 
+// Comparison, encoding, output and destruction recurse over arrays and records without a stack
+// check, and a recursive query can nest them at run time.
+constexpr size_t kMaxNestingDepth = 200;
+
+// What a traversal of a value visits. A shared member counts once per reference.
+struct Extent {
+  size_t depth = 0;
+  size_t size = 0;
+};
+
+template <typename Contents>
+struct Measured : Contents {
+  Extent extent;
+};
+
+Extent get_extent(const Value& value) {
+  switch (value.get_kind()) {
+    case Value::Kind::kArray:
+      return static_cast<const Measured<Array>&>(value.get_array()).extent;
+    case Value::Kind::kRecord:
+      return static_cast<const Measured<Record>&>(value.get_record()).extent;
+    default:
+      return {.size = value.get_shared_size()};
+  }
+}
+
+// Returns the extent of an array or record with `members`. Throws 54001 or 54000 past a limit.
+Extent measure_members(const Row& members) {
+  Extent total;
+  for (const Value& member : members) {
+    const Extent extent = get_extent(member);
+    total = {std::max(total.depth, extent.depth), total.size + extent.size};
+  }
+  if (total.depth == kMaxNestingDepth) {
+    throw Error(sql_state::kStatementTooComplex,
+                "record or array value is nested more than {} levels deep", kMaxNestingDepth);
+  }
+  check_value_size(total.size);
+  return {total.depth + 1, total.size + members.size() * sizeof(Value)};
+}
+
 }  // namespace
 
 size_t get_large_value_memory() { return large_value_memory; }
+
+size_t get_expanded_size(const Value& value) { return get_extent(value).size; }
 
 void check_value_size(size_t size) {
   if (size > kMaxValueSize) {
@@ -23,7 +67,7 @@ void check_value_size(size_t size) {
 
 template <typename Contents>
 struct Value::ObjectBlock : Block {
-  Contents contents;
+  Measured<Contents> contents;
 };
 
 void Value::throw_wrong_kind(Tag tag, Tag expected_tag) {
@@ -88,14 +132,16 @@ Value Value::from_array(std::vector<Value> elements, int32_t lower_bound) {
   for (const Value& element : elements) {
     size += element.get_shared_size() < kLargeValueSize ? element.get_shared_size() : 0;
   }
-  Block* block = new ObjectBlock<Array>{{}, {std::move(elements), lower_bound}};
+  const Extent extent = measure_members(elements);
+  Block* block = new ObjectBlock<Array>{{}, {{std::move(elements), lower_bound}, extent}};
   Value value(kArrayTag, block);
   value.set_shared_size(std::min<size_t>(size, UINT32_MAX));
   return value;
 }
 
 Value Value::from_record(Record record) {
-  Block* block = new ObjectBlock<Record>{{}, std::move(record)};
+  const Extent extent = measure_members(record.fields);
+  Block* block = new ObjectBlock<Record>{{}, {std::move(record), extent}};
   return {kRecordTag, block};
 }
 

@@ -1,6 +1,9 @@
 #include "server/session/portal.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "server/session/session.h"
+#include "types/text.h"
 
 namespace walshift::server {
 
@@ -18,41 +21,90 @@ bool is_transaction_exit(const sql::Node& statement) {
 
 PreparedStatement::PreparedStatement(Session& session, sql::Statement statement,
                                      std::span<const Oid> parameter_oids, const Utility* utility)
-    : statement_(std::move(statement)), utility_(utility) {
+    : root_(statement.root.get()), utility_(utility) {
   check_transaction_state(session);
   if (utility_ == nullptr) {
-    plan_ = session.get_engine().prepare(statement_, parameter_oids, session);
+    prepare_plan(session, statement, parameter_oids);
     return;
   }
+  utility_size_ = statement.text.size() + sql::measure_tree_size(*root_);
+  utility_statement_ = std::move(statement);
   utility_parameter_types_.assign(parameter_oids.begin(), parameter_oids.end());
   if (utility_->execute_with_query != nullptr) {
     utility_query_ =
-        prepare_nested_query(session, statement_.root, (*statement_.root)["query"], parameter_oids);
+        prepare_nested_query(session, utility_statement_.root, (*root_)["query"], parameter_oids);
     utility_parameter_types_ = utility_query_->get_parameter_types();
   }
   if (utility_->describe != nullptr) {
-    utility_columns_ = utility_->describe(session, *statement_.root);
+    utility_columns_ = utility_->describe(session, *root_);
   }
+}
+
+PreparedStatement::PreparedStatement(sql::PlanPtr plan, std::string_view text)
+    : text_prefix_(types::get_byte_prefix(text, Session::kMaxPublishedQuerySize)),
+      plan_(std::move(plan)) {
+  adopt_plan();
+}
+
+void PreparedStatement::prepare_plan(Session& session, const sql::Statement& statement,
+                                     std::span<const Oid> parameter_oids) {
+  plan_ = session.get_engine().prepare(statement, parameter_oids, session);
+  // Views, defaults and `*` can make a plan much larger than its text suggests.
+  if (const size_t size = get_memory_size();
+      !session.get_request_memory().try_reserve_for_plan(size)) {
+    plan_.reset();
+    session.get_request_memory().reserve_for_plan(size);
+    plan_ = session.get_engine().prepare(statement, parameter_oids, session);
+  }
+  adopt_plan();
+}
+
+void PreparedStatement::adopt_plan() {
+  root_ = plan_->get_statement().root.get();
+  is_select_ = plan_->returns_rows() && root_->has_type("SelectStmt");
+}
+
+size_t PreparedStatement::get_memory_size() const {
+  if (plan_) {
+    return plan_->is_resident() ? 0 : plan_->get_memory_size();
+  }
+  return utility_size_ + utility_parameter_types_.size() * sizeof(types::Type) +
+         (utility_columns_ ? utility_columns_->size() * sizeof(sql::ResultColumn) : 0) +
+         (utility_query_ ? utility_query_->get_memory_size() : 0);
+}
+
+PreparedStatementPtr PreparedStatement::make_description() const {
+  static const sql::Node kAbsentNode;
+  auto description = std::make_shared<PreparedStatement>(std::span<const Oid>());
+  description->text_prefix_ =
+      types::get_byte_prefix(get_public_text(), Session::kMaxPublishedQuerySize);
+  description->root_ = &kAbsentNode;
+  description->is_select_ = is_select_;
+  if (const ResultColumns* columns = find_result_columns()) {
+    description->utility_columns_ = *columns;
+  }
+  return description;
 }
 
 bool PreparedStatement::needs_own_transaction() const {
   if (plan_ && !plan_->is_ddl()) {
     return false;
   }
-  const sql::Node& root = *statement_.root;
+  const sql::Node& root = *root_;
   return root["concurrent"].get_boolean() || root["is_vacuumcmd"].get_boolean() ||
          root.has_type("AlterSystemStmt") ||
          (root.has_type("DiscardStmt") && root["target"].get_string() == "DISCARD_ALL");
 }
 
 std::string_view PreparedStatement::get_public_text() const {
-  if (!is_empty() && statement_.root->has_type("CreateRoleStmt")) {
+  if (!is_empty() && root_->has_type("CreateRoleStmt")) {
     return "CREATE ROLE <redacted>";
   }
-  if (!is_empty() && statement_.root->has_type("AlterRoleStmt")) {
+  if (!is_empty() && root_->has_type("AlterRoleStmt")) {
     return "ALTER ROLE <redacted>";
   }
-  return statement_.text;
+  return !text_prefix_.empty() ? text_prefix_
+                               : (plan_ ? plan_->get_statement() : utility_statement_).text;
 }
 
 const std::vector<types::Type>& PreparedStatement::get_parameter_types() const {
@@ -69,7 +121,7 @@ const ResultColumns* PreparedStatement::find_result_columns() const {
 void PreparedStatement::check_transaction_state(Session& session) const {
   const TransactionBlock& block = session.get_transaction_block();
   if (block.get_state() == TransactionBlock::State::kFailed && !is_empty() &&
-      !is_transaction_exit(*statement_.root)) {
+      !is_transaction_exit(*root_)) {
     block.check_not_failed();
   }
 }
@@ -81,22 +133,31 @@ CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters
   }
   session.get_transaction();
   if (plan_) {
-    if (statement_.root->has_type("LockStmt") && !session.get_transaction_block().is_in_block()) {
+    if (root_->has_type("LockStmt") && !session.get_transaction_block().is_in_block()) {
       throw make_no_block_error("LOCK TABLE");
     }
     session.wait_for_lease();
+    session.get_request_memory().record_execution(*plan_);
+    // The engine can replace the plan before it throws.
+    const absl::Cleanup plan_update = [&, old_plan = plan_.get()] {
+      if (plan_.get() != old_plan) [[unlikely]] {
+        adopt_plan();
+        session.get_statements().record_new_plan(*this);
+      }
+    };
     return session.get_engine().open_cursor(plan_, std::move(parameters), session);
   }
   if (utility_->describe != nullptr) {
     // The cursor or statement that FETCH or EXECUTE names may have been replaced.
-    const std::optional<ResultColumns> columns = utility_->describe(session, *statement_.root);
+    const std::optional<ResultColumns> columns = utility_->describe(session, *root_);
     sql::check_same_columns(columns ? &*columns : nullptr, find_result_columns());
   }
   if (utility_query_) {
     return utility_->execute_with_query(
-        session, *statement_.root, std::make_shared<Portal>(utility_query_, std::move(parameters)));
+        session, *root_, std::make_shared<Portal>(utility_query_, std::move(parameters)));
   }
-  return utility_->execute(session, statement_.root);
+  return utility_->execute != nullptr ? utility_->execute(session, utility_statement_.root)
+                                      : utility_->execute_with_text(session, utility_statement_);
 }
 
 void write_result_description(std::string& output, const ResultColumns* columns,
@@ -144,7 +205,9 @@ void Portal::write_description(std::string& output) const {
 
 void Portal::start(Session& session) {
   if (has_failed_) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState, "portal cannot be run after it failed");
+    throw abort_error_
+        ? *abort_error_
+        : Error(sql_state::kObjectNotInPrerequisiteState, "portal cannot be run after it failed");
   }
   if (!cursor_) {
     has_failed_ = true;
@@ -200,53 +263,25 @@ std::optional<std::string> Portal::send_rows(Session& session, uint64_t max_row_
     // The tag counts only the rows of the last Execute message.
     tag.replace(separator + 1, std::string::npos, std::to_string(row_count));
   }
+  // The caller still has to ask whether the statement needs its own transaction.
+  if (get_memory_size() > kMaxUnchargedStatementSize && !statement_->needs_own_transaction()) {
+    cursor_ = std::make_unique<sql::MaterializedCursor>(tag);
+    release_statement();
+  }
   return tag;
 }
 
-void StatementRegistry::add_statement(std::string_view name, PreparedStatementPtr statement) {
-  if (!name.empty() && statements_.contains(name)) {
-    throw Error(sql_state::kDuplicatePreparedStatement, "prepared statement \"{}\" already exists",
-                name);
-  }
-  statements_[std::string(name)] = std::move(statement);
+void Portal::release_statement() {
+  statement_ = statement_->make_description();
+  parameter_size_ = 0;
 }
 
-const PreparedStatementPtr& StatementRegistry::get_statement(std::string_view name) const {
-  const auto entry = statements_.find(name);
-  if (entry == statements_.end()) {
-    throw Error(sql_state::kInvalidSqlStatementName, "prepared statement \"{}\" does not exist",
-                name);
-  }
-  return entry->second;
-}
-
-void StatementRegistry::remove_named_statements() {
-  std::erase_if(statements_, [](const auto& entry) { return !entry.first.empty(); });
-}
-
-void StatementRegistry::add_portal(std::string_view name, PortalPtr portal) {
-  if (!name.empty() && portals_.contains(name)) {
-    throw Error(sql_state::kDuplicateCursor, "cursor \"{}\" already exists", name);
-  }
-  portals_[std::string(name)] = {std::move(portal), ++added_portal_count_};
-}
-
-Portal* StatementRegistry::find_portal(std::string_view name) const {
-  const auto entry = portals_.find(name);
-  return entry == portals_.end() ? nullptr : entry->second.portal.get();
-}
-
-const PortalPtr& StatementRegistry::get_portal(std::string_view name) const {
-  const auto entry = portals_.find(name);
-  if (entry == portals_.end()) {
-    throw Error(sql_state::kInvalidCursorName, "cursor \"{}\" does not exist", name);
-  }
-  return entry->second.portal;
-}
-
-void StatementRegistry::close_portals_after(uint64_t portal_count) {
-  std::erase_if(portals_,
-                [&](const auto& entry) { return entry.second.sequence_number > portal_count; });
+void Portal::abort(Error error) {
+  abort_error_ = std::make_unique<Error>(std::move(error));
+  has_failed_ = true;
+  cursor_.reset();
+  parameters_ = types::Row();
+  release_statement();
 }
 
 PreparedStatementPtr prepare_nested_query(Session& session, const NodePtr& parent,

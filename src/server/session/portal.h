@@ -1,11 +1,11 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "common/error.h"
 #include "protocol/backend_messages.h"
 #include "sql/engine/engine.h"
 #include "types/format.h"
@@ -30,7 +30,12 @@ struct Utility {
   // Replaces `execute` for a statement that takes the parameters of its field "query".
   CursorPtr (*execute_with_query)(Session& session, const sql::Node& statement,
                                   const PortalPtr& query) = nullptr;
+  // Replaces `execute` for a statement that needs its text.
+  CursorPtr (*execute_with_text)(Session& session, const sql::Statement& statement) = nullptr;
 };
+
+// A session may keep its unnamed statement and portal without a charge up to this size.
+inline constexpr size_t kMaxUnchargedStatementSize = size_t{32} << 10;
 
 // Has a plan, a utility, or for an empty query neither.
 class PreparedStatement {
@@ -40,14 +45,11 @@ class PreparedStatement {
   PreparedStatement(Session& session, sql::Statement statement,
                     std::span<const Oid> parameter_oids = {}, const Utility* utility = nullptr);
 
-  // `plan` was made from `text` with its literals as parameters.
-  PreparedStatement(sql::PlanPtr plan, std::string_view text)
-      : statement_{plan->get_statement().root, std::string(text)}, plan_(std::move(plan)) {}
+  // If `plan` has parameters instead of the literals of a simple query, `text` is that query.
+  explicit PreparedStatement(sql::PlanPtr plan, std::string_view text = {});
 
-  bool is_empty() const { return statement_.root == nullptr; }
-  bool is_select() const {
-    return plan_ && plan_->returns_rows() && statement_.root->has_type("SelectStmt");
-  }
+  bool is_empty() const { return root_ == nullptr; }
+  bool is_select() const { return is_select_; }
   // True if PostgreSQL refuses the statement inside a transaction block. Not for an empty query.
   bool needs_own_transaction() const;
   // Returns the text for pg_stat_activity, which omits anything that can be a password.
@@ -62,10 +64,32 @@ class PreparedStatement {
 
   CursorPtr open_cursor(Session& session, types::Row parameters = {});
 
+  // Null for a utility statement. open_cursor replaces an outdated plan.
+  const sql::PlanPtr& get_plan() const { return plan_; }
+
+  // Omits a resident plan, which is charged elsewhere.
+  size_t get_memory_size() const;
+
+  // Returns a small statement that only describes this one, and cannot be executed.
+  std::shared_ptr<PreparedStatement> make_description() const;
+
+  // The statement's name in the StatementRegistry, if it has one.
+  const std::string& get_name() const { return name_; }
+  void set_name(std::string_view name) { name_ = name; }
+
  private:
-  sql::Statement statement_;
+  void prepare_plan(Session& session, const sql::Statement& statement,
+                    std::span<const Oid> parameter_oids);
+  void adopt_plan();
+
+  std::string name_;
+  std::string text_prefix_;          // Replaces the text of plan_ or utility_statement_.
+  const sql::Node* root_ = nullptr;  // Owned by plan_ or utility_statement_.
+  bool is_select_ = false;
   sql::PlanPtr plan_;
   const Utility* utility_ = nullptr;
+  sql::Statement utility_statement_;
+  size_t utility_size_ = 0;
   std::shared_ptr<PreparedStatement> utility_query_;  // For Utility::execute_with_query.
   std::vector<types::Type> utility_parameter_types_;
   std::optional<ResultColumns> utility_columns_;
@@ -97,10 +121,11 @@ void write_row_fields(protocol::MessageWriter& writer, std::span<const types::Va
 class Portal {
  public:
   explicit Portal(PreparedStatementPtr statement, types::Row parameters = {},
-                  Formats result_formats = {})
+                  Formats result_formats = {}, size_t parameter_size = 0)
       : statement_(std::move(statement)),
         parameters_(std::move(parameters)),
-        result_formats_(std::move(result_formats)) {}
+        result_formats_(std::move(result_formats)),
+        parameter_size_(parameter_size) {}
 
   const PreparedStatement& get_statement() const { return *statement_; }
   void write_description(std::string& output) const;
@@ -119,44 +144,23 @@ class Portal {
   // For a simple query: also sends RowDescription if the statement returns rows.
   std::string execute_with_description(Session& session);
 
+  // Returns the size of the statement and its parameters. A large portal frees them when it ends.
+  size_t get_memory_size() const { return statement_->get_memory_size() + parameter_size_; }
+
+  // Frees the portal's memory, and makes it throw `error` when it is next used.
+  void abort(Error error);
+
  private:
+  void release_statement();
   std::optional<std::string> send_rows(Session& session, uint64_t max_row_count, bool is_resumed);
 
   PreparedStatementPtr statement_;
   types::Row parameters_;
   Formats result_formats_;
+  size_t parameter_size_;
   CursorPtr cursor_;
+  std::unique_ptr<Error> abort_error_;
   bool has_failed_ = false;
-};
-
-// The prepared statements and portals of a session. The empty name denotes the unnamed one, which
-// a new one replaces; any other duplicate or unknown name throws PostgreSQL's error.
-class StatementRegistry {
- public:
-  void add_statement(std::string_view name, PreparedStatementPtr statement);
-  const PreparedStatementPtr& get_statement(std::string_view name) const;
-  void remove_statement(std::string_view name) { statements_.erase(std::string(name)); }
-  void remove_named_statements();
-
-  void add_portal(std::string_view name, PortalPtr portal);
-  Portal* find_portal(std::string_view name) const;  // Returns nullptr instead of throwing.
-  const PortalPtr& get_portal(std::string_view name) const;
-  void close_portal(std::string_view name) { portals_.erase(std::string(name)); }
-
-  // Closes the portals that were added after get_added_portal_count returned `portal_count`.
-  void close_portals_after(uint64_t portal_count);
-  void close_all_portals() { portals_.clear(); }
-  uint64_t get_added_portal_count() const { return added_portal_count_; }
-
- private:
-  struct PortalEntry {
-    PortalPtr portal;
-    uint64_t sequence_number;
-  };
-
-  std::map<std::string, PreparedStatementPtr, std::less<>> statements_;
-  std::map<std::string, PortalEntry, std::less<>> portals_;
-  uint64_t added_portal_count_ = 0;
 };
 
 }  // namespace walshift::server

@@ -115,11 +115,14 @@ void Session::disable_cancellation() {
   status_.task->clear_interrupts();
 }
 
-void Session::publish_query(std::string_view text) {
-  constexpr size_t kMaxQuerySize = 1023;
+std::vector<sql::Statement> Session::parse_statements(std::string_view text) {
+  return get_engine().parse_statements(
+      text, [this](size_t size) { request_memory_.reserve_for_parsing(size); });
+}
 
+void Session::publish_query(std::string_view text) {
   const std::lock_guard lock(status_.mutex);
-  status_.query = types::get_byte_prefix(text, kMaxQuerySize);
+  status_.query = types::get_byte_prefix(text, kMaxPublishedQuerySize);
 }
 
 SettingValue Session::get_setting_value(Setting setting) const {
@@ -160,6 +163,11 @@ void Session::assign_setting(std::string_view name, std::optional<std::string_vi
   if (is_acting_as_owner()) {
     throw Error(sql_state::kInsufficientPrivilege,
                 "cannot set parameter \"{}\" within a referential action", name);
+  }
+  if (text) {
+    // A later transaction copies the value for its rollback.
+    memory_.grow_charge(settings_charge_,
+                        settings_.get_memory_size() + name.size() + 2 * text->size(), "settings");
   }
   if (is_custom_setting_name(name)) {
     settings_.set_value(settings_.define_custom_setting(name), {std::string(text.value_or(""))},
@@ -205,6 +213,7 @@ void Session::apply_settings() {
     return;
   }
   applied_settings_version_ = settings_.get_version();
+  settings_charge_.shrink_to(settings_.get_memory_size());
   const SettingValue& role = settings_.get_value(Setting::kRole);
   role_oid_ = role.number != 0 ? static_cast<Oid>(role.number) : status_.user_oid;
   role_name_ = role.number != 0 ? role.text : status_.user_name;
@@ -234,6 +243,7 @@ void Session::report_changed_settings() {
 
 void Session::send_ready_for_query() {
   end_statement();
+  release_request_memory();
   if (reported_settings_version_ != settings_.get_version()) {
     report_changed_settings();
   }
@@ -249,6 +259,7 @@ void Session::send_ready_for_query() {
   status_.state.store(state, std::memory_order_relaxed);
   write_ready_for_query(connection_.get_output(), transaction_status);
   connection_.flush();
+  connection_.shrink_buffers();
 }
 
 void Session::send_notice(sql::NoticeSeverity severity, const Error& notice) {

@@ -7,8 +7,10 @@
 #include "common/duration_histogram.h"
 #include "protocol/connection.h"
 #include "protocol/scram.h"
-#include "server/session/portal.h"
+#include "server/session/request_memory.h"
+#include "server/session/session_memory.h"
 #include "server/session/session_registry.h"
+#include "server/session/statement_registry.h"
 #include "server/session/transaction_block.h"
 #include "server/settings/configuration.h"
 #include "server/settings/setting_service.h"
@@ -44,6 +46,8 @@ struct SessionOptions {
 // The state of one authenticated connection. Only its own task uses it.
 class Session final : public sql::SessionContext {
  public:
+  static constexpr size_t kMaxPublishedQuerySize = 1023;
+
   // Registers the session, or throws 53300. `connection` must outlive it.
   Session(const ServerContext& server, protocol::Connection& connection, SessionOptions options);
   ~Session() override;
@@ -56,6 +60,23 @@ class Session final : public sql::SessionContext {
   TransactionBlock& get_transaction_block() { return transaction_block_; }
   StatementRegistry& get_statements() { return statements_; }
   SessionStatus& get_status() { return status_; }
+  SessionMemory& get_memory() { return memory_; }
+  RequestMemory& get_request_memory() { return request_memory_; }
+
+  // Like Engine::parse_statements, with a reservation in get_request_memory.
+  std::vector<sql::Statement> parse_statements(std::string_view text);
+
+  // A session releases this memory before it parses another text or waits for its client. No
+  // statement may be running.
+  bool has_request_memory() const {
+    return request_memory_.has_grants() || statements_.has_request_memory();
+  }
+  void release_request_memory() {
+    if (statements_.has_request_memory()) [[unlikely]] {
+      statements_.release_request_memory();
+    }
+    request_memory_.release_all();
+  }
 
   // Starts the statement's clock and timeout, unless they are running. Throws a fatal 57P01 if the
   // node was the primary during this SQL session and no longer is.
@@ -91,6 +112,7 @@ class Session final : public sql::SessionContext {
   void apply_settings();
 
   // Writes ParameterStatus for each reported setting that changed, then ReadyForQuery, and flushes.
+  // Invalidates the last message.
   void send_ready_for_query();
 
   // Keeps `object`, such as an exported snapshot, alive until the client's next query.
@@ -132,7 +154,11 @@ class Session final : public sql::SessionContext {
   SessionStatus status_;
   bool is_statement_active_ = false;
 
+  SessionMemory memory_;
+  RequestMemory request_memory_{connection_};
+
   Settings settings_;
+  SessionMemory::Charge settings_charge_;
   uint64_t node_settings_version_ = 0;
   uint64_t applied_settings_version_ = 0;
   Oid role_oid_ = kInvalidOid;
@@ -145,7 +171,7 @@ class Session final : public sql::SessionContext {
   std::map<Setting, std::string> reported_values_;
 
   TransactionBlock transaction_block_{*this};
-  StatementRegistry statements_;
+  StatementRegistry statements_{*this};
   std::shared_ptr<const void> held_object_;
 };
 

@@ -154,7 +154,8 @@ void TransactionBlock::rollback() {
 void TransactionBlock::end_transaction(bool is_committed) {
   transaction_.reset();
   session_.get_status().task->set_urgent(false);
-  savepoints_.clear();
+  session_.get_connection().set_holds_locks(false);
+  savepoints_ = std::vector<NamedSavepoint>();
   session_.get_deferred_checks() = {};
   has_multiple_statements_ = false;
   is_serializable_ = false;
@@ -188,10 +189,16 @@ void TransactionBlock::fail() {
 }
 
 void TransactionBlock::create_savepoint(std::string name) {
-  savepoints_.push_back({std::move(name), get_transaction().create_savepoint(),
-                         session_.get_settings().get_overrides(),
-                         session_.get_statements().get_added_portal_count(),
-                         get_options().is_read_only, session_.get_deferred_checks().modes});
+  // A growing vector has its old and its new elements at once.
+  SessionMemory::Charge charge;
+  session_.get_memory().grow_charge(charge,
+                                    2 * sizeof(NamedSavepoint) + name.size() +
+                                        session_.get_settings().get_overrides().get_memory_size(),
+                                    "a savepoint");
+  savepoints_.push_back(
+      {std::move(name), get_transaction().create_savepoint(),
+       session_.get_settings().get_overrides(), session_.get_statements().get_added_portal_count(),
+       get_options().is_read_only, session_.get_deferred_checks().modes, std::move(charge)});
 }
 
 size_t TransactionBlock::find_savepoint_index(std::string_view name) const {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "server/session/session_memory.h"
 #include "server/settings/settings.h"
 #include "sql/deferred_checks.h"
 #include "transaction/lock/advisory_locks.h"
@@ -76,6 +77,7 @@ class TransactionBlock {
     uint64_t portal_count;
     bool is_read_only;
     sql::ConstraintModes constraint_modes;
+    SessionMemory::Charge charge;
   };
 
   transaction::TransactionOptions get_options() const;

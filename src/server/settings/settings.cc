@@ -5,6 +5,28 @@
 
 namespace walshift::server {
 
+// A node of a map with a setting's name or value, without the characters.
+constexpr size_t kEntryOverhead = 96;
+
+size_t Settings::Overrides::get_memory_size() const {
+  size_t size = 0;
+  for (const auto* values : {&local_values, &session_values}) {
+    for (const auto& [setting, value] : *values) {
+      size += kEntryOverhead + value.text.size();
+    }
+  }
+  return size;
+}
+
+size_t Settings::get_memory_size() const {
+  size_t size = overrides_.get_memory_size();
+  size += overrides_before_transaction_ ? overrides_before_transaction_->get_memory_size() : size;
+  for (const auto& [name, setting] : custom_settings_) {
+    size += kEntryOverhead + name.size();
+  }
+  return size;
+}
+
 Settings::Settings() {
   for (const SettingDefinition& definition : get_setting_definitions()) {
     defaults_.push_back(

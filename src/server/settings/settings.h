@@ -19,6 +19,7 @@ class Settings {
     std::map<Setting, SettingValue> session_values;
     std::map<Setting, SettingValue> local_values;
 
+    size_t get_memory_size() const;
     bool operator==(const Overrides&) const = default;
   };
 
@@ -60,6 +61,9 @@ class Settings {
   void set_overrides(Overrides overrides);
 
   void end_transaction(bool is_committed);
+
+  // Returns the memory that SET has added.
+  size_t get_memory_size() const;
 
   // Changes whenever a value may have changed.
   uint64_t get_version() const { return version_; }

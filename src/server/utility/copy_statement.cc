@@ -112,6 +112,7 @@ uint64_t copy_from_client(Session& session, const std::string& table_name,
                           const ResultColumns& columns, const CopyOptions& options) {
   sql::PlanPtr plan = prepare_insert(session, table_name, columns);
   protocol::Connection& connection = session.get_connection();
+  connection.set_holds_locks(true);
   bool has_requested_data = false;
   CopyReader reader(options, [&] {
     // Requested only now, so that the client sends nothing if the table cannot be written.

@@ -2,6 +2,7 @@
 #include "server/utility/utility.h"
 #include "sql/binder/binder.h"
 #include "sql/executor/standalone_evaluator.h"
+#include "sql/parser/lexer.h"
 
 namespace walshift::server {
 namespace {
@@ -22,29 +23,62 @@ types::Value evaluate_argument(Session& session, const sql::Node& argument, size
       .evaluate_row();
 }
 
+// Returns the query of the PREPARE statement `text`. The keyword AS is reserved.
+std::string_view get_query_text(std::string_view text) {
+  sql::Lexer lexer(text);
+  sql::Token token = lexer.read_token();
+  for (int depth = 0; token.kind != sql::TokenKind::kEnd && (depth > 0 || !token.is_keyword("as"));
+       token = lexer.read_token()) {
+    depth += (token.text == "(" ? 1 : 0) - (token.text == ")" ? 1 : 0);
+  }
+  return {lexer.read_token().text.begin(), text.end()};
+}
+
+// Prepares the query from its own text, by which its plan can be shared and saved.
+PreparedStatementPtr prepare_query(Session& session, const sql::Statement& statement,
+                                   std::span<const Oid> parameter_oids) {
+  try {
+    // The reservation for `statement` includes temporary memory that is free by now.
+    return std::make_shared<PreparedStatement>(
+        session,
+        session.get_engine()
+            .parse_statements(get_query_text(statement.text), [](size_t /*size*/) {})
+            .at(0),
+        parameter_oids);
+  } catch (const Error& error) {
+    if (std::ranges::count(error.get_fields(), ErrorField::kPosition,
+                           &Error::Fields::value_type::first) != 0) {
+      // Throws the error with its position in the client's text.
+      prepare_nested_query(session, statement.root, (*statement.root)["query"], parameter_oids);
+    }
+    throw;
+  }
+}
+
 }  // namespace
 
-CursorPtr execute_prepare(Session& session, const NodePtr& statement) {
+CursorPtr execute_prepare(Session& session, const sql::Statement& statement) {
   std::vector<Oid> parameter_oids;
-  for (const sql::Node& type_name : (*statement)["argtypes"]) {
+  for (const sql::Node& type_name : (*statement.root)["argtypes"]) {
     parameter_oids.push_back(sql::resolve_type_name(type_name, make_bind_environment(session)).oid);
   }
-  session.get_statements().add_statement(
-      (*statement)["name"].get_string(),
-      prepare_nested_query(session, statement, (*statement)["query"], parameter_oids));
+  session.get_statements().unload_statements();
+  session.get_statements().add_statement((*statement.root)["name"].get_string(),
+                                         prepare_query(session, statement, parameter_oids));
   return make_result("PREPARE");
 }
 
 std::optional<ResultColumns> describe_prepared(Session& session, const sql::Node& statement) {
-  const ResultColumns* columns =
-      session.get_statements().get_statement(statement["name"].get_string())->find_result_columns();
+  const PreparedStatementPtr prepared =
+      session.get_statements().load_statement(statement["name"].get_string());
+  const ResultColumns* columns = prepared->find_result_columns();
   return columns != nullptr ? std::optional(*columns) : std::nullopt;
 }
 
 CursorPtr execute_prepared(Session& session, const NodePtr& statement) {
   const std::string& name = (*statement)["name"].get_string();
-  PreparedStatement& prepared = *session.get_statements().get_statement(name);
-  const std::vector<types::Type>& parameter_types = prepared.get_parameter_types();
+  const PreparedStatementPtr prepared = session.get_statements().load_statement(name);
+  const std::vector<types::Type>& parameter_types = prepared->get_parameter_types();
   const sql::Node& arguments = (*statement)["params"];
   if (arguments.size() != parameter_types.size()) {
     throw Error(sql_state::kSyntaxError,
@@ -56,7 +90,7 @@ CursorPtr execute_prepared(Session& session, const NodePtr& statement) {
     parameters.push_back(
         evaluate_argument(session, arguments.at(index), index, parameter_types[index]));
   }
-  return prepared.open_cursor(session, std::move(parameters));
+  return prepared->open_cursor(session, std::move(parameters));
 }
 
 CursorPtr execute_deallocate(Session& session, const NodePtr& statement) {
@@ -66,7 +100,7 @@ CursorPtr execute_deallocate(Session& session, const NodePtr& statement) {
     statements.remove_named_statements();
     return make_result("DEALLOCATE ALL");
   }
-  statements.get_statement(name);
+  statements.check_statement_exists(name);
   statements.remove_statement(name);
   return make_result("DEALLOCATE");
 }

@@ -51,7 +51,7 @@ constexpr Utility kUtilities[] = {
     {"DiscardStmt", execute_discard},
     {"ExecuteStmt", execute_prepared, describe_prepared},
     {"FetchStmt", execute_fetch, describe_fetch},
-    {"PrepareStmt", execute_prepare},
+    {.node_type = "PrepareStmt", .execute_with_text = execute_prepare},
     {"TransactionStmt", execute_transaction_statement},
     {"UnlistenStmt", execute_unlisten},
     {"VariableSetStmt", execute_set},

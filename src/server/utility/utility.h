@@ -26,7 +26,7 @@ std::string format_constant(const sql::Node& constant);
 void reset_all_settings(Session& session);
 
 // prepared_statements.cc
-CursorPtr execute_prepare(Session& session, const NodePtr& statement);
+CursorPtr execute_prepare(Session& session, const sql::Statement& statement);
 CursorPtr execute_prepared(Session& session, const NodePtr& statement);
 std::optional<ResultColumns> describe_prepared(Session& session, const sql::Node& statement);
 CursorPtr execute_deallocate(Session& session, const NodePtr& statement);

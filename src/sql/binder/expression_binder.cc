@@ -64,6 +64,7 @@ std::vector<OutputColumn> expand_star(const Node& fields, const Scope& scope) {
   }
   std::vector<OutputColumn> columns =
       qualifier.empty() ? scope.list_columns() : scope.get_relation(qualifier).columns;
+  scope.charge_expansion(columns);
   for (const OutputColumn& column : columns) {
     record_column_use(column, scope.state);
   }
@@ -82,6 +83,7 @@ Expression make_whole_row(const ScopeRelation& relation, const Scope& scope) {
     return relation.columns[0].expression;
   }
   std::vector<OutputColumn> fields = relation.columns;
+  scope.charge_expansion(fields);
   for (OutputColumn& field : fields) {
     // Column aliases do not rename the fields of a table's row.
     const catalog::Table* table = scope.state.environment.catalog.find_table(field.table_oid);
@@ -324,7 +326,7 @@ Expression bind_indirection(const Node& node, Scope& scope) {
       }
       result = bind_subscript(std::move(result), step, scope);
     } else if (step.has_type("String")) {
-      const std::vector<OutputColumn> fields = expand_record(result);
+      const std::vector<OutputColumn> fields = expand_record(result, scope);
       const OutputColumn* field = find_column_by_name(fields, step.get_string());
       if (field == nullptr) {
         throw Error(sql_state::kUndefinedColumn,
@@ -419,7 +421,7 @@ std::optional<Expression> bind_clause(const Node& node, const Clause& clause, Sc
 std::vector<OutputColumn> bind_columns(const Node& node, Scope& scope) {
   return bind_with_position(node, [&]() -> std::vector<OutputColumn> {
     if (ends_with_star(node["indirection"])) {
-      return expand_record(bind_indirection(node, scope));
+      return expand_record(bind_indirection(node, scope), scope);
     }
     if (ends_with_star(node["fields"])) {
       return expand_star(node["fields"], scope);

@@ -104,10 +104,13 @@ Expression make_record(std::vector<OutputColumn> fields) {
   return record;
 }
 
-std::vector<OutputColumn> expand_record(const Expression& record) {
+std::vector<OutputColumn> expand_record(const Expression& record, const Scope& scope) {
   if (record.record_fields == nullptr) {
     throw Error(sql_state::kWrongObjectType, "cannot select a field from a value of type {}",
                 format_type(record.type));
+  }
+  if (record.function != &kMakeRecord) {
+    scope.charge_expansion(record, record.record_fields->size());
   }
   std::vector<OutputColumn> columns;
   for (const RecordField& field : *record.record_fields) {

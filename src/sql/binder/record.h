@@ -8,7 +8,7 @@ namespace walshift::sql {
 Expression make_record(std::vector<OutputColumn> fields);
 
 // Returns one expression per field. Throws 42809 unless the fields of `record` are known.
-std::vector<OutputColumn> expand_record(const Expression& record);
+std::vector<OutputColumn> expand_record(const Expression& record, const Scope& scope);
 
 // IS [NOT] NULL, which tests every field of a record.
 Expression make_null_test(Expression operand, bool is_negated);

@@ -1,6 +1,7 @@
 #include "sql/binder/scope.h"
 
 #include "sql/binder/expression_builder.h"
+#include "types/input_memory.h"
 
 namespace walshift::sql {
 namespace {
@@ -130,6 +131,23 @@ const OutputColumn* Scope::find_column(std::string_view name) const {
 }
 
 void Scope::check_stack_depth() const { state.stack_guard.check_depth(kMaxStackSize); }
+
+void Scope::charge_expansion(std::span<const OutputColumn> columns) const {
+  for (const OutputColumn& column : columns) {
+    charge_expansion(column.expression, 1);
+  }
+}
+
+void Scope::charge_expansion(const Expression& expression, size_t copy_count) const {
+  // A growing vector has its old and its new elements at once.
+  visit_nodes(expression, [&](const Expression&) {
+    state.expansion_size += 2 * copy_count * sizeof(OutputColumn);
+  });
+  const size_t covered_size = types::kUnchargedInputSize + state.expansion_memory.get_size();
+  if (state.expansion_size > covered_size) {
+    state.expansion_memory.add_bytes(state.expansion_size - covered_size, "expanded columns");
+  }
+}
 
 void Scope::count_join() const {
   if (++state.join_count > kMaxJoinCount) {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "common/error.h"
+#include "common/memory_budget.h"
 #include "sql/binder/binder.h"
 #include "sql/stack_guard.h"
 
@@ -26,6 +27,8 @@ struct BindState {
   bool needs_literals = false;
   size_t join_count = 0;  // Includes WITH queries.
   StackGuard stack_guard;
+  size_t expansion_size = 0;
+  MemoryReservation expansion_memory;
 };
 
 // The part of a statement that is being bound, and what it may contain.
@@ -87,6 +90,10 @@ struct Scope {
 
   // Counts a join or another construct that deepens the plan but not the parse tree.
   void count_join() const;
+  // Charges the copies that `*` or a field selection has made, whose size the statement's text does
+  // not bound. Throws 53200.
+  void charge_expansion(std::span<const OutputColumn> columns) const;
+  void charge_expansion(const Expression& expression, size_t copy_count) const;
   // Throws 54001 if the binder has used half of a session's stack.
   void check_stack_depth() const;
 

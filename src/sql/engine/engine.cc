@@ -3,9 +3,12 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/memory_budget.h"
+#include "runtime/task.h"
 #include "sql/ddl/ddl.h"
 #include "sql/engine/literal_extraction.h"
 #include "sql/engine/plan_cache.h"
+#include "sql/engine/saved_plan.h"
 #include "sql/functions/registry.h"
 #include "sql/session_context.h"
 #include "sql/system/system_catalog.h"
@@ -15,12 +18,35 @@
 namespace walshift::sql {
 namespace {
 
+// A longer text is cached only on request, because it usually contains data that does not recur.
+constexpr size_t kMaxCachedTextSize = 4096;
+
+std::atomic<size_t> resident_plan_size = 0;
+
+// The parser and the binder cannot yield, so a long text would hold a thread of the event loop.
+void process_text(std::string_view text, const auto& function) {
+  constexpr size_t kMaxInlineTextSize = size_t{128} << 10;
+  if (text.size() <= kMaxInlineTextSize) {
+    function();
+  } else {
+    runtime::run_blocking(function);
+    runtime::check_interrupts();
+  }
+}
+
+bool is_cached_by_default(const Plan& plan) {
+  return plan.get_statement().text.size() <= kMaxCachedTextSize &&
+         plan.get_memory_size() <= PlanCache::get_capacity() / 4;
+}
+
 // DDL resolves its names when it executes.
 class DdlPlan final : public Plan {
  public:
   DdlPlan(Statement statement, std::span<const Oid> parameter_oids)
       : statement_(std::move(statement)),
-        parameter_types_(parameter_oids.begin(), parameter_oids.end()) {}
+        parameter_types_(parameter_oids.begin(), parameter_oids.end()) {
+    set_memory_size(sizeof(DdlPlan));
+  }
 
   const Statement& get_statement() const override { return statement_; }
   const std::vector<types::Type>& get_parameter_types() const override { return parameter_types_; }
@@ -74,15 +100,38 @@ thread_local std::map<std::string, Statement, std::less<>> transaction_commands;
   if (transaction_commands.size() == kMaxCommandCount) {
     transaction_commands.clear();
   }
-  if (text.size() <= PlanCache::kMaxTextSize) {
+  if (text.size() <= kMaxCachedTextSize) {
     transaction_commands.emplace(text, statement);
   }
 }
 
 }  // namespace
 
+Plan::~Plan() {
+  if (is_resident()) {
+    resident_plan_size -= memory_size_;
+  }
+}
+
+void Plan::set_memory_size(size_t size_without_statement) {
+  // The cache has a copy of the text.
+  memory_size_ = size_without_statement + 2 * get_statement().text.size() +
+                 measure_tree_size(*get_statement().root);
+}
+
+bool Plan::try_make_resident() const {
+  // Concurrent calls can exceed the limit by one plan each.
+  if (!is_resident() && resident_plan_size + memory_size_ <= get_memory_budget() / 16 &&
+      !is_resident_.exchange(true)) {
+    resident_plan_size += memory_size_;
+  }
+  return is_resident();
+}
+
 Engine::Engine()
-    : functions_(std::make_unique<FunctionRegistry>()), plan_cache_(std::make_unique<PlanCache>()) {
+    : functions_(std::make_unique<FunctionRegistry>()),
+      plan_cache_(std::make_unique<PlanCache>()),
+      saved_texts_(std::make_unique<TextStore>()) {
   add_system_catalog(virtual_tables_, *functions_);
 }
 
@@ -94,19 +143,25 @@ PlanPtr Engine::prepare(const Statement& statement, std::span<const Oid> paramet
     return std::make_shared<DdlPlan>(statement, parameter_oids);
   }
   session.get_transaction().begin_statement(/*is_query=*/false);
-  return acquire_plan(statement, parameter_oids,
-                      plan_cache_->find_plan(statement.text, parameter_oids), session);
+  return acquire_plan(
+      statement, parameter_oids,
+      plan_cache_->find_plan(statement.text, parameter_oids, session.get_search_path()), session);
 }
 
 PlanPtr Engine::acquire_plan(const Statement& statement, std::span<const Oid> parameter_oids,
                              std::shared_ptr<const StatementPlan> plan, SessionContext& session) {
   while (!plan || !validate_plan(*plan, session)) {
     const catalog::CatalogPtr catalog = session.get_transaction().get_catalog();
-    plan = std::make_shared<const StatementPlan>(
-        statement, parameter_oids,
-        BindEnvironment{*catalog, *functions_, &virtual_tables_, session.get_search_path(),
-                        session.get_format_options().object_names});
-    plan_cache_->add_plan(plan);
+    process_text(statement.text, [&] {
+      // With make_shared, a SavedPlan would keep the allocation.
+      plan = std::make_unique<const StatementPlan>(
+          statement, parameter_oids,
+          BindEnvironment{*catalog, *functions_, &virtual_tables_, session.get_search_path(),
+                          session.get_format_options().object_names});
+    });
+    if (is_cached_by_default(*plan)) {
+      plan_cache_->add_plan(plan);
+    }
   }
   return plan;
 }
@@ -116,7 +171,8 @@ std::shared_ptr<const Statement> Engine::find_cached_statement(std::string_view 
   return plan ? std::shared_ptr<const Statement>(plan, &plan->get_statement()) : nullptr;
 }
 
-std::vector<Statement> Engine::parse_statements(std::string_view text) const {
+std::vector<Statement> Engine::parse_statements(std::string_view text,
+                                                const MemoryReserver& reserve_memory) const {
   if (std::vector<Statement> statements = find_transaction_command(text); !statements.empty()) {
     return statements;
   }
@@ -124,24 +180,54 @@ std::vector<Statement> Engine::parse_statements(std::string_view text) const {
   if (const auto statement = find_cached_statement(cache_key)) {
     return std::vector(1, *statement);
   }
-  std::vector<Statement> statements = parse_sql(text);
+  if (reserve_memory) {
+    reserve_memory(estimate_statement_memory(text));
+  }
+  std::vector<Statement> statements;
+  process_text(text,
+               [&] { statements = reserve_memory ? parse_reserved_sql(text) : parse_sql(text); });
   if (statements.size() == 1 && statements[0].root->has_type("TransactionStmt")) {
     add_transaction_command(text, statements[0]);
   }
   return statements;
 }
 
+void Engine::share_plan(const PlanPtr& plan) {
+  if (!is_cached_by_default(*plan)) {
+    plan_cache_->add_plan(std::static_pointer_cast<const StatementPlan>(plan));
+  }
+}
+
+std::unique_ptr<SavedPlan> Engine::save_plan(const PlanPtr& plan,
+                                             transaction::SpillDirectory& directory) {
+  return std::make_unique<SavedPlan>(plan, *saved_texts_, directory);
+}
+
+PlanPtr Engine::restore_plan(SavedPlan& saved, const MemoryReserver& reserve_memory,
+                             SessionContext& session) {
+  if (PlanPtr plan = saved.find_plan()) {
+    return plan;
+  }
+  reserve_memory(saved.get_parse_size());
+  const auto [text, parameter_oids] = saved.read_source();
+  const Statement statement = parse_statements(text, [](size_t /*reserved_size*/) {}).at(0);
+  PlanPtr plan = prepare(statement, parameter_oids, session);
+  saved.replace_plan(plan);
+  share_plan(plan);
+  return plan;
+}
+
 std::optional<ParameterizedPlan> Engine::prepare_template(std::string_view text,
                                                           SessionContext& session) {
   const auto extracted =
-      text.size() <= PlanCache::kMaxTextSize / 2 ? extract_literals(text) : std::nullopt;
+      text.size() <= kMaxCachedTextSize / 2 ? extract_literals(text) : std::nullopt;
   if (!extracted) {
     return std::nullopt;
   }
   session.get_transaction().begin_statement(/*is_query=*/false);
   try {
-    const PlanCache::Entry cached =
-        plan_cache_->find_plan(extracted->text, extracted->literal_types);
+    const PlanCache::Entry cached = plan_cache_->find_plan(
+        extracted->text, extracted->literal_types, session.get_search_path());
     const std::vector<Statement> parsed =
         cached ? std::vector<Statement>() : parse_sql(extracted->text);
     ParameterizedPlan result{acquire_plan(cached ? cached->get_statement() : parsed.at(0),
@@ -180,8 +266,9 @@ const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& sess
   std::ranges::transform(old_plan.get_parameter_types(), std::back_inserter(parameter_oids),
                          &types::Type::oid);
   const Statement& statement = old_plan.get_statement();
-  PlanPtr new_plan = acquire_plan(statement, parameter_oids,
-                                  plan_cache_->find_plan(statement.text, parameter_oids), session);
+  PlanPtr new_plan = acquire_plan(
+      statement, parameter_oids,
+      plan_cache_->find_plan(statement.text, parameter_oids, session.get_search_path()), session);
   check_same_columns(&new_plan->get_result_columns(), &old_plan.get_result_columns());
   plan = std::move(new_plan);
   return static_cast<const StatementPlan&>(*plan);

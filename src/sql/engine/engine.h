@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -12,17 +13,23 @@
 #include "sql/parser/parser.h"
 #include "sql/virtual_table.h"
 
+namespace walshift::transaction {
+class SpillDirectory;
+}
+
 namespace walshift::sql {
 
 class FunctionRegistry;
 class PlanCache;
+class SavedPlan;
 class SessionContext;
 class StatementPlan;
+class TextStore;
 
 // A prepared statement. Immutable, and shared between sessions.
 class Plan {
  public:
-  virtual ~Plan() = default;
+  virtual ~Plan();
 
   virtual const Statement& get_statement() const = 0;
   virtual const std::vector<types::Type>& get_parameter_types() const = 0;
@@ -30,6 +37,21 @@ class Plan {
   // True for SELECT, which may have no columns, and for statements with RETURNING.
   virtual bool returns_rows() const = 0;
   virtual const std::vector<ResultColumn>& get_result_columns() const = 0;
+
+  // An estimate, which includes the statement's text and parse tree.
+  size_t get_memory_size() const { return memory_size_; }
+
+  // Returns whether idle sessions may keep references to this plan. Such plans share a sixteenth of
+  // the memory budget, and stay resident until their last reference is gone.
+  bool try_make_resident() const;
+  bool is_resident() const { return is_resident_.load(std::memory_order_relaxed); }
+
+ protected:
+  void set_memory_size(size_t size_without_statement);
+
+ private:
+  size_t memory_size_ = 0;
+  mutable std::atomic<bool> is_resident_ = false;
 };
 using PlanPtr = std::shared_ptr<const Plan>;
 
@@ -60,9 +82,25 @@ class Engine {
   // Returns a statement that was prepared earlier from exactly `text`, or nullptr.
   std::shared_ptr<const Statement> find_cached_statement(std::string_view text) const;
 
+  // Waits until the caller may use the given number of bytes, or throws.
+  using MemoryReserver = std::function<void(size_t)>;
+
   // Like parse_sql, but reuses the parse tree of a statement that was prepared earlier, or of a
-  // transaction command. Needs no transaction.
-  std::vector<Statement> parse_statements(std::string_view text) const;
+  // transaction command. Needs no transaction. `reserve_memory`, if set, replaces parse_sql's
+  // reservation.
+  std::vector<Statement> parse_statements(std::string_view text,
+                                          const MemoryReserver& reserve_memory = {}) const;
+
+  // Caches `plan`, which is not DDL, although it is large. For a statement that is likely to recur.
+  void share_plan(const PlanPtr& plan);
+
+  // Returns a small substitute for `plan`, which is not DDL and has a text. Can wait for the disk.
+  std::unique_ptr<SavedPlan> save_plan(const PlanPtr& plan, transaction::SpillDirectory& directory);
+
+  // Returns the plan that was saved, or a new one with the same parameter and result types, or
+  // throws 0A000.
+  PlanPtr restore_plan(SavedPlan& saved, const MemoryReserver& reserve_memory,
+                       SessionContext& session);
 
   // Prepares the simple query `text` with its literals as parameters, so that statements that
   // differ only in literals are parsed and planned once. On nullopt, the caller parses `text`
@@ -93,6 +131,7 @@ class Engine {
   std::unique_ptr<FunctionRegistry> functions_;
   VirtualTableRegistry virtual_tables_;
   std::unique_ptr<PlanCache> plan_cache_;
+  std::unique_ptr<TextStore> saved_texts_;
 };
 
 }  // namespace walshift::sql

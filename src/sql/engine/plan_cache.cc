@@ -5,72 +5,107 @@
 namespace walshift::sql {
 namespace {
 
-constexpr size_t kMaxTextsPerShard = 64;
-constexpr size_t kMaxPlansPerText = 8;
+constexpr size_t kMaxTextCount = 1024;
+constexpr size_t kMaxPlansPerText = 256;
 
-auto find_by_types(std::vector<PlanCache::Entry>& plans, std::span<const Oid> parameter_oids) {
+auto find_variant(std::vector<PlanCache::Entry>& plans, std::span<const Oid> parameter_oids,
+                  const std::vector<std::string>& search_path) {
   return std::ranges::find_if(plans, [&](const PlanCache::Entry& plan) {
-    return std::ranges::equal(plan->get_declared_oids(), parameter_oids);
+    return std::ranges::equal(plan->get_declared_oids(), parameter_oids) &&
+           plan->get_search_path() == search_path;
   });
 }
 
 }  // namespace
 
-PlanCache::TextPlans* PlanCache::Shard::find_text_unlocked(std::string_view text) {
-  const auto entry = entries_by_text.find(text);
-  if (entry == entries_by_text.end()) {
+PlanCache::TextPlans* PlanCache::find_text_unlocked(Shard& shard, std::string_view text) {
+  const auto entry = shard.entries_by_text.find(text);
+  if (entry == shard.entries_by_text.end()) {
     return nullptr;
   }
-  entries.splice(entries.begin(), entries, entry->second);
-  return &entries.front();
+  shard.entries.splice(shard.entries.begin(), shard.entries, entry->second);
+  entry->second->last_use = addition_count_.load(std::memory_order_relaxed);
+  return &*entry->second;
 }
 
 PlanCache::Shard& PlanCache::get_shard(std::string_view text) {
   return shards_[std::hash<std::string_view>()(text) % shards_.size()];
 }
 
-PlanCache::Entry PlanCache::find_plan(std::string_view text, std::span<const Oid> parameter_oids) {
+PlanCache::Entry PlanCache::find_plan(std::string_view text, std::span<const Oid> parameter_oids,
+                                      const std::vector<std::string>& search_path) {
   Shard& shard = get_shard(text);
   const std::lock_guard lock(shard.mutex);
-  TextPlans* entry = shard.find_text_unlocked(text);
+  TextPlans* entry = find_text_unlocked(shard, text);
   if (entry == nullptr) {
     return nullptr;
   }
-  const auto plan = find_by_types(entry->plans, parameter_oids);
+  const auto plan = find_variant(entry->plans, parameter_oids, search_path);
   return plan == entry->plans.end() ? nullptr : *plan;
 }
 
 PlanCache::Entry PlanCache::find_any_plan(std::string_view text) {
   Shard& shard = get_shard(text);
   const std::lock_guard lock(shard.mutex);
-  const TextPlans* entry = shard.find_text_unlocked(text);
+  const TextPlans* entry = find_text_unlocked(shard, text);
   return entry == nullptr ? nullptr : entry->plans.back();
 }
 
 void PlanCache::add_plan(Entry plan) {
   const Statement& statement = plan->get_statement();
   // The error positions of a statement with an offset are valid only for its original input.
-  if (statement.text.empty() || statement.text.size() > kMaxTextSize || statement.offset != 0) {
+  if (statement.text.empty() || statement.offset != 0 ||
+      plan->get_memory_size() > get_capacity() / 2) {
     return;
   }
-  Shard& shard = get_shard(statement.text);
+  ++addition_count_;
+  insert_plan(std::move(plan));
+  while (text_count_ > kMaxTextCount || memory_size_ > get_capacity()) {
+    evict_oldest_text();
+  }
+}
+
+PlanCache::Entry PlanCache::insert_plan(Entry plan) {
+  const std::string& text = plan->get_statement().text;
+  Shard& shard = get_shard(text);
   const std::lock_guard lock(shard.mutex);
-  if (shard.find_text_unlocked(statement.text) == nullptr) {
-    if (shard.entries.size() == kMaxTextsPerShard) {
-      shard.entries_by_text.erase(shard.entries.back().text);
-      shard.entries.pop_back();
-    }
-    shard.entries.push_front({statement.text});
+  if (find_text_unlocked(shard, text) == nullptr) {
+    shard.entries.push_front({.text = text, .last_use = addition_count_});
     shard.entries_by_text.emplace(shard.entries.front().text, shard.entries.begin());
+    ++text_count_;
   }
   std::vector<Entry>& plans = shard.entries.front().plans;
-  if (const auto old_plan = find_by_types(plans, plan->get_declared_oids());
-      old_plan != plans.end()) {
-    plans.erase(old_plan);
-  } else if (plans.size() == kMaxPlansPerText) {
-    plans.erase(plans.begin());
+  auto position = find_variant(plans, plan->get_declared_oids(), plan->get_search_path());
+  if (position == plans.end() && plans.size() == kMaxPlansPerText) {
+    position = plans.begin();
   }
-  plans.push_back(std::move(plan));
+  Entry old_plan;
+  if (position != plans.end()) {
+    old_plan = std::move(*position);
+    plans.erase(position);
+    memory_size_ -= old_plan->get_memory_size();
+  }
+  memory_size_ += plans.emplace_back(std::move(plan))->get_memory_size();
+  return old_plan;
+}
+
+std::vector<PlanCache::Entry> PlanCache::evict_oldest_text() {
+  Shard& shard = *std::ranges::min_element(shards_, {}, [](Shard& candidate) {
+    const std::lock_guard lock(candidate.mutex);
+    return candidate.entries.empty() ? UINT64_MAX : candidate.entries.back().last_use;
+  });
+  const std::lock_guard lock(shard.mutex);
+  if (shard.entries.empty()) {
+    return {};
+  }
+  std::vector<Entry> plans = std::move(shard.entries.back().plans);
+  shard.entries_by_text.erase(shard.entries.back().text);
+  shard.entries.pop_back();
+  --text_count_;
+  for (const Entry& plan : plans) {
+    memory_size_ -= plan->get_memory_size();
+  }
+  return plans;
 }
 
 }  // namespace walshift::sql

@@ -10,6 +10,8 @@ namespace {
 
 using transaction::LockMode;
 
+constexpr size_t kSizePerVariable = 32;
+
 std::string format_command_tag(std::string_view prefix, uint64_t row_count) {
   return std::string(prefix) + ' ' + std::to_string(row_count);
 }
@@ -131,6 +133,10 @@ StatementPlan::StatementPlan(Statement statement, std::span<const Oid> parameter
   if (explain_) {
     result_columns_ = {{"QUERY PLAN", explain_->is_json ? types::kJson : types::kText}};
   }
+  // Vectors have spare capacity, and operators have lists of variables.
+  set_memory_size(2 * (sizeof(StatementPlan) + planner.get_usage().expression_size +
+                       result_columns_.size() * sizeof(ResultColumn)) +
+                  variable_count_ * kSizePerVariable);
 }
 
 void StatementPlan::plan_body(const Query& query, Planner& planner) {

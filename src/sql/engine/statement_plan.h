@@ -36,6 +36,7 @@ class StatementPlan final : public Plan {
 
   // The `parameter_oids` of the constructor.
   std::span<const Oid> get_declared_oids() const { return declared_oids_; }
+  const std::vector<std::string>& get_search_path() const { return search_path_; }
   // True if the plan was made for the session's current catalog and search path.
   bool is_current(SessionContext& session) const;
 

@@ -8,6 +8,13 @@ namespace {
 // A small statement runs even while others hold all work memory.
 constexpr size_t kGuaranteedStatementMemory = size_t{256} << 10;
 
+// Idle transactions and cursors can hold all work memory, so statements of moderate size may
+// together exceed it by a quarter.
+bool can_overdraw(size_t statement_size) {
+  return statement_size <= get_work_memory_limit() / 32 &&
+         get_reserved_work_memory() < get_work_memory_limit() / 4 * 5;
+}
+
 size_t estimate_size(std::span<const types::Value> values) {
   constexpr size_t kAllocationOverhead = 24;
   size_t size = values.size_bytes();
@@ -37,7 +44,8 @@ bool OperatorMemory::is_scarce() const {
 bool OperatorMemory::try_add_bytes(size_t size) {
   constexpr size_t kStep = MemoryReservation::kGranularity;
   const size_t new_total = total_.get_size() + size;
-  if (new_total <= kGuaranteedStatementMemory || new_total / kStep == total_.get_size() / kStep) {
+  if (new_total <= kGuaranteedStatementMemory || new_total / kStep == total_.get_size() / kStep ||
+      can_overdraw(new_total)) {
     total_.force_add_bytes(size);
   } else if (new_total > get_statement_memory_limit() || !total_.try_add_bytes(size)) {
     return false;

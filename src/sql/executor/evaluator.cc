@@ -1,8 +1,11 @@
 #include "sql/executor/evaluator.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 
 #include "common/log.h"
+#include "runtime/memory_pool.h"
 #include "sql/executor/subquery.h"
 #include "types/cast.h"
 #include "types/compare.h"
@@ -14,14 +17,49 @@ namespace {
 
 using types::Value;
 
+// A call or cast whose arguments have at least this size can use up a time slice.
+constexpr size_t kLongInputSize = size_t{4} << 10;
+
+runtime::MemoryPool call_memory("a function call");
+
+// Calls on long inputs yield, so call_memory bounds how many of them have buffers at once.
+[[gnu::noinline]] Value compute_from_long_input(size_t input_size,
+                                                absl::FunctionRef<Value()> compute) {
+  constexpr size_t kBufferSizePerByte = 4;
+  runtime::MemoryPool::GrantPtr grant;
+  if (input_size > runtime::MemoryPool::kMaxExemptSize) {
+    grant = call_memory.acquire_memory(
+        {.size = std::min(input_size * kBufferSizePerByte, runtime::MemoryPool::get_capacity() / 2),
+         .holds_locks = true});
+  }
+  Value result = compute();
+  runtime::yield_after_long_step();
+  return result;
+}
+
+template <typename Compute>
+[[gnu::always_inline]] inline Value compute_value(size_t input_size, const Compute& compute) {
+  Value result =
+      input_size < kLongInputSize ? compute() : compute_from_long_input(input_size, compute);
+  types::check_computed_value(result);
+  return result;
+}
+
+[[gnu::always_inline]] inline Value call_function(const Function& function,
+                                                  const FunctionCall& call) {
+  size_t input_size = 0;
+  for (const Value& argument : call.arguments) {
+    input_size += argument.get_shared_size();
+  }
+  return compute_value(input_size, [&] { return function.evaluate(call); });
+}
+
 // These functions are not inlined, to keep the stack frame of evaluate_node small.
 
 [[gnu::noinline]] Value evaluate_call(const Expression& expression, Execution& execution) {
   const CallArguments arguments(expression, execution);
-  Value result =
-      arguments.skips_call() ? Value() : expression.function->evaluate(arguments.get_call());
-  types::check_computed_value(result);
-  return result;
+  return arguments.skips_call() ? Value()
+                                : call_function(*expression.function, arguments.get_call());
 }
 
 // Operators are most calls, and fixed arrays cost less than CallArguments.
@@ -34,20 +72,19 @@ using types::Value;
     return {};
   }
   const types::Type types[] = {left.type, right.type};
-  Value result =
-      expression.function->evaluate({execution.get_session(), values, types, expression.type});
-  types::check_computed_value(result);
-  return result;
+  return call_function(*expression.function,
+                       {execution.get_session(), values, types, expression.type});
 }
 
 [[gnu::noinline]] Value evaluate_cast(const Expression& expression, Execution& execution) {
   const Expression& source = expression.arguments[0];
-  Value result = types::cast_value(
-      evaluate_expression(source, execution), source.type.oid, expression.type,
-      expression.is_explicit ? types::CastContext::kExplicit : types::CastContext::kAssignment,
-      execution.get_session().get_format_options());
-  types::check_computed_value(result);
-  return result;
+  const Value value = evaluate_expression(source, execution);
+  return compute_value(value.get_shared_size(), [&] {
+    return types::cast_value(
+        value, source.type.oid, expression.type,
+        expression.is_explicit ? types::CastContext::kExplicit : types::CastContext::kAssignment,
+        execution.get_session().get_format_options());
+  });
 }
 
 [[gnu::noinline]] Value evaluate_connective(const Expression& expression, Execution& execution) {
@@ -106,6 +143,12 @@ types::Row evaluate_arguments(const Expression& expression, Execution& execution
   return values;
 }
 
+[[gnu::noinline]] Value evaluate_array(const Expression& expression, Execution& execution) {
+  Value array = Value::from_array(evaluate_arguments(expression, execution));
+  types::check_computed_value(array);
+  return array;
+}
+
 // Handles kSubscript and kSlice.
 [[gnu::noinline]] Value evaluate_subscript(const Expression& expression, Execution& execution) {
   const types::Row arguments = evaluate_arguments(expression, execution);
@@ -159,7 +202,7 @@ Value evaluate_node(const Expression& expression, Execution& execution) {
           evaluate_expression(expression.arguments[0], execution);
       return evaluate_expression(expression.arguments[1], execution);
     case ExpressionKind::kArray:
-      return Value::from_array(evaluate_arguments(expression, execution));
+      return evaluate_array(expression, execution);
     case ExpressionKind::kSubscript:
     case ExpressionKind::kSlice:
       return evaluate_subscript(expression, execution);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/task.h"
 #include "sql/functions/builtins.h"
 #include "sql/session_context.h"
 #include "types/compare.h"
@@ -9,6 +10,7 @@
 #include "types/input_memory.h"
 #include "types/key_codec.h"
 #include "types/text.h"
+#include "types/text_search.h"
 
 namespace walshift::sql {
 namespace {
@@ -51,6 +53,7 @@ size_t count_shared_elements(const FunctionCall& call, size_t probe_index) {
   check_comparable_type(call.argument_types[0].oid);
   const auto make_key = [type =
                              get_element_type(call.argument_types[0].oid)](const Value& element) {
+    runtime::yield_if_due();
     std::string key;
     append_key(key, element, type);
     return key;
@@ -58,6 +61,7 @@ size_t count_shared_elements(const FunctionCall& call, size_t probe_index) {
   absl::flat_hash_set<std::string> keys;
   for (const Value& element : call[1 - probe_index].get_array().elements) {
     keys.insert(make_key(element));
+    check_new_value_size(keys.capacity() * sizeof(std::string));
   }
   return std::ranges::count_if(call[probe_index].get_array().elements, [&](const Value& element) {
     return !element.is_null() && keys.contains(make_key(element));
@@ -79,6 +83,7 @@ Value find_element_positions(const FunctionCall& call) {
   std::vector<Value> positions;
   int64_t position = call[0].get_array().lower_bound;
   for (const Value& element : call[0].get_array().elements) {
+    continue_building_value(positions.size() * sizeof(Value));
     if (compare_values(element, call[1], call.argument_types[1].oid) == 0) {
       positions.push_back(Value::from_integer(position));
     }
@@ -159,6 +164,7 @@ Value replace_elements(const FunctionCall& call) {
   check_comparable_type(call.argument_types[0].oid);
   std::vector<Value> elements;
   for (const Value& element : call[0].get_array().elements) {
+    continue_building_value(elements.size() * sizeof(Value));
     if (compare_values(element, call[1], call.argument_types[1].oid) != 0) {
       elements.push_back(element);
     } else if (call.arguments.size() == 3) {
@@ -182,7 +188,7 @@ Value join_elements(const FunctionCall& call) {
       text += std::exchange(separator, call[1].get_text());
       append_text(text, value, element.is_null() ? kText : element_type,
                   call.session.get_format_options());
-      check_new_value_size(text.size());
+      continue_building_value(text.size());
     }
   }
   return Value::from_text(text);
@@ -196,12 +202,13 @@ Value split_into_array(const FunctionCall& call) {
   const std::string_view delimiter = call[1].is_null() ? "" : call[1].get_text();
   std::vector<Value> elements;
   for (bool has_more = !text.empty(); has_more;) {
-    const std::string_view part = call[1].is_null()   ? get_character_prefix(text, 1)
-                                  : delimiter.empty() ? text
-                                                      : text.substr(0, text.find(delimiter));
+    const std::string_view part = call[1].is_null() ? get_character_prefix(text, 1)
+                                  : delimiter.empty()
+                                      ? text
+                                      : text.substr(0, find_substring(text, delimiter));
     const Value element = Value::from_text(part);
     elements.push_back(element == call[2] ? Value() : element);
-    check_new_value_size(elements.size() * sizeof(Value));
+    continue_building_value(elements.size() * sizeof(Value));
     has_more = part.size() < text.size();
     text.remove_prefix(has_more ? part.size() + delimiter.size() : 0);
   }

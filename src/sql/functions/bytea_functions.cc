@@ -4,8 +4,11 @@
 #include "common/crypto.h"
 #include "common/error.h"
 #include "sql/functions/builtins.h"
+#include "types/byte_loops.h"
 #include "types/bytea.h"
+#include "types/input_memory.h"
 #include "types/text.h"
+#include "types/text_search.h"
 
 namespace walshift::sql {
 namespace {
@@ -17,12 +20,20 @@ void add_digest_function(FunctionRegistry& registry, const char* name, Oid input
   // OpenSSL takes a global lock to look up an algorithm, so that happens once.
   const std::shared_ptr<EVP_MD> algorithm(EVP_MD_fetch(nullptr, name, nullptr), EVP_MD_free);
   registry.add_scalar(name, {input_type}, result_type, [=](const FunctionCall& call) {
-    const std::string_view input = call[0].get_bytes();
+    const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
+                                                                          EVP_MD_CTX_free);
+    const auto check_result = [&](int result) {
+      if (result != 1) {
+        throw Error(sql_state::kInternalError, "could not compute {} hash", name);
+      }
+    };
+    check_result(EVP_DigestInit_ex(context.get(), algorithm.get(), nullptr));
+    visit_blocks(call[0].get_bytes(), [&](std::string_view block) {
+      check_result(EVP_DigestUpdate(context.get(), block.data(), block.size()));
+    });
     unsigned char buffer[EVP_MAX_MD_SIZE];
     unsigned size = 0;
-    if (EVP_Digest(input.data(), input.size(), buffer, &size, algorithm.get(), nullptr) != 1) {
-      throw Error(sql_state::kInternalError, "could not compute {} hash", name);
-    }
+    check_result(EVP_DigestFinal_ex(context.get(), buffer, &size));
     const std::string_view digest(reinterpret_cast<const char*>(buffer), size);
     return result_type == kText ? Value::from_text(encode_hex(digest)) : Value::from_bytes(digest);
   });
@@ -32,6 +43,7 @@ std::string encode_base64(std::string_view bytes) {
   constexpr size_t kBytesPerLine = 57;
   std::string text;
   for (size_t offset = 0; offset < bytes.size(); offset += kBytesPerLine) {
+    continue_building_value(text.size());
     const std::string line(bytes.substr(offset, kBytesPerLine));
     text.append(absl::Base64Escape(line)).append(line.size() == kBytesPerLine ? "\n" : "");
   }
@@ -99,6 +111,7 @@ void add_bytea_functions(FunctionRegistry& registry) {
   add_digest_function(registry, "sha256", kBytea, kBytea);
   add_digest_function(registry, "sha512", kBytea, kBytea);
   registry.add_scalar("encode", {kBytea, kText}, kText, [](const FunctionCall& call) {
+    check_new_value_size(std::min(2 * call[0].get_bytes().size(), kMaxValueSize));
     return Value::from_text(get_codec(call[1]).encode(call[0].get_bytes()));
   });
   registry.add_scalar("decode", {kText, kText}, kBytea, [](const FunctionCall& call) {
@@ -116,7 +129,7 @@ void add_bytea_functions(FunctionRegistry& registry) {
   });
   registry.add_scalar("position", {kBytea, kBytea}, kInt4, [](const FunctionCall& call) {
     return Value::from_integer(
-        static_cast<int64_t>(call[0].get_bytes().find(call[1].get_bytes()) + 1));
+        static_cast<int64_t>(find_substring(call[0].get_bytes(), call[1].get_bytes()) + 1));
   });
   registry.add_scalar("gen_random_uuid", {}, kUuid, generate_random_uuid, Volatility::kVolatile);
 }

@@ -1,3 +1,4 @@
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
@@ -31,14 +32,14 @@ Value make_result(std::string_view json, Oid type, bool keeps_leading_spaces = f
 }
 
 // Returns the array index that `step` spells, counted from the end if it is negative.
-std::optional<int64_t> parse_array_index(const Value& step, const Members& members) {
+std::optional<int64_t> parse_array_index(const Value& step, std::string_view array) {
   int32_t index = 0;
   // Unlike PostgreSQL, Abseil accepts trailing white space.
   if (!absl::SimpleAtoi(std::string(step.get_text()), &index) ||
       !absl::ascii_isdigit(step.get_text().back())) {
     return std::nullopt;
   }
-  return index < 0 ? index + std::ssize(members) : index;
+  return index < 0 ? index + static_cast<int64_t>(count_json_members(array)) : index;
 }
 
 // Returns the index of the last member named `key`.
@@ -51,19 +52,32 @@ bool is_valid_index(std::optional<int64_t> index, const Members& members) {
   return index && *index >= 0 && *index < std::ssize(members);
 }
 
+// `step` is a key, of which the last duplicate counts, or an array index.
+std::optional<std::string_view> find_member(std::string_view json, const Value& step) {
+  JsonMemberReader reader(json);
+  if (get_json_kind(json) == JsonKind::kObject) {
+    std::optional<std::string_view> result;
+    while (const auto member = reader.read_member()) {
+      result = member->key == step.get_text() ? member->json : result;
+    }
+    return result;
+  }
+  std::optional<JsonMember> member;
+  for (int64_t count = parse_array_index(step, json).value_or(-1);
+       count >= 0 && (member = reader.read_member());) {
+    --count;
+  }
+  return member ? std::optional(member->json) : std::nullopt;
+}
+
 Value extract_path(const FunctionCall& call, std::span<const Value> path) {
   std::string_view json = call[0].get_text();
   for (const Value& step : path) {
-    if (step.is_null()) {
+    const auto member = step.is_null() ? std::nullopt : find_member(json, step);
+    if (!member) {
       return {};
     }
-    const Members members = list_json_members(json);
-    const auto index = get_json_kind(json) == JsonKind::kObject ? find_key(step.get_text(), members)
-                                                                : parse_array_index(step, members);
-    if (!is_valid_index(index, members)) {
-      return {};
-    }
-    json = members[*index].json;
+    json = *member;
   }
   // PostgreSQL copies a top-level scalar from the start of the input.
   return make_result(json, call.result_type.oid, path.empty() && !is_json_container(json));
@@ -89,27 +103,32 @@ std::string_view get_kind_name(JsonKind kind) {
   return kNames[static_cast<size_t>(kind)];
 }
 
-Members require_members(const Value& value, JsonKind expected_kind) {
+std::string_view require_kind(const Value& value, JsonKind expected_kind) {
   if (const JsonKind kind = get_json_kind(value.get_text()); kind != expected_kind) {
     throw Error(sql_state::kInvalidParameterValue, "expected a JSON {}, but got a JSON {}",
                 get_kind_name(expected_kind), get_kind_name(kind));
   }
-  return list_json_members(value.get_text());
+  return value.get_text();
 }
 
 // Adds a function that returns the members of an array or object. `columns` are "key" or "value".
 void add_expansion(FunctionRegistry& registry, std::string name, Oid type, JsonKind kind,
                    const std::vector<FunctionColumn>& columns) {
-  const auto generate = [=](const FunctionCall& call) {
-    std::vector<Row> rows;
-    for (const JsonMember& member : require_members(call[0], kind)) {
-      Row& row = rows.emplace_back();
-      for (const FunctionColumn& column : columns) {
-        row.push_back(column.name == "key" ? Value::from_text(member.key)
-                                           : make_result(member.json, column.type));
+  const auto generate = [=](const FunctionCall& call) -> RowGenerator {
+    // A short text is inside its Value, which therefore must not move.
+    const auto json = std::make_shared<const Value>(call[0]);
+    return [columns, json, reader = JsonMemberReader(require_kind(*json, kind))](Row& row) mutable {
+      const auto member = reader.read_member();
+      if (!member) {
+        return false;
       }
-    }
-    return make_row_generator(std::move(rows));
+      row.clear();
+      for (const FunctionColumn& column : columns) {
+        row.push_back(column.name == "key" ? Value::from_text(member->key)
+                                           : make_result(member->json, column.type));
+      }
+      return true;
+    };
   };
   // A list of keys is named after its function.
   registry.add_function(
@@ -120,22 +139,53 @@ void add_expansion(FunctionRegistry& registry, std::string name, Oid type, JsonK
        .generate = generate});
 }
 
+// Returns a prefix of the jsonb `scalar` that is the same for equal values, such as 1 and 1.0.
+std::string_view remove_fraction_zeros(std::string_view scalar) {
+  if (get_json_kind(scalar) != JsonKind::kNumber || scalar.find('.') == std::string_view::npos) {
+    return scalar;
+  }
+  const size_t last_offset = scalar.find_last_not_of('0');
+  return scalar.substr(0, last_offset + (scalar[last_offset] == '.' ? 0 : 1));
+}
+
+bool contains_nested(std::string_view json, std::string_view part);
+
+// Advances `reader` past the first member that has the key of `expected` and contains its value.
+bool find_containing_member(JsonMemberReader& reader, const JsonMember& expected) {
+  while (const auto member = reader.read_member()) {
+    if (member->key == expected.key && contains_nested(member->json, expected.json)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool contains_nested(std::string_view json, std::string_view part) {
-  runtime::yield_if_due();
   const JsonKind kind = get_json_kind(json);
   if (kind != get_json_kind(part)) {
     return false;
   }
   if (!is_json_container(json)) {
-    return kind == JsonKind::kNumber ? make_jsonb_sort_bytes(json) == make_jsonb_sort_bytes(part)
-                                     : json == part;
+    return remove_fraction_zeros(json) == remove_fraction_zeros(part);
   }
-  const Members members = list_json_members(json);
-  return std::ranges::all_of(list_json_members(part), [&](const JsonMember& expected) {
-    return std::ranges::any_of(members, [&](const JsonMember& member) {
-      return member.key == expected.key && contains_nested(member.json, expected.json);
-    });
-  });
+  JsonMemberReader reader(json);
+  absl::flat_hash_set<std::string_view> missing_scalars;
+  for (JsonMemberReader part_reader(part); const auto expected = part_reader.read_member();) {
+    // Objects have their keys in the same order, so only the search in an array starts over.
+    JsonMemberReader array_reader = reader;
+    if (kind == JsonKind::kArray && !is_json_container(expected->json)) {
+      missing_scalars.insert(remove_fraction_zeros(expected->json));
+      check_new_value_size(missing_scalars.capacity() * sizeof(std::string_view));
+    } else if (!find_containing_member(kind == JsonKind::kArray ? array_reader : reader,
+                                       *expected)) {
+      return false;
+    }
+  }
+  for (std::optional<JsonMember> member;
+       !missing_scalars.empty() && (member = reader.read_member());) {
+    missing_scalars.erase(remove_fraction_zeros(member->json));
+  }
+  return missing_scalars.empty();
 }
 
 // Only at the top level does an array contain a scalar.
@@ -148,10 +198,25 @@ Value test_containment(const Value& container, const Value& part) {
 }
 
 // The string elements of an array count as its keys.
-bool matches_key(const JsonMember& member, JsonKind container_kind, std::string_view key) {
-  return container_kind == JsonKind::kObject ? member.key == key
-                                             : get_json_kind(member.json) == JsonKind::kString &&
-                                                   decode_json_string(member.json) == key;
+std::optional<std::string> get_member_key(const JsonMember& member, JsonKind container_kind) {
+  if (container_kind == JsonKind::kObject) {
+    return member.key;
+  }
+  return get_json_kind(member.json) == JsonKind::kString
+             ? std::optional(decode_json_string(member.json))
+             : std::nullopt;
+}
+
+// Omits NULL.
+absl::flat_hash_set<std::string_view> make_key_set(std::span<const Value> keys) {
+  absl::flat_hash_set<std::string_view> key_set;
+  for (const Value& key : keys) {
+    runtime::yield_if_due();
+    if (!key.is_null()) {
+      key_set.insert(key.get_text());
+    }
+  }
+  return key_set;
 }
 
 // Returns the members of `json` if it has `kind`, and otherwise `json` as the only element.
@@ -160,18 +225,18 @@ Members list_members_as(JsonKind kind, std::string_view json) {
 }
 
 Value test_keys(const Value& value, std::span<const Value> keys, bool requires_all) {
-  const JsonKind kind = std::max(get_json_kind(value.get_text()), JsonKind::kArray);
-  const Members members = list_members_as(kind, value.get_text());
-  for (const Value& key : keys) {
-    runtime::yield_if_due();
-    const auto is_match = [&](const JsonMember& member) {
-      return matches_key(member, kind, key.get_text());
-    };
-    if (!key.is_null() && std::ranges::any_of(members, is_match) != requires_all) {
-      return Value::from_bool(!requires_all);
+  const std::string_view json = value.get_text();
+  const JsonKind kind = get_json_kind(json);
+  auto missing_keys = make_key_set(keys);
+  JsonMemberReader reader(json);
+  for (auto member = is_json_container(json) ? reader.read_member() : JsonMember{"", json};
+       member && !missing_keys.empty(); member = reader.read_member()) {
+    const auto key = get_member_key(*member, kind);
+    if (key && missing_keys.erase(*key) != 0 && !requires_all) {
+      return Value::from_bool(true);
     }
   }
-  return Value::from_bool(requires_all);
+  return Value::from_bool(requires_all && missing_keys.empty());
 }
 
 Value concatenate_values(const FunctionCall& call) {
@@ -195,15 +260,15 @@ Value delete_member(const FunctionCall& call) {
   Members members;
   if (const Oid key_type = call.argument_types[1].oid; key_type != kInt4) {
     members = list_json_members(require_container(call[0]));
-    for (const Value& key :
-         key_type == kText ? call.arguments.subspan(1) : call[1].get_array().elements) {
+    const auto keys =
+        make_key_set(key_type == kText ? call.arguments.subspan(1) : call[1].get_array().elements);
+    std::erase_if(members, [&](const JsonMember& member) {
       runtime::yield_if_due();
-      std::erase_if(members, [&](const JsonMember& member) {
-        return !key.is_null() && matches_key(member, kind, key.get_text());
-      });
-    }
+      const auto key = get_member_key(member, kind);
+      return key && keys.contains(*key);
+    });
   } else {
-    members = require_members(call[0], JsonKind::kArray);
+    members = list_json_members(require_kind(call[0], JsonKind::kArray));
     const int64_t index =
         call[1].get_integer() + (call[1].get_integer() < 0 ? std::ssize(members) : 0);
     if (is_valid_index(index, members)) {
@@ -226,7 +291,7 @@ std::string modify_path(std::string_view json, std::span<const Value> path,
   const JsonKind kind = get_json_kind(json);
   Members members = list_json_members(json);
   const auto index = kind == JsonKind::kObject ? find_key(path[0].get_text(), members)
-                                               : parse_array_index(path[0], members);
+                                               : parse_array_index(path[0], json);
   if (kind == JsonKind::kArray && !index) {
     throw Error(sql_state::kInvalidTextRepresentation, "path element is not an integer: \"{}\"",
                 path[0].get_text());
@@ -279,7 +344,10 @@ std::string strip_null_members(std::string_view json) {
   });
   std::list<std::string> children;
   for (JsonMember& member : members) {
-    member.json = children.emplace_back(strip_null_members(member.json));
+    runtime::yield_if_due();
+    if (is_json_container(member.json)) {
+      member.json = children.emplace_back(strip_null_members(member.json));
+    }
   }
   return format_json_container(kind, members);
 }
@@ -333,7 +401,8 @@ void add_accessors(FunctionRegistry& registry, Oid type) {
     return Value::from_text(get_kind_name(get_json_kind(call[0].get_text())));
   });
   registry.add_scalar(prefix + "_array_length", {type}, kInt4, [](const FunctionCall& call) {
-    return Value::from_integer(std::ssize(require_members(call[0], JsonKind::kArray)));
+    return Value::from_integer(
+        static_cast<int64_t>(count_json_members(require_kind(call[0], JsonKind::kArray))));
   });
 }
 

@@ -1,7 +1,7 @@
 #include "common/error.h"
-#include "runtime/task.h"
 #include "sql/functions/builtins.h"
 #include "sql/functions/regular_expression.h"
+#include "types/byte_loops.h"
 #include "types/text.h"
 
 namespace walshift::sql {
@@ -19,13 +19,10 @@ size_t find_match_candidate(std::string_view text, std::string_view pattern) {
 }
 
 // Backtracking to the latest % suffices, because it can absorb whatever an earlier one could.
-bool match_like_pattern(std::string_view text, std::string_view pattern, bool ignores_case) {
-  if (ignores_case) {
-    return match_like_pattern(convert_to_lower(text), convert_to_lower(pattern), false);
-  }
+bool match_like_pattern(std::string_view text, std::string_view pattern) {
   std::optional<std::string_view> retry_pattern;
   std::string_view retry_text;
-  while (!text.empty()) {
+  for (YieldCounter counter; !text.empty(); counter.count_iteration()) {
     if (pattern == "\\") {
       throw Error(sql_state::kInvalidEscapeSequence,
                   "LIKE pattern must not end with escape character");
@@ -42,7 +39,6 @@ bool match_like_pattern(std::string_view text, std::string_view pattern, bool ig
       pattern.remove_prefix(literal_offset + 1);
       text.remove_prefix(1);
     } else if (retry_pattern) {
-      runtime::yield_if_due();
       retry_text.remove_prefix(get_character_prefix(retry_text, 1).size());
       pattern = *retry_pattern;
       retry_text.remove_prefix(find_match_candidate(retry_text, pattern));
@@ -63,7 +59,8 @@ Value convert_like_escape(const FunctionCall& call) {
   }
   std::string result;
   bool is_after_escape = false;
-  for (std::string_view pattern = call[0].get_text(); !pattern.empty();) {
+  YieldCounter counter;
+  for (std::string_view pattern = call[0].get_text(); !pattern.empty(); counter.count_iteration()) {
     const std::string_view character = get_character_prefix(pattern, 1);
     const bool is_escape = character == escape && !is_after_escape;
     result += is_escape ? "\\" : character == "\\" && !is_after_escape ? "\\\\" : character;
@@ -73,21 +70,26 @@ Value convert_like_escape(const FunctionCall& call) {
   return Value::from_text(result);
 }
 
-bool match_regular_expression(std::string_view text, std::string_view pattern, bool ignores_case) {
+bool match_like(const Value& text, std::string_view pattern, bool ignores_case) {
+  return ignores_case
+             ? match_like_pattern(convert_to_lower(text.get_text()), convert_to_lower(pattern))
+             : match_like_pattern(text.get_text(), pattern);
+}
+
+bool match_regular_expression(const Value& text, std::string_view pattern, bool ignores_case) {
   return RegularExpression::compile_pattern(pattern, ignores_case).has_match(text);
 }
 
 // Adds `symbol` with its negated (!) and case-insensitive (*) forms.
 void add_match_operators(FunctionRegistry& registry, const std::string& symbol,
-                         bool (*match)(std::string_view, std::string_view, bool)) {
+                         bool (*match)(const Value&, std::string_view, bool)) {
   for (const bool is_negated : {false, true}) {
     for (const bool ignores_case : {false, true}) {
       const std::string name = (is_negated ? "!" : "") + symbol + (ignores_case ? "*" : "");
       // The overload for character(n) keeps the trailing spaces, which a cast to text would remove.
       for (const Oid type : {kText, kBpchar}) {
         registry.add_scalar(name, {type, kText}, kBool, [=](const FunctionCall& call) {
-          return Value::from_bool(match(call[0].get_text(), call[1].get_text(), ignores_case) !=
-                                  is_negated);
+          return Value::from_bool(match(call[0], call[1].get_text(), ignores_case) != is_negated);
         });
       }
     }
@@ -97,7 +99,7 @@ void add_match_operators(FunctionRegistry& registry, const std::string& symbol,
 }  // namespace
 
 void add_pattern_operators(FunctionRegistry& registry) {
-  add_match_operators(registry, "~~", match_like_pattern);
+  add_match_operators(registry, "~~", match_like);
   add_match_operators(registry, "~", match_regular_expression);
   registry.add_scalar("like_escape", {kText, kText}, kText, convert_like_escape);
 }

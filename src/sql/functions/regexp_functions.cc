@@ -1,5 +1,4 @@
 #include "common/error.h"
-#include "runtime/task.h"
 #include "sql/functions/builtins.h"
 #include "sql/functions/regular_expression.h"
 #include "types/input_memory.h"
@@ -10,7 +9,7 @@ namespace walshift::sql {
 namespace {
 
 using namespace types;
-using Match = std::vector<std::string_view>;
+using Match = RegularExpression::Match;
 
 RegularExpression compile_argument(const FunctionCall& call, std::string_view flags,
                                    bool allows_global = false) {
@@ -30,25 +29,6 @@ RegularExpression compile_argument(const FunctionCall& call, std::string_view fl
 
 bool has_global_flag(const Value& flags) { return std::ranges::count(flags.get_text(), 'g') > 0; }
 
-void visit_matches(const RegularExpression& expression, std::string_view text, bool is_global,
-                   bool needs_groups, const std::function<void(const Match&)>& visit) {
-  for (size_t offset = 0; offset <= text.size();) {
-    runtime::yield_if_due();
-    const Match match = expression.find_match(text, offset, needs_groups);
-    if (match.empty()) {
-      return;
-    }
-    visit(match);
-    if (!is_global) {
-      return;
-    }
-    offset = match[0].end() - text.begin();
-    if (match[0].empty()) {
-      offset += std::max<size_t>(get_character_prefix(text.substr(offset), 1).size(), 1);
-    }
-  }
-}
-
 // Returns the groups of `match`, or the whole match if the pattern has none.
 Value make_group_array(const Match& match) {
   Row groups;
@@ -58,12 +38,14 @@ Value make_group_array(const Match& match) {
 }
 
 RowGenerator generate_matches(const FunctionCall& call) {
+  constexpr size_t kRowOverhead = 128;
   std::vector<Row> rows;
-  visit_matches(compile_argument(call, call[2].get_text(), true), call[0].get_text(),
-                has_global_flag(call[2]), true, [&](const Match& match) {
-                  check_new_value_size(rows.size() * (sizeof(Row) + match.size() * sizeof(Value)));
-                  rows.push_back({make_group_array(match)});
-                });
+  size_t size = 0;
+  compile_argument(call, call[2].get_text(), true)
+      .visit_matches(call[0], has_global_flag(call[2]), true, [&](const Match& match) {
+        rows.push_back({make_group_array(match)});
+        check_new_value_size(size += kRowOverhead + get_expanded_size(rows.back()[0]));
+      });
   return make_row_generator(std::move(rows));
 }
 
@@ -79,7 +61,7 @@ bool has_group_reference(std::string_view replacement) {
 }
 
 void append_replacement(std::string& output, std::string_view replacement, const Match& match) {
-  for (Scanner scanner(replacement); !scanner.is_at_end(); check_new_value_size(output.size())) {
+  for (Scanner scanner(replacement); !scanner.is_at_end(); continue_building_value(output.size())) {
     if (!scanner.consume('\\')) {
       output += scanner.read_character();
     } else if (scanner.consume('&')) {
@@ -98,11 +80,12 @@ Value replace_matches(const FunctionCall& call) {
   const std::string_view text = call[0].get_text();
   std::string output;
   auto position = text.begin();
-  visit_matches(compile_argument(call, call[3].get_text(), true), text, has_global_flag(call[3]),
-                has_group_reference(call[2].get_text()), [&](const Match& match) {
-                  output.append(std::exchange(position, match[0].end()), match[0].begin());
-                  append_replacement(output, call[2].get_text(), match);
-                });
+  compile_argument(call, call[3].get_text(), true)
+      .visit_matches(call[0], has_global_flag(call[3]), has_group_reference(call[2].get_text()),
+                     [&](const Match& match) {
+                       output.append(std::exchange(position, match[0].end()), match[0].begin());
+                       append_replacement(output, call[2].get_text(), match);
+                     });
   return Value::from_text(output.append(position, text.end()));
 }
 
@@ -110,8 +93,8 @@ Row split_at_matches(const FunctionCall& call) {
   const std::string_view text = call[0].get_text();
   Row parts;
   auto position = text.begin();
-  visit_matches(
-      compile_argument(call, call[2].get_text()), text, true, false, [&](const Match& match) {
+  compile_argument(call, call[2].get_text())
+      .visit_matches(call[0], true, false, [&](const Match& match) {
         // An empty match does not split at either end of `text` or directly after another match.
         if (match[0].begin() < text.end() && match[0].end() > position) {
           check_new_value_size(parts.size() * sizeof(Value));
@@ -124,11 +107,13 @@ Row split_at_matches(const FunctionCall& call) {
 }
 
 RowGenerator generate_parts(const FunctionCall& call) {
-  std::vector<Row> rows;
-  for (const Value& part : split_at_matches(call)) {
-    rows.push_back({part});
-  }
-  return make_row_generator(std::move(rows));
+  return [parts = split_at_matches(call), index = size_t{0}](Row& row) mutable {
+    const bool has_row = index < parts.size();
+    if (has_row) {
+      row = {parts[index++]};
+    }
+    return has_row;
+  };
 }
 
 }  // namespace
@@ -137,27 +122,25 @@ void add_regexp_functions(FunctionRegistry& registry) {
   const FunctionParameter flags(kText, "flags", Value::from_text(""));
   registry.add_scalar("regexp_replace", {kText, kText, kText, flags}, kText, replace_matches);
   registry.add_scalar("regexp_like", {kText, kText, flags}, kBool, [](const FunctionCall& call) {
-    return Value::from_bool(
-        compile_argument(call, call[2].get_text()).has_match(call[0].get_text()));
+    return Value::from_bool(compile_argument(call, call[2].get_text()).has_match(call[0]));
   });
   registry.add_scalar("regexp_count", {kText, kText}, kInt4, [](const FunctionCall& call) {
     int64_t match_count = 0;
-    visit_matches(compile_argument(call, ""), call[0].get_text(), true, false,
-                  [&](const Match&) { ++match_count; });
+    compile_argument(call, "").visit_matches(call[0], true, false,
+                                             [&](const Match&) { ++match_count; });
     return Value::from_integer(match_count);
   });
   registry.add_scalar(
       "regexp_match", {kText, kText, flags}, kTextArray, [](const FunctionCall& call) {
-        const Match match =
-            compile_argument(call, call[2].get_text()).find_match(call[0].get_text(), 0, true);
+        const Match match = compile_argument(call, call[2].get_text()).find_match(call[0], true);
         return match.empty() ? Value() : make_group_array(match);
       });
   registry.add_scalar("substring", {kText, kText}, kText, [](const FunctionCall& call) {
-    const Match match = compile_argument(call, "").find_match(call[0].get_text(), 0, true);
+    const Match match = compile_argument(call, "").find_match(call[0], true);
     return match.empty() ? Value() : Value::from_text(match[match.size() > 1 ? 1 : 0]);
   });
   registry.add_scalar("regexp_substr", {kText, kText}, kText, [](const FunctionCall& call) {
-    const Match match = compile_argument(call, "").find_match(call[0].get_text(), 0, false);
+    const Match match = compile_argument(call, "").find_match(call[0], false);
     return match.empty() ? Value() : Value::from_text(match[0]);
   });
   // Without this overload, the pattern and escape character would be read as positions.

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "common/error.h"
+#include "runtime/task.h"
 #include "types/datetime.h"
 #include "types/text.h"
 
@@ -224,31 +225,6 @@ RegularExpression RegularExpression::compile_pattern(std::string_view pattern, b
     expression.has_ambiguous_groups_ = translator.has_ambiguous_groups;
   }
   return expression;
-}
-
-bool RegularExpression::has_match(std::string_view text) const {
-  return RE2::PartialMatch({text.data(), text.size()}, *program_);
-}
-
-size_t RegularExpression::get_group_count() const { return program_->NumberOfCapturingGroups(); }
-
-std::vector<std::string_view> RegularExpression::find_match(std::string_view text, size_t offset,
-                                                            bool needs_groups) const {
-  if (has_non_greedy_quantifier_) {
-    throw_unsupported("extracting the match of a regular expression with a non-greedy quantifier");
-  }
-  std::vector<re2::StringPiece> groups(1 + (needs_groups ? get_group_count() : 0));
-  if (groups.size() > 1 && has_ambiguous_groups_) {
-    throw_unsupported("extracting groups from a regular expression with | or a quantified group");
-  }
-  std::vector<std::string_view> match;
-  if (program_->Match({text.data(), text.size()}, offset, text.size(), RE2::UNANCHORED,
-                      groups.data(), static_cast<int>(groups.size()))) {
-    for (const re2::StringPiece& group : groups) {
-      match.emplace_back(group.data(), group.size());
-    }
-  }
-  return match;
 }
 
 }  // namespace walshift::sql

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string_view>
 #include <vector>
+
+#include "types/value.h"
 
 namespace re2 {
 class RE2;
@@ -17,13 +20,18 @@ class RegularExpression {
   // Uses a per-thread cache.
   static RegularExpression compile_pattern(std::string_view pattern, bool ignores_case);
 
-  bool has_match(std::string_view text) const;
-  size_t get_group_count() const;
+  // The whole match, followed by its groups if they were requested. Views into the searched text.
+  using Match = std::vector<std::string_view>;
 
-  // Returns the leftmost longest match at or after the byte `offset`, followed by its groups if
-  // `needs_groups`. The views point into `text`. The result is empty if there is no match.
-  std::vector<std::string_view> find_match(std::string_view text, size_t offset,
-                                           bool needs_groups) const;
+  // The searches throw interrupts.
+  bool has_match(const types::Value& text) const;
+
+  // Returns the leftmost longest match, or an empty result if there is none.
+  Match find_match(const types::Value& text, bool needs_groups) const;
+
+  // Calls `visit` with that match and, if `is_global`, with each later one.
+  void visit_matches(const types::Value& text, bool is_global, bool needs_groups,
+                     const std::function<void(const Match&)>& visit) const;
 
  private:
   std::shared_ptr<const re2::RE2> program_;

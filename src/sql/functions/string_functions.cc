@@ -1,14 +1,17 @@
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <boost/locale/utf.hpp>
 
 #include "sql/functions/builtins.h"
 #include "sql/session_context.h"
+#include "types/byte_loops.h"
 #include "types/cast.h"
 #include "types/datetime.h"
 #include "types/identifier.h"
 #include "types/input_memory.h"
 #include "types/text.h"
+#include "types/text_search.h"
 
 namespace walshift::sql {
 namespace {
@@ -20,6 +23,7 @@ constexpr size_t kNotFound = std::string_view::npos;
 Value make_count(size_t count) { return Value::from_integer(static_cast<int64_t>(count)); }
 
 Value concatenate_bytes(const Value& left, const Value& right) {
+  check_new_value_size(left.get_bytes().size() + right.get_bytes().size());
   return Value::from_bytes(std::string(left.get_bytes()).append(right.get_bytes()));
 }
 
@@ -44,6 +48,7 @@ Value join_arguments(const FunctionCall& call, size_t first_index, std::string_v
   for (size_t i = first_index; i < call.arguments.size(); ++i) {
     if (!call[i].is_null()) {
       text.append(std::exchange(next_separator, separator)).append(format_argument(call, i));
+      check_new_value_size(text.size());
     }
   }
   return Value::from_text(text);
@@ -78,7 +83,8 @@ Value apply_format(const FunctionCall& call) {
   }
   std::string text;
   size_t index = 0;
-  for (Scanner scanner(call[0].get_text()); !scanner.is_at_end();) {
+  YieldCounter counter;
+  for (Scanner scanner(call[0].get_text()); !scanner.is_at_end(); counter.count_iteration()) {
     if (!scanner.consume('%') || scanner.peek_character() == '%') {
       text += scanner.read_character();
       continue;
@@ -133,11 +139,30 @@ Value extract_right(const FunctionCall& call) {
   return Value::from_text(text.substr(prefix.size()));
 }
 
+// Removes the first character from `text` and returns it.
+std::string_view take_character(std::string_view& text) {
+  const std::string_view character = get_character_prefix(text, 1);
+  text.remove_prefix(character.size());
+  return character;
+}
+
 template <bool kTrimsLeft, bool kTrimsRight>
 Value trim_characters(const FunctionCall& call) {
   std::string_view text = call[0].get_text();
+  // The first characters are searched directly, and the others in a hash table.
+  constexpr size_t kMaxSearchedSize = 64;
+  const std::string_view first_characters = get_byte_prefix(call[1].get_text(), kMaxSearchedSize);
+  absl::flat_hash_set<std::string_view> other_characters;
+  YieldCounter counter;
+  for (auto rest = call[1].get_text().substr(first_characters.size()); !rest.empty();
+       counter.count_iteration()) {
+    other_characters.insert(take_character(rest));
+  }
   const auto get_trimmed_size = [&](std::string_view character) {
-    return call[1].get_text().find(character) == kNotFound ? 0 : character.size();
+    counter.count_iteration();
+    const bool is_trimmed =
+        first_characters.find(character) != kNotFound || other_characters.contains(character);
+    return is_trimmed ? character.size() : 0;
   };
   for (size_t size = 1; kTrimsLeft && size > 0 && !text.empty(); text.remove_prefix(size)) {
     size = get_trimmed_size(get_character_prefix(text, 1));
@@ -149,28 +174,31 @@ Value trim_characters(const FunctionCall& call) {
 }
 
 Value find_position(const FunctionCall& call) {
-  const size_t offset = call[0].get_text().find(call[1].get_text());
+  const size_t offset = find_substring(call[0].get_text(), call[1].get_text());
   return make_count(
       offset == kNotFound ? 0 : count_characters(call[0].get_text().substr(0, offset)) + 1);
 }
 
-std::vector<std::string_view> split_text(std::string_view text, std::string_view delimiter) {
-  std::vector<std::string_view> parts;
-  for (size_t offset; !delimiter.empty() && (offset = text.find(delimiter)) != kNotFound;) {
-    parts.push_back(text.substr(0, offset));
+// Calls `visit` with each part of `text`, and returns their number.
+int64_t visit_parts(std::string_view text, std::string_view delimiter, const auto& visit) {
+  int64_t part_count = 1;
+  for (size_t offset; !delimiter.empty() && (offset = find_substring(text, delimiter)) != kNotFound;
+       ++part_count) {
+    runtime::yield_if_due();
+    visit(text.substr(0, offset));
     text.remove_prefix(offset + delimiter.size());
   }
-  parts.push_back(text);
-  return parts;
+  visit(text);
+  return part_count;
 }
 
 Value replace_substrings(const FunctionCall& call) {
   std::string text;
   std::string_view replacement;
-  for (const std::string_view part : split_text(call[0].get_text(), call[1].get_text())) {
+  visit_parts(call[0].get_text(), call[1].get_text(), [&](std::string_view part) {
     text.append(std::exchange(replacement, call[2].get_text())).append(part);
     check_new_value_size(text.size());
-  }
+  });
   return Value::from_text(text);
 }
 
@@ -179,9 +207,14 @@ Value extract_part(const FunctionCall& call) {
   if (position == 0) {
     throw Error(sql_state::kInvalidParameterValue, "field position must not be zero");
   }
-  const auto parts = split_text(call[0].get_text(), call[1].get_text());
-  const size_t index = position > 0 ? position - 1 : parts.size() + position;
-  return Value::from_text(index < parts.size() ? parts[index] : "");
+  const std::string_view text = call[0].get_text();
+  const std::string_view delimiter = call[1].get_text();
+  int64_t skipped_count =
+      position + (position > 0 ? -1 : visit_parts(text, delimiter, [](std::string_view) {}));
+  std::string_view result;
+  visit_parts(text, delimiter,
+              [&](std::string_view part) { result = skipped_count-- == 0 ? part : result; });
+  return Value::from_text(result);
 }
 
 std::string repeat_text(std::string_view text, int64_t count) {
@@ -208,21 +241,15 @@ Value pad_text(const FunctionCall& call) {
   return Value::from_text(text);
 }
 
-// Removes the first character from `text` and returns it.
-std::string_view take_character(std::string_view& text) {
-  const std::string_view character = get_character_prefix(text, 1);
-  text.remove_prefix(character.size());
-  return character;
-}
-
 Value translate_characters(const FunctionCall& call) {
   absl::flat_hash_map<std::string_view, std::string_view> replacements;
+  YieldCounter counter;
   for (std::string_view sources = call[1].get_text(), targets = call[2].get_text();
-       !sources.empty();) {
+       !sources.empty(); counter.count_iteration()) {
     replacements.try_emplace(take_character(sources), take_character(targets));
   }
   std::string result;
-  for (std::string_view text = call[0].get_text(); !text.empty();) {
+  for (std::string_view text = call[0].get_text(); !text.empty(); counter.count_iteration()) {
     const std::string_view character = take_character(text);
     const auto entry = replacements.find(character);
     check_new_value_size(
@@ -233,7 +260,7 @@ Value translate_characters(const FunctionCall& call) {
 
 std::string reverse_characters(std::string_view text) {
   std::string result(text);
-  while (!text.empty()) {
+  for (YieldCounter counter; !text.empty(); counter.count_iteration()) {
     const std::string_view character = take_character(text);
     character.copy(&result[text.size()], character.size());
   }

@@ -60,21 +60,6 @@ bool is_plain_set_operation(simdjson::dom::object object) {
   return object["larg"].error() == simdjson::SUCCESS;
 }
 
-// Reserves the measured peak of parsing and binding `text`. Returns null for a short `text`.
-std::shared_ptr<MemoryReservation> reserve_statement_memory(std::string_view text) {
-  constexpr size_t kSizePerToken = 512;
-  constexpr size_t kSizePerByte = 8;
-  if (text.size() * (kSizePerToken + kSizePerByte) <= types::kUnchargedInputSize) {
-    return nullptr;
-  }
-  const size_t max_size = types::kUnchargedInputSize + get_memory_budget();
-  size_t size = text.size() * kSizePerByte;
-  for (Lexer lexer(text); size <= max_size && lexer.read_token().kind != TokenKind::kEnd;) {
-    size += kSizePerToken;
-  }
-  return std::make_shared<MemoryReservation>(types::reserve_input_memory(size, "the SQL text"));
-}
-
 simdjson::padded_string parse_to_json(std::string_view text) {
   if (text.find('\0') != std::string_view::npos || !simdjson::validate_utf8(text)) {
     throw Error(sql_state::kCharacterNotInRepertoire,
@@ -224,8 +209,36 @@ class TreeBuilder {
   std::vector<uint32_t> continuation_offsets_;  // Of the bytes that start no UTF-8 character.
 };
 
+size_t estimate_statement_memory(std::string_view text) {
+  constexpr size_t kSizePerToken = 512;
+  constexpr size_t kSizePerByte = 8;
+  const size_t max_size = types::kUnchargedInputSize + get_memory_budget();
+  size_t size = text.size() * kSizePerByte;
+  for (Lexer lexer(text); size <= max_size && lexer.read_token().kind != TokenKind::kEnd;) {
+    size += kSizePerToken;
+  }
+  return size;
+}
+
+size_t measure_tree_size(const Node& node) {
+  size_t size = sizeof(Node) + node.get_string().size();
+  for (const Node& child : node) {
+    size += measure_tree_size(child);
+  }
+  return size;
+}
+
 std::vector<Statement> parse_sql(std::string_view text) {
-  const std::shared_ptr<MemoryReservation> reservation = reserve_statement_memory(text);
+  const auto reservation = std::make_shared<MemoryReservation>(
+      types::reserve_input_memory(estimate_statement_memory(text), "the SQL text"));
+  std::vector<Statement> statements = parse_reserved_sql(text);
+  for (Statement& statement : statements) {
+    statement.root = {statement.root.get(), [tree = statement.root, reservation](const Node*) {}};
+  }
+  return statements;
+}
+
+std::vector<Statement> parse_reserved_sql(std::string_view text) {
   const simdjson::padded_string json = parse_to_json(text);
   thread_local simdjson::dom::parser reused_parser;
   simdjson::dom::parser temporary_parser;
@@ -248,10 +261,9 @@ std::vector<Statement> parse_sql(std::string_view text) {
   const simdjson::dom::array entries = document["stmts"].get_array().value();
   std::vector<Statement> statements;
   for (const simdjson::dom::element element : entries) {
-    const auto owner =
-        std::make_shared<std::pair<Node, std::shared_ptr<MemoryReservation>>>(Node(), reservation);
-    builder.build_node(element, 0, owner->first);
-    const Node& entry = owner->first;
+    const auto owner = std::make_shared<Node>();
+    builder.build_node(element, 0, *owner);
+    const Node& entry = *owner;
     const size_t offset = entry["stmt_location"].get_integer();
     const size_t length = entry["stmt_len"] ? entry["stmt_len"].get_integer() : text.size();
     statements.push_back(

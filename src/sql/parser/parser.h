@@ -20,8 +20,18 @@ struct Statement {
   size_t offset = 0;
 };
 
-// Parses zero or more statements.
+// Returns the measured peak memory of parsing and binding `text`. Stops counting when the result
+// exceeds what any statement may use.
+size_t estimate_statement_memory(std::string_view text);
+
+// Returns the memory of `node` and its descendants.
+size_t measure_tree_size(const Node& node);
+
+// Parses zero or more statements. The trees of a long `text` hold work memory; throws 53200.
 std::vector<Statement> parse_sql(std::string_view text);
+
+// Like parse_sql, for a caller that has reserved estimate_statement_memory(text).
+std::vector<Statement> parse_reserved_sql(std::string_view text);
 
 // Parses one scalar expression, such as a stored DEFAULT or CHECK.
 std::shared_ptr<const Node> parse_expression(std::string_view text);

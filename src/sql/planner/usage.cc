@@ -38,6 +38,7 @@ void Usage::add_part(VariableRange defined_variables) {
 }
 
 void Usage::add_part(const Expression& expression) {
+  expression_size += sizeof(Expression) + expression.value.get_shared_size();
   switch (expression.kind) {
     case ExpressionKind::kVariable:
       if (!read_variables.insert(expression.index).second) {

@@ -36,6 +36,7 @@ class Usage {
   absl::flat_hash_set<const CommonTable*> common_tables;
   absl::flat_hash_set<Oid> row_locked_tables;
   bool is_volatile = false;
+  size_t expression_size = 0;  // The memory of the expressions and their constants.
 
  private:
   template <typename... Parts>

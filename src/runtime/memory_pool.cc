@@ -1,0 +1,120 @@
+#include "runtime/memory_pool.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "common/memory_budget.h"
+
+namespace walshift::runtime {
+namespace {
+
+constexpr size_t kMaxSmallSize = size_t{1} << 20;
+constexpr size_t kMinCapacity = size_t{16} << 20;
+
+// Nothing signals that work memory became free, or that the holders of grants are stalled.
+constexpr Duration kPollInterval = 100ms;
+// How long a request that is alone waits for work memory.
+constexpr Duration kWorkMemoryTimeout = 1s;
+
+void wake_first_task(const std::deque<Task*>& tasks) {
+  if (!tasks.empty()) {
+    tasks.front()->unpark();
+  }
+}
+
+}  // namespace
+
+class MemoryPool::Grant {
+ public:
+  // The caller holds the mutex of `pool`.
+  Grant(MemoryPool& pool, Lane& lane, size_t pool_size, MemoryReservation borrowed)
+      : pool_(pool), lane_(lane), pool_size_(pool_size), borrowed_(std::move(borrowed)) {
+    lane_.used_size += pool_size_;
+    ++lane_.grant_count;
+  }
+
+  ~Grant() {
+    borrowed_.release_all();
+    const std::lock_guard lock(pool_.mutex_);
+    lane_.used_size -= pool_size_;
+    --lane_.grant_count;
+    lane_.release_time = get_monotonic_time();
+    wake_first_task(lane_.waiters);
+  }
+
+ private:
+  MemoryPool& pool_;
+  Lane& lane_;
+  size_t pool_size_;
+  MemoryReservation borrowed_;
+};
+
+size_t MemoryPool::get_capacity() { return std::max(get_memory_budget() / 32, kMinCapacity); }
+
+MemoryPool::GrantPtr MemoryPool::try_grant_unlocked(Lane& lane, size_t size,
+                                                    size_t work_memory_limit) {
+  const size_t capacity = get_capacity() / (&lane == &small_lane_ ? 4 : 1);
+  size_t pool_size = 0;
+  MemoryReservation borrowed;
+  if (lane.used_size + size <= capacity) {
+    pool_size = size;
+  } else if (get_reserved_work_memory() + size * copy_count_ <= work_memory_limit) {
+    // A reservation rounds down.
+    borrowed.force_add_bytes(size * copy_count_ + MemoryReservation::kGranularity - 1);
+  } else if (lane.used_size == 0 && borrowed.try_add_bytes(size - capacity)) {
+    pool_size = capacity;
+  } else {
+    return nullptr;
+  }
+  return std::make_shared<Grant>(*this, lane, pool_size, std::move(borrowed));
+}
+
+MemoryPool::GrantPtr MemoryPool::acquire_memory(const Request& request) {
+  if (request.size > get_capacity() + get_work_memory_limit()) {
+    throw_out_of_memory(request.size, 0);
+  }
+  Lane& lane = request.size <= kMaxSmallSize ? small_lane_ : large_lane_;
+  Task& task = Task::get_current();
+  const TimePoint start_time = get_monotonic_time();
+  std::unique_lock lock(mutex_);
+  lane.waiters.push_back(&task);
+  const absl::Cleanup dequeue = [&] {
+    std::erase(lane.waiters, &task);
+    wake_first_task(lane.waiters);
+  };
+  for (TimePoint now = start_time;; now = get_monotonic_time()) {
+    const Duration stall_duration = now - std::max(start_time, lane.release_time);
+    const bool is_stalled = stall_duration >= kPollInterval;
+    if (lane.waiters.front() == &task || is_stalled) {
+      const size_t limit = get_work_memory_limit() / (is_stalled && request.holds_locks ? 1 : 2);
+      if (GrantPtr grant = try_grant_unlocked(lane, request.size, limit)) {
+        return grant;
+      }
+    }
+    if (now >= request.deadline) {
+      return nullptr;
+    }
+    if (stall_duration >= (lane.grant_count == 0 ? kWorkMemoryTimeout : stall_timeout_)) {
+      throw_out_of_memory(request.size, lane.grant_count);
+    }
+    task.check_interrupts(request.interrupts);
+    lock.unlock();
+    task.park(std::min(request.deadline, now + kPollInterval));
+    lock.lock();
+  }
+}
+
+bool MemoryPool::has_waiters() const {
+  const std::lock_guard lock(mutex_);
+  return !small_lane_.waiters.empty() || !large_lane_.waiters.empty();
+}
+
+void MemoryPool::throw_out_of_memory(size_t size, size_t grant_count) const {
+  throw Error(sql_state::kOutOfMemory, "out of memory for {}", purpose_)
+      .with_detail(
+          fmt::format("Cannot add {} bytes beside {} other requests. The node has reserved "
+                      "{} of {} bytes of work memory.",
+                      size, grant_count, get_reserved_work_memory(), get_work_memory_limit()))
+      .with_hint("Increase \"memory_budget\".");
+}
+
+}  // namespace walshift::runtime

@@ -1,0 +1,176 @@
+#include "server/session/statement_registry.h"
+
+#include "node/node.h"
+#include "server/session/session.h"
+
+namespace walshift::server {
+namespace {
+
+// An entry with its PreparedStatement or its SavedPlan.
+constexpr size_t kStatementOverhead = 448;
+// An entry with its Portal and a small execution.
+constexpr size_t kPortalOverhead = size_t{8} << 10;
+
+bool can_save(const PreparedStatement& statement) {
+  return statement.get_plan() && !statement.get_plan()->is_ddl();
+}
+
+// Returns whether `statement` may stay loaded without a charge.
+bool try_keep_loaded(const PreparedStatement& statement) {
+  return (statement.get_name().empty() &&
+          statement.get_memory_size() <= kMaxUnchargedStatementSize) ||
+         (can_save(statement) && statement.get_plan()->try_make_resident());
+}
+
+}  // namespace
+
+void StatementRegistry::add_statement(std::string_view name, PreparedStatementPtr statement) {
+  StatementEntry entry;
+  if (!name.empty()) {
+    if (statements_.contains(name)) {
+      throw Error(sql_state::kDuplicatePreparedStatement,
+                  "prepared statement \"{}\" already exists", name);
+    }
+    session_.get_memory().grow_charge(entry.charge,
+                                      kStatementOverhead + 2 * name.size() +
+                                          (can_save(*statement) ? 0 : statement->get_memory_size()),
+                                      "a prepared statement");
+  }
+  set_statement(name, entry, std::move(statement));
+  share_plan(*entry.statement);
+  statements_[std::string(name)] = std::move(entry);
+}
+
+void StatementRegistry::share_plan(const PreparedStatement& statement) {
+  if (can_save(statement) &&
+      (!statement.get_name().empty() || (statement.get_memory_size() > kMaxUnchargedStatementSize &&
+                                         !statement.get_parameter_types().empty()))) {
+    session_.get_engine().share_plan(statement.get_plan());
+  }
+}
+
+void StatementRegistry::record_new_plan(const PreparedStatement& statement) {
+  share_plan(statement);
+  loaded_names_.push_back(statement.get_name());
+}
+
+void StatementRegistry::set_statement(std::string_view name, StatementEntry& entry,
+                                      PreparedStatementPtr statement) {
+  statement->set_name(name);
+  if (!try_keep_loaded(*statement) && (name.empty() || can_save(*statement))) {
+    loaded_names_.emplace_back(name);
+  }
+  entry.statement = std::move(statement);
+}
+
+StatementRegistry::StatementEntry& StatementRegistry::get_entry(std::string_view name) {
+  const auto entry = statements_.find(name);
+  if (entry == statements_.end()) {
+    throw Error(sql_state::kInvalidSqlStatementName, "prepared statement \"{}\" does not exist",
+                name);
+  }
+  return entry->second;
+}
+
+PreparedStatementPtr StatementRegistry::load_statement(std::string_view name) {
+  StatementEntry& entry = get_entry(name);
+  if (!loaded_names_.empty() && loaded_names_.back() != name) [[unlikely]] {
+    unload_statements();
+  }
+  if (entry.statement) [[likely]] {
+    return entry.statement;
+  }
+  session_.get_transaction_block().check_not_failed();
+  if (entry.save_error) {
+    throw Error(*entry.save_error);
+  }
+  session_.begin_statement();
+  const auto reserve_memory = [&](size_t size) {
+    session_.get_request_memory().reserve_for_plan(size);
+  };
+  set_statement(name, entry,
+                std::make_shared<PreparedStatement>(session_.get_engine().restore_plan(
+                    *entry.saved_plan, reserve_memory, session_)));
+  return entry.statement;
+}
+
+void StatementRegistry::unload_statement(StatementEntry& entry) {
+  try {
+    if (!can_save(*entry.statement)) {
+      session_.get_memory().grow_charge(entry.charge, entry.statement->get_memory_size(),
+                                        "a prepared statement");
+      return;
+    }
+    const sql::PlanPtr& plan = entry.statement->get_plan();
+    if (entry.saved_plan) {
+      entry.saved_plan->replace_plan(plan);
+    } else {
+      entry.saved_plan = session_.get_engine().save_plan(
+          plan, session_.get_node().get_database().get_spill_directory());
+    }
+  } catch (const Error& error) {
+    entry.save_error = std::make_unique<Error>(error);
+  }
+  entry.statement.reset();
+}
+
+void StatementRegistry::unload_statements() {
+  for (const std::string& name : loaded_names_) {
+    const auto entry = statements_.find(name);
+    if (entry != statements_.end() && entry->second.statement &&
+        !try_keep_loaded(*entry->second.statement)) {
+      unload_statement(entry->second);
+    }
+  }
+  loaded_names_.clear();
+}
+
+void StatementRegistry::release_request_memory() {
+  unload_statements();
+  const auto entry = portals_.find("");
+  if (std::exchange(is_unnamed_portal_uncharged_, false) && entry != portals_.end()) {
+    Portal& portal = *entry->second.portal;
+    try {
+      session_.get_memory().grow_charge(entry->second.charge, portal.get_memory_size(), "a portal");
+    } catch (const Error& error) {
+      portal.abort(error);
+    }
+  }
+}
+
+void StatementRegistry::remove_named_statements() {
+  std::erase_if(statements_, [](const auto& entry) { return !entry.first.empty(); });
+}
+
+void StatementRegistry::add_portal(std::string_view name, PortalPtr portal) {
+  SessionMemory::Charge charge;
+  if (name.empty()) {
+    is_unnamed_portal_uncharged_ = portal->get_memory_size() > kMaxUnchargedStatementSize;
+  } else if (portals_.contains(name)) {
+    throw Error(sql_state::kDuplicateCursor, "cursor \"{}\" already exists", name);
+  } else {
+    session_.get_memory().grow_charge(
+        charge, kPortalOverhead + name.size() + portal->get_memory_size(), "a cursor");
+  }
+  portals_[std::string(name)] = {std::move(portal), ++added_portal_count_, std::move(charge)};
+}
+
+Portal* StatementRegistry::find_portal(std::string_view name) const {
+  const auto entry = portals_.find(name);
+  return entry == portals_.end() ? nullptr : entry->second.portal.get();
+}
+
+const PortalPtr& StatementRegistry::get_portal(std::string_view name) const {
+  const auto entry = portals_.find(name);
+  if (entry == portals_.end()) {
+    throw Error(sql_state::kInvalidCursorName, "cursor \"{}\" does not exist", name);
+  }
+  return entry->second.portal;
+}
+
+void StatementRegistry::close_portals_after(uint64_t portal_count) {
+  std::erase_if(portals_,
+                [&](const auto& entry) { return entry.second.sequence_number > portal_count; });
+}
+
+}  // namespace walshift::server

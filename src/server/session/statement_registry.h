@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "server/session/portal.h"
+#include "server/session/session_memory.h"
+#include "sql/engine/saved_plan.h"
+
+namespace walshift::server {
+
+// The prepared statements and portals of a session. The empty name denotes the unnamed one, which
+// a new one replaces; any other duplicate or unknown name throws PostgreSQL's error.
+//
+// A statement keeps its plan only if that is resident. Otherwise it has a SavedPlan, and only the
+// statement that was used last is loaded. Methods that add something can throw 53200.
+class StatementRegistry {
+ public:
+  explicit StatementRegistry(Session& session) : session_(session) {}
+
+  void add_statement(std::string_view name, PreparedStatementPtr statement);
+  // Can plan the statement again, and throw the errors of that.
+  PreparedStatementPtr load_statement(std::string_view name);
+  void check_statement_exists(std::string_view name) { get_entry(name); }
+  void remove_statement(std::string_view name) { statements_.erase(std::string(name)); }
+  void remove_named_statements();
+
+  // Call it when `statement` has replaced its plan.
+  void record_new_plan(const PreparedStatement& statement);
+
+  // Replaces the plans that are not resident with SavedPlans.
+  void unload_statements();
+
+  void add_portal(std::string_view name, PortalPtr portal);
+  Portal* find_portal(std::string_view name) const;  // Returns nullptr instead of throwing.
+  const PortalPtr& get_portal(std::string_view name) const;
+  void close_portal(std::string_view name) { portals_.erase(std::string(name)); }
+
+  // Closes the portals that were added after get_added_portal_count returned `portal_count`.
+  void close_portals_after(uint64_t portal_count);
+  void close_all_portals() { portals_.clear(); }
+  uint64_t get_added_portal_count() const { return added_portal_count_; }
+
+  // True if a statement or the unnamed portal has memory that only RequestMemory covers.
+  bool has_request_memory() const { return !loaded_names_.empty() || is_unnamed_portal_uncharged_; }
+
+  // Frees that memory, or charges it to the session. No portal may be running. What cannot be kept
+  // fails when the client next uses it.
+  void release_request_memory();
+
+ private:
+  struct StatementEntry {
+    PreparedStatementPtr statement;  // Null unless it is loaded.
+    std::unique_ptr<sql::SavedPlan> saved_plan;
+    std::unique_ptr<Error> save_error;
+    SessionMemory::Charge charge;
+  };
+
+  struct PortalEntry {
+    PortalPtr portal;
+    uint64_t sequence_number;
+    SessionMemory::Charge charge;
+  };
+
+  StatementEntry& get_entry(std::string_view name);
+  void set_statement(std::string_view name, StatementEntry& entry, PreparedStatementPtr statement);
+  void share_plan(const PreparedStatement& statement);
+  void unload_statement(StatementEntry& entry);
+
+  Session& session_;
+  std::map<std::string, StatementEntry, std::less<>> statements_;
+  std::vector<std::string> loaded_names_;  // The statements that may have to be unloaded.
+  std::map<std::string, PortalEntry, std::less<>> portals_;
+  uint64_t added_portal_count_ = 0;
+  bool is_unnamed_portal_uncharged_ = false;
+};
+
+}  // namespace walshift::server

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "sql/engine/engine.h"
+#include "sql/engine/text_store.h"
+
+namespace walshift::sql {
+
+// What a prepared statement keeps instead of a plan that is not resident: enough to make the plan
+// again. Not thread-safe.
+class SavedPlan {
+ public:
+  struct Source {
+    std::string text;
+    std::vector<Oid> parameter_oids;  // Those that the client knows, so none is inferred again.
+  };
+
+  // `store` and `directory` must outlive this object.
+  SavedPlan(const PlanPtr& plan, TextStore& store, transaction::SpillDirectory& directory);
+
+  // Returns null unless the plan cache or a session still has the plan.
+  PlanPtr find_plan() const { return plan_.lock(); }
+
+  Source read_source() const;
+
+  // Returns estimate_statement_memory of the text.
+  size_t get_parse_size() const { return parse_size_; }
+
+  // Throws 0A000 if `plan` has other result columns.
+  void replace_plan(const PlanPtr& plan);
+
+ private:
+  std::weak_ptr<const Plan> plan_;
+  uint64_t columns_checksum_;
+  size_t parse_size_;
+  TextStore::EntryPtr source_;
+};
+
+}  // namespace walshift::sql
