@@ -223,7 +223,7 @@ std::vector<StorageId> Catalog::list_dropped_storage_ids(std::span<const Change>
   return {ids.begin(), ids.end()};
 }
 
-void Catalog::encode_objects(ByteWriter& writer) const {
+void Catalog::encode_objects(FormatVersion format_version, ByteWriter& writer) const {
   std::vector<Change> changes;
   const auto append_objects = [&](const auto& objects) {
     for (const auto& [oid, object] : objects) {
@@ -239,7 +239,7 @@ void Catalog::encode_objects(ByteWriter& writer) const {
   append_objects(list_accesses());
   append_objects(list_comments());
   writer.write_varint(version_);
-  encode_changes(changes, writer);
+  encode_changes(changes, format_version, writer);
 }
 
 CatalogPtr Catalog::decode_objects(ByteReader& reader) {

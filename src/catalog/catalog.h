@@ -107,7 +107,7 @@ class Catalog final : public types::EnumResolver {
   }
 
   // The encoding includes the version. decode_objects throws XX001 for malformed input.
-  void encode_objects(ByteWriter& writer) const;
+  void encode_objects(FormatVersion format_version, ByteWriter& writer) const;
   static CatalogPtr decode_objects(ByteReader& reader);
 
  private:

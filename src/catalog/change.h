@@ -8,6 +8,7 @@
 #include "catalog/access.h"
 #include "catalog/objects.h"
 #include "common/bytes.h"
+#include "common/format_version.h"
 
 namespace walshift::catalog {
 
@@ -38,7 +39,7 @@ Change make_put_change(Object object) {
 inline Change make_drop_change(Oid oid) { return {oid, {}}; }
 
 // The encoding is self-delimiting. decode_changes throws XX001 for malformed input.
-void encode_changes(std::span<const Change> changes, ByteWriter& writer);
+void encode_changes(std::span<const Change> changes, FormatVersion version, ByteWriter& writer);
 std::vector<Change> decode_changes(ByteReader& reader);
 
 }  // namespace walshift::catalog

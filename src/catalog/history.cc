@@ -30,12 +30,12 @@ void History::discard_before(Lsn lsn) {
   }
 }
 
-std::string History::encode(Lsn lsn) const {
+std::string History::encode(Lsn lsn, FormatVersion format_version) const {
   const auto [end_lsn, catalog] = get_entry_at(lsn);
   std::string encoded;
   ByteWriter writer(encoded);
   writer.write_varint(end_lsn);
-  catalog->encode_objects(writer);
+  catalog->encode_objects(format_version, writer);
   return encoded;
 }
 

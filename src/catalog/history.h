@@ -26,7 +26,7 @@ class History {
   void discard_before(Lsn lsn);
 
   // Returns the one entry that is in effect at `lsn`, for restore.
-  std::string encode(Lsn lsn) const;
+  std::string encode(Lsn lsn, FormatVersion format_version) const;
 
   // Replaces all entries. Throws XX001 for malformed input.
   void restore(std::string_view encoded);

@@ -154,9 +154,11 @@ void adopt_data(std::vector<NodeLayout> nodes) {
   const Term term = wal.get_insert_position().term + 1;
   const slot::Command restore{.operation = slot::Operation::kRestore, .time = get_wall_time()};
   wal.begin_term(term);
-  std::ignore = wal.append(wal::RecordType::kMembership, encode_membership(membership), term);
+  std::ignore = wal.append(wal::RecordType::kMembership,
+                           encode_membership(membership, wal.get_cluster_version()), term);
   wal.get_flush_watermark().wait_for(
-      wal.append(wal::RecordType::kSlot, encode_command(restore), term).end_lsn);
+      wal.append(wal::RecordType::kSlot, encode_command(restore, wal.get_cluster_version()), term)
+          .end_lsn);
 
   node::write_control(first.data_directory,
                       {first.system_identifier, node_id,

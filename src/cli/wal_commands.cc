@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "catalog/change.h"
 #include "consensus/membership.h"
 #include "node/directory.h"
 #include "slot/command.h"
@@ -26,6 +27,10 @@ std::string describe_transaction(std::string_view payload, bool is_rich) {
   size_t entry_count = 0;
   size_t old_row_count = 0;
   while (const auto entry = reader.read_entry()) {
+    if (entry->type == transaction::EntryType::kCatalogChange) {
+      ByteReader changes(entry->value);
+      catalog::decode_changes(changes);
+    }
     ++entry_count;
     old_row_count += !entry->old_row.empty();
   }
@@ -45,21 +50,22 @@ std::string describe_chunked_record(const wal::Record& record) {
   return description;
 }
 
-// Throws XX001 if the payload is malformed.
-std::string describe_payload(const wal::Record& record) {
+std::string describe_known_payload(const wal::Record& record) {
   switch (record.type) {
     case wal::RecordType::kTermStart:
       return fmt::format("term={}", wal::decode_term_start(record.payload));
     case wal::RecordType::kLeanTransaction:
     case wal::RecordType::kRichTransaction:
+    case wal::RecordType::kSequence:
       return describe_transaction(record.payload, record.type == wal::RecordType::kRichTransaction);
     case wal::RecordType::kStatus:
       return wal::decode_status(record.payload) ? "on" : "off";
     case wal::RecordType::kMembership:
       return consensus::format_membership(consensus::decode_membership(record.payload));
+    case wal::RecordType::kClusterVersion:
+      return fmt::format("version={}", wal::decode_cluster_version(record.payload));
     case wal::RecordType::kSlot:
       return slot::describe_command(slot::decode_command(record.payload));
-    case wal::RecordType::kSequence:
     case wal::RecordType::kLeanBegin:
     case wal::RecordType::kRichBegin:
       return "";
@@ -68,8 +74,17 @@ std::string describe_payload(const wal::Record& record) {
     case wal::RecordType::kAbort:
       return describe_chunked_record(record);
   }
-  throw Error(sql_state::kDataCorrupted, "WAL record at {} has unknown type {}",
-              format_lsn(record.start_lsn), static_cast<int>(record.type));
+}
+
+// Throws if any part of `record` is malformed or unknown.
+std::string describe_payload(const wal::Record& record) {
+  wal::check_record_type(record);
+  try {
+    return describe_known_payload(record);
+  } catch (const Error& error) {
+    throw Error(error.get_state(), "{} record at {}: {}", wal::get_record_type_name(record.type),
+                format_lsn(record.start_lsn), error.what());
+  }
 }
 
 }  // namespace

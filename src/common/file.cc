@@ -212,10 +212,10 @@ std::optional<std::string> read_state_file(const Path& path, uint32_t format_ver
 }
 
 void check_format_version(const Path& path, uint32_t found_version, uint32_t supported_version) {
-  if (found_version != supported_version) {
+  if (found_version == 0 || found_version > supported_version) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "\"{}\" has format version {}, but this binary supports version {}", path.native(),
-                found_version, supported_version)
+                "\"{}\" has format version {}, but this binary supports versions up to {}",
+                path.native(), found_version, supported_version)
         .with_hint("Run the Walshift release that wrote the file, or a later one.");
   }
 }

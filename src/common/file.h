@@ -76,10 +76,10 @@ void write_file_atomically(const Path& path, std::string_view contents);
 void write_state_file(const Path& path, uint32_t format_version, std::string_view payload);
 
 // Returns the payload, or nullopt if `path` does not exist. Throws XX001 for a wrong checksum and
-// 55000 for another format version.
+// 55000 for a version above `format_version`.
 std::optional<std::string> read_state_file(const Path& path, uint32_t format_version);
 
-// Throws 55000 unless the two versions are equal.
+// Throws 55000 unless `found_version` is between 1 and `supported_version`.
 void check_format_version(const Path& path, uint32_t found_version, uint32_t supported_version);
 
 }  // namespace walshift

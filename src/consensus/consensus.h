@@ -49,6 +49,7 @@ class Environment {
   virtual void begin_term(Term term) = 0;
   virtual void end_term() = 0;
   virtual void append_membership(Term term, std::string_view payload) = 0;
+  virtual void append_cluster_version(Term term, FormatVersion version) = 0;
 
   // These two are durable when they return.
   virtual void truncate_log(Lsn end_lsn) = 0;
@@ -65,6 +66,7 @@ class Environment {
 struct MemberState {
   NodeId id = kNoNode;
   bool is_connected = false;
+  FormatVersion version = kFormatVersion1;  // Negotiated by the latest connection.
 
   // The committed WAL on the member's disk, by the latest report and by the highest one.
   Lsn durable_lsn = kInvalidLsn;
@@ -112,6 +114,11 @@ class Consensus {
 
   void handle_message(NodeId sender_id, const Message& message, TimePoint now);
   void handle_connection_change(NodeId peer_id, bool is_connected, TimePoint now);
+
+  // Call before handle_connection_change reports a new connection.
+  void set_peer_version(NodeId peer_id, FormatVersion version) {
+    get_member(peer_id).version = version;
+  }
 
   // Call when the local flush position has advanced.
   void handle_flush(TimePoint now);
@@ -169,6 +176,9 @@ class Consensus {
   // need for WAL or a vote. Call it when the membership or the primary has changed.
   std::vector<Member> list_contacts() const;
 
+  // Returns the last cluster version in the local log, committed or not.
+  FormatVersion get_cluster_version() const { return cluster_version_; }
+
   const MemberState& get_member_state(NodeId id) const { return members_.at(id); }
 
   // Returns the first commit LSN that this node learned, as a voter, from a primary with a lease.
@@ -212,6 +222,7 @@ class Consensus {
   bool can_append_membership(TimePoint now) const;
   bool is_available(const Membership& membership, TimePoint now) const;
   void continue_membership_change(TimePoint now);
+  void raise_cluster_version();
 
   // recovery.cc
   void process_message(MemberState& sender, const Probe& probe, TimePoint now);
@@ -261,6 +272,7 @@ class Consensus {
   Membership membership_;         // The last one in the local log. It defines the quorums.
   Lsn membership_lsn_ = kMaxLsn;  // The start of its record.
   Membership announced_membership_;
+  FormatVersion cluster_version_ = kFormatVersion1;
   bool is_removed_ = false;
 
   DurableState state_;

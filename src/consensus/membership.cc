@@ -2,7 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
-#include "common/bytes.h"
+#include "common/codec.h"
 
 namespace walshift::consensus {
 namespace {
@@ -138,37 +138,12 @@ Membership make_initial_membership(std::vector<Member> members) {
   return {.highest_id = members.back().id, .members = std::move(members)};
 }
 
-std::string encode_membership(const Membership& membership) {
-  std::string bytes;
-  ByteWriter writer(bytes);
-  writer.write_varint(membership.version);
-  writer.write_fixed(membership.highest_id);
-  writer.write_varint(membership.removed_ids.size());
-  for (const NodeId id : membership.removed_ids) {
-    writer.write_fixed(id);
-  }
-  for (const Member& member : membership.members) {
-    writer.write_fixed(member.id);
-    writer.write_string(member.name);
-    writer.write_string(member.peer_address);
-    writer.write_fixed(member.upstream);
-    writer.write_fixed(member.state);
-  }
-  return bytes;
+std::string encode_membership(const Membership& membership, FormatVersion version) {
+  return codec::encode(membership, version);
 }
 
 Membership decode_membership(std::string_view bytes) {
-  ByteReader reader(bytes);
-  Membership membership{reader.read_varint(), reader.read_fixed<NodeId>()};
-  for (uint64_t count = reader.read_varint(); count > 0; --count) {
-    membership.removed_ids.push_back(reader.read_fixed<NodeId>());
-  }
-  while (!reader.is_at_end()) {
-    membership.members.push_back({reader.read_fixed<NodeId>(), std::string(reader.read_string()),
-                                  std::string(reader.read_string()), reader.read_fixed<NodeId>(),
-                                  reader.read_fixed<VotingState>()});
-  }
-  return membership;
+  return codec::decode<Membership>(bytes, "a membership");
 }
 
 std::string format_membership(const Membership& membership) {

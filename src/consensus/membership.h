@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/codec_fields.h"
 #include "common/identifiers.h"
 
 namespace walshift::consensus {
@@ -36,6 +37,10 @@ enum class VotingState : uint8_t {
   kLeaving,  // In the old set of voters only.
 };
 
+constexpr bool is_defined(VotingState state, FormatVersion) {
+  return state <= VotingState::kLeaving;
+}
+
 std::string_view get_voting_state_name(VotingState state);
 
 struct Member {
@@ -46,6 +51,7 @@ struct Member {
   VotingState state = VotingState::kVoter;
 
   bool operator==(const Member&) const = default;
+  auto get_fields() { return std::tie(id, name, peer_address, upstream, state); }
 };
 
 // The payload of a membership record. While a member is joining or leaving, the membership is
@@ -58,6 +64,10 @@ struct Membership {
   std::vector<Member> members;  // In ascending order of id.
 
   bool operator==(const Membership&) const = default;
+  auto get_fields() {
+    return std::tie(codec::version_1::kVarints, version, codec::version_1::kFixedWidth, highest_id,
+                    removed_ids, codec::version_1::kUncounted, members);
+  }
 
   // Returns nullptr if there is no such member.
   const Member* find_member(NodeId id) const;
@@ -100,7 +110,7 @@ struct Membership {
 // Returns the membership of version 0.
 Membership make_initial_membership(std::vector<Member> members);
 
-std::string encode_membership(const Membership& membership);
+std::string encode_membership(const Membership& membership, FormatVersion version);
 // Throws XX001 for malformed input.
 Membership decode_membership(std::string_view bytes);
 

@@ -11,7 +11,7 @@
 #include "wal/term_history.h"
 
 // The messages between members. A TimePoint is only ever interpreted by the node whose clock
-// produced it; the other node echoes it. get_fields lists the fields in wire order.
+// produced it; the other node echoes it. See common/codec_fields.h for get_fields.
 namespace walshift::consensus {
 
 inline constexpr TimePoint kNever = TimePoint::min();
@@ -33,7 +33,7 @@ struct ProbeReply {
 
   auto get_fields() {
     return std::tie(probe_sent_at, term, is_recovering, highest_durable_lsn, is_forced_primary,
-                    membership);
+                    codec::version_1::kSized, membership);
   }
 };
 
@@ -42,6 +42,8 @@ enum class VoteKind : uint8_t {
   kVote,
   kTransfer,  // The previous primary has resigned, so its lease does not prevent the vote.
 };
+
+constexpr bool is_defined(VoteKind kind, FormatVersion) { return kind <= VoteKind::kTransfer; }
 
 struct VoteRequest {
   Term term = 0;
@@ -76,7 +78,8 @@ struct Heartbeat {
 
   auto get_fields() {
     return std::tie(term, sent_at, end_lsn, commit_lsn, is_commit_current, is_upstream_lagging,
-                    history, membership, durable_lsns, primary_name, primary_address);
+                    history, codec::version_1::kSized, membership, durable_lsns, primary_name,
+                    primary_address);
   }
 };
 
@@ -118,8 +121,11 @@ struct Removal {
 using Message = std::variant<Probe, ProbeReply, VoteRequest, VoteReply, Heartbeat, Acknowledgment,
                              TransferRequest, Resignation, Removal>;
 
-// Appends `message` to `output`.
-void encode_message(Message message, std::string& output);
+// Returns the oldest version that has the type of `message`.
+FormatVersion get_message_version(const Message& message);
+
+// Appends `message` to `output`. `version` must not be below get_message_version.
+void encode_message(const Message& message, FormatVersion version, std::string& output);
 
 // Throws 08P01 for malformed input.
 Message decode_message(std::string_view bytes);

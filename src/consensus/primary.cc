@@ -16,6 +16,7 @@ void Consensus::become_primary(TimePoint now) {
   for (auto& [id, member] : members_) {
     member.progress = {.acknowledged_at = now, .sampled_at = now};
   }
+  raise_cluster_version();
   if (membership_.version == 0) {
     // From now on, an edit of a configuration file cannot change a quorum.
     append_membership(membership_.finish_change(), now);
@@ -55,6 +56,7 @@ void Consensus::run_primary_timer(TimePoint now) {
     return;
   }
   evaluate_quorum(now);
+  raise_cluster_version();
   continue_membership_change(now);
   for (const Member& member : membership_.members) {
     update_lag(get_member(member.id).progress, now);

@@ -7,6 +7,7 @@ namespace walshift::consensus {
 
 void Consensus::load_membership() {
   const wal::TermHistory history = environment_.get_term_history();
+  cluster_version_ = history.get_cluster_version();
   if (history.get_memberships().empty()) {
     membership_ = make_initial_membership(configuration_.initial_members);
     membership_lsn_ = kMaxLsn;
@@ -53,7 +54,7 @@ std::vector<Member> Consensus::list_contacts() const {
 }
 
 void Consensus::append_membership(const Membership& membership, TimePoint now) {
-  environment_.append_membership(state_.term, encode_membership(membership));
+  environment_.append_membership(state_.term, encode_membership(membership, cluster_version_));
   load_membership();
   set_announced_membership(membership_);
   // The members that granted the current lease need not be a quorum of this membership.
@@ -119,6 +120,23 @@ void Consensus::continue_membership_change(TimePoint now) {
       }
       return;
     }
+  }
+}
+
+// Like a membership, the version takes effect when it is appended: any log that has a later record
+// has this one. A removed node counts while it is connected, so that it can learn of its removal.
+void Consensus::raise_cluster_version() {
+  FormatVersion version = kNewestFormatVersion;
+  for (const auto& [id, peer] : members_) {
+    if (peer.is_connected) {
+      version = std::min(version, peer.version);
+    } else if (id != configuration_.node_id && membership_.find_member(id) != nullptr) {
+      return;
+    }
+  }
+  if (version > cluster_version_ && !transfer_) {
+    environment_.append_cluster_version(state_.term, version);
+    cluster_version_ = version;
   }
 }
 

@@ -32,6 +32,9 @@ struct NodeOptions {
   // Called after get_writable_term has changed. Must not block.
   std::function<void()> on_writable_term_changed;
 
+  // Called when replay has applied a higher cluster version, also during redo. Must not block.
+  std::function<void()> on_cluster_version_applied = [] {};
+
   // Asks the owner to destroy the node and call open_node, which replaces its files. Must not
   // block.
   std::function<void()> on_reopen_required = [] {};
@@ -52,6 +55,12 @@ class Node final : private replication::Listener {
   void stop();
 
   Role get_role() const;
+
+  // Returns the cluster version of the applied WAL, which never falls.
+  FormatVersion get_cluster_version() const {
+    return wal_.get_cluster_version_at(
+        std::max(redo_end_lsn_, database_.get_applied_watermark().get_lsn()));
+  }
   uint64_t get_system_identifier() const { return options_.replication.system_identifier; }
 
   // Returns the states that need an operator. Does not block.

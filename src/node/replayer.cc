@@ -11,11 +11,12 @@ constexpr uint64_t kMaxUnpublishedSize = uint64_t{256} << 10;
 
 Replayer::Replayer(const Checkpoint& checkpoint, const wal::Wal& wal,
                    const runtime::Watermark& commit_watermark, transaction::Database& database,
-                   SlotService& slot_service)
+                   SlotService& slot_service, std::function<void()> on_cluster_version_applied)
     : wal_(wal),
       commit_watermark_(commit_watermark),
       database_(database),
       slot_service_(slot_service),
+      on_cluster_version_applied_(std::move(on_cluster_version_applied)),
       is_rich_(checkpoint.is_rich) {
   database_.publish(checkpoint.redo_lsn);
   worker_.emplace("replay", [this, redo_lsn = checkpoint.redo_lsn] {
@@ -52,42 +53,70 @@ void Replayer::replay_records(Lsn redo_lsn) {
     while (const std::optional<wal::Record> record = reader.read_record(limit_lsn)) {
       runtime::check_interrupts();
       record_count_.store(get_record_count() + 1, std::memory_order_relaxed);
-      if (wal::is_control_record(record->type) || wal::is_chunked_begin(record->type) ||
-          wal::is_chunked_end(record->type)) {
-        apply_control_record(*record);
-        continue;
-      }
-      database_.apply_record(*record);
-      if (record->end_lsn == limit_lsn ||
-          record->end_lsn - database_.get_applied_watermark().get_lsn() >= kMaxUnpublishedSize) {
-        database_.publish(record->end_lsn);
-      }
+      apply_record(*record, limit_lsn);
     }
   }
 }
 
-void Replayer::apply_control_record(const wal::Record& record) {
+std::unique_lock<std::mutex> Replayer::lock_slot_state(const wal::Record& record) {
   if constexpr (injection::kEnabled) {
     runtime::pause_at_injection_point(
         fmt::format("replay_before_{}", wal::get_record_type_name(record.type)));
   }
-  if (record.type == wal::RecordType::kMembership) {
-    database_.publish(record.end_lsn);  // It took effect when it was appended.
-    return;
-  }
-  const std::lock_guard lock(control_record_mutex_);
-  database_.apply_record(record);
-  if (wal::is_chunked_begin(record.type)) {
-    slot_service_.begin_chunked_transaction(record.start_lsn);
-    database_.publish(record.end_lsn);
-  } else if (wal::is_chunked_end(record.type)) {
-    database_.publish(record.end_lsn);
-    slot_service_.end_chunked_transaction(wal::split_chunked_payload(record.payload).begin_lsn);
-  } else {
-    slot_service_.apply_record(record);
-  }
-  if (record.type == wal::RecordType::kStatus) {
-    is_rich_ = wal::decode_status(record.payload);
+  return std::unique_lock(control_record_mutex_);
+}
+
+// The switch has no default, so a new type does not compile until it has a case. wal::Reader
+// rejects a type that is not in the enumeration.
+void Replayer::apply_record(const wal::Record& record, Lsn limit_lsn) {
+  using enum wal::RecordType;
+  switch (record.type) {
+    case kLeanTransaction:
+    case kRichTransaction:
+    case kSequence:
+    case kChunk:
+      database_.apply_record(record);
+      if (record.end_lsn == limit_lsn ||
+          record.end_lsn - database_.get_applied_watermark().get_lsn() >= kMaxUnpublishedSize) {
+        database_.publish(record.end_lsn);
+      }
+      return;
+    case kLeanBegin:
+    case kRichBegin: {
+      const auto lock = lock_slot_state(record);
+      slot_service_.begin_chunked_transaction(record.start_lsn);
+      return database_.publish(record.end_lsn);
+    }
+    case kCommit:
+    case kAbort: {
+      const auto lock = lock_slot_state(record);
+      database_.apply_record(record);
+      database_.publish(record.end_lsn);
+      return slot_service_.end_chunked_transaction(
+          wal::split_chunked_payload(record.payload).begin_lsn);
+    }
+    case kTermStart: {
+      const auto lock = lock_slot_state(record);
+      database_.apply_record(record);
+      return slot_service_.apply_record(record);
+    }
+    case kStatus: {
+      const auto lock = lock_slot_state(record);
+      slot_service_.apply_record(record);
+      is_rich_ = wal::decode_status(record.payload);
+      return;
+    }
+    case kSlot: {
+      const auto lock = lock_slot_state(record);
+      return slot_service_.apply_record(record);
+    }
+    case kClusterVersion: {
+      const auto lock = lock_slot_state(record);
+      slot_service_.apply_record(record);
+      return on_cluster_version_applied_();
+    }
+    case kMembership:
+      return database_.publish(record.end_lsn);  // It took effect when it was appended.
   }
 }
 

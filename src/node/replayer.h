@@ -16,7 +16,7 @@ class Replayer {
   // The arguments, except `checkpoint`, must outlive the Replayer.
   Replayer(const Checkpoint& checkpoint, const wal::Wal& wal,
            const runtime::Watermark& commit_watermark, transaction::Database& database,
-           SlotService& slot_service);
+           SlotService& slot_service, std::function<void()> on_cluster_version_applied);
 
   // Returns the applied LSN with the slot state at exactly that LSN. Thread-safe.
   Checkpoint capture_checkpoint();
@@ -32,12 +32,16 @@ class Replayer {
 
  private:
   void replay_records(Lsn redo_lsn);
-  void apply_control_record(const wal::Record& record);
+  // Applies `record`, and publishes it unless more records up to `limit_lsn` can share its batch.
+  void apply_record(const wal::Record& record, Lsn limit_lsn);
+  // Excludes capture_checkpoint while `record` changes the slot state.
+  std::unique_lock<std::mutex> lock_slot_state(const wal::Record& record);
 
   const wal::Wal& wal_;
   const runtime::Watermark& commit_watermark_;
   transaction::Database& database_;
   SlotService& slot_service_;
+  const std::function<void()> on_cluster_version_applied_;
   std::mutex control_record_mutex_;  // Held while the slot state is behind the applied LSN.
   bool is_rich_;                     // Guarded by control_record_mutex_.
   std::atomic<uint64_t> record_count_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/arithmetic.h"
+#include "common/codec.h"
 #include "common/log.h"
 #include "node/disk_space.h"
 #include "transaction/database.h"
@@ -13,7 +14,6 @@ namespace walshift::node {
 namespace {
 
 constexpr std::string_view kLocalSlotsFileName = "local_slots";
-constexpr uint32_t kLocalSlotsFormatVersion = 1;
 
 constexpr Duration kMaintenanceInterval = 100ms;
 // In lean mode no slot retains WAL, and fewer wakeups keep an idle node cheap.
@@ -34,7 +34,7 @@ std::optional<Lsn> get_end_lsn(const wal::AppendResult& result) {
 // The loss of local slots gives their consumers a clear error, and must not keep the node down.
 std::optional<std::string> read_local_slots(const Path& path) {
   try {
-    return read_state_file(path, kLocalSlotsFormatVersion);
+    return read_state_file(path, kNewestFormatVersion);
   } catch (const Error& error) {
     if (error.get_state() != sql_state::kDataCorrupted) {
       throw;
@@ -92,6 +92,8 @@ void SlotService::apply_record(const wal::Record& record) {
   if (record.type == wal::RecordType::kTermStart) {
     event_log_.cancel_switch_timer();
     state_machine_.apply_term_start(wal::decode_term_start(record.payload), record.end_lsn);
+  } else if (record.type == wal::RecordType::kClusterVersion) {
+    state_machine_.apply_cluster_version(wal::decode_cluster_version(record.payload));
   } else if (record.type == wal::RecordType::kStatus) {
     is_rich_ = wal::decode_status(record.payload);
     event_log_.log_switch(is_rich_, record.end_lsn);
@@ -238,7 +240,8 @@ void SlotService::save_local_slots() {
     update_retention();
     if (auto bytes = state_machine_.begin_local_save()) {
       lock.unlock();
-      write_state_file(options_.directory / kLocalSlotsFileName, kLocalSlotsFormatVersion, *bytes);
+      write_state_file(options_.directory / kLocalSlotsFileName, codec::get_version(*bytes),
+                       *bytes);
       lock.lock();
       state_machine_.finish_local_save(std::move(*bytes));
       update_retention();

@@ -10,7 +10,6 @@ namespace walshift::replication {
 namespace {
 
 constexpr std::string_view kMagic = "WALSHIFT";
-constexpr uint32_t kProtocolVersion = 1;
 constexpr size_t kNonceSize = 32;
 constexpr size_t kMaxHandshakeFrameSize = 256;
 constexpr size_t kMaxFrameSize = wal::kMaxPayloadSize + 1024;
@@ -37,22 +36,25 @@ Channel Channel::connect(runtime::EventLoop& loop, const Options& options, Incar
                          NodeId peer_id, ChannelPurpose purpose) {
   const runtime::Address address =
       runtime::parse_address(get_member(options, peer_id).peer_address);
-  Channel channel(runtime::Socket::connect(loop, address, make_deadline(options.election_timeout)));
+  Channel channel(runtime::Socket::connect(loop, address, make_deadline(options.election_timeout)),
+                  options);
   channel.peer_id_ = peer_id;
   channel.purpose_ = purpose;
   channel.secure_stream(options, runtime::TlsRole::kClient);
   std::string transcript = channel.write_hello(options, incarnation);
   transcript += channel.read_hello(options);
+  channel.check_version();
   channel.write_frame(compute_proof(options, "client", transcript), {}, options.election_timeout);
   channel.verify_proof(options, compute_proof(options, "server", transcript));
   return channel;
 }
 
 Channel Channel::accept(runtime::Socket socket, const Options& options, Incarnation incarnation) {
-  Channel channel(std::move(socket));
+  Channel channel(std::move(socket), options);
   channel.secure_stream(options, runtime::TlsRole::kMutualServer);
   std::string transcript = channel.read_hello(options);
   transcript += channel.write_hello(options, incarnation);
+  channel.check_version();  // After the reply, from which the peer can report the cause too.
   channel.verify_proof(options, compute_proof(options, "client", transcript));
   channel.write_frame(compute_proof(options, "server", transcript), {}, options.election_timeout);
   return channel;
@@ -69,16 +71,19 @@ void Channel::secure_stream(const Options& options, runtime::TlsRole role) {
   }
 }
 
+// A hello offers the versions from the sender's cluster version to its newest one. A node of
+// version 1 requires the former to be 1, and ignores what follows the nonce.
 std::string Channel::write_hello(const Options& options, Incarnation incarnation) {
   std::string hello(kMagic);
   ByteWriter writer(hello);
-  writer.write_fixed(kProtocolVersion);
+  writer.write_fixed(get_cluster_version_());
   writer.write_fixed(options.system_identifier);
   writer.write_fixed(options.node_id);
   writer.write_fixed(peer_id_);
   writer.write_fixed(incarnation);
   writer.write_fixed(purpose_);
   writer.write_bytes(generate_random_bytes(kNonceSize));
+  writer.write_fixed(kNewestFormatVersion);
   write_frame(hello, {}, options.election_timeout);
   return hello;
 }
@@ -89,10 +94,7 @@ std::string Channel::read_hello(const Options& options) {
   if (reader.read_bytes(kMagic.size()) != kMagic) {
     throw Error(sql_state::kProtocolViolation, "peer does not speak the Walshift peer protocol");
   }
-  if (const auto version = reader.read_fixed<uint32_t>(); version != kProtocolVersion) {
-    throw Error(sql_state::kProtocolViolation, "peer has protocol version {}, expected {}", version,
-                kProtocolVersion);
-  }
+  peer_cluster_version_ = reader.read_fixed<FormatVersion>();
   if (const auto identifier = reader.read_fixed<uint64_t>();
       identifier != options.system_identifier) {
     throw Error(sql_state::kInvalidAuthorizationSpecification,
@@ -110,7 +112,25 @@ std::string Channel::read_hello(const Options& options) {
   peer_id_ = sender_id;
   peer_incarnation_ = reader.read_fixed<Incarnation>();
   purpose_ = reader.read_fixed<ChannelPurpose>();
+  reader.read_bytes(kNonceSize);
+  version_ = std::min(kNewestFormatVersion,
+                      reader.is_at_end() ? kFormatVersion1 : reader.read_fixed<FormatVersion>());
   return hello;
+}
+
+void Channel::check_version() const {
+  if (const FormatVersion cluster_version = get_cluster_version_(); version_ < cluster_version) {
+    throw Error(
+        sql_state::kProtocolViolation,
+        "node id {} supports versions up to {}, but the cluster version is {}; upgrade that node",
+        peer_id_, version_, cluster_version);
+  }
+  if (version_ < peer_cluster_version_) {
+    throw Error(sql_state::kProtocolViolation,
+                "node id {} has cluster version {}, but this binary supports versions up to {}; "
+                "upgrade this node",
+                peer_id_, peer_cluster_version_, kNewestFormatVersion);
+  }
 }
 
 void Channel::verify_proof(const Options& options, std::string_view expected_proof) {
@@ -176,6 +196,9 @@ void Channel::write_frame(std::string_view header, std::string_view body, Durati
 }
 
 void Channel::write_bytes(std::string_view bytes, Duration idle_timeout) {
+  if (is_authenticated_) {
+    check_version();
+  }
   for (size_t offset = 0; offset < bytes.size(); offset += kWriteChunkSize) {
     if (offset > 0) {
       runtime::Task::get_current().yield();

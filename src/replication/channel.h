@@ -20,7 +20,7 @@ void append_frame(std::string& output, std::string_view payload);
 class Channel {
  public:
   // Both run the handshake. They throw 28000 if the peer is not the expected member of this
-  // cluster, and 08P01 if it speaks another protocol.
+  // cluster, and 08P01 if the two share no version.
   static Channel connect(runtime::EventLoop& loop, const Options& options, Incarnation incarnation,
                          NodeId peer_id, ChannelPurpose purpose);
   static Channel accept(runtime::Socket socket, const Options& options, Incarnation incarnation);
@@ -32,7 +32,8 @@ class Channel {
   // Sends one frame whose payload is `header` followed by `body`.
   void write_frame(std::string_view header, std::string_view body, Duration idle_timeout);
 
-  // Sends bytes that are already framed. Throws if the peer stops reading for `idle_timeout`.
+  // Sends bytes that are already framed. Throws if the peer stops reading for `idle_timeout`, and
+  // 08P01 once the cluster version exceeds get_version, because the peer could misread them.
   void write_bytes(std::string_view bytes, Duration idle_timeout);
 
   void shut_down() { stream_.shut_down(); }
@@ -40,19 +41,26 @@ class Channel {
   NodeId get_peer_id() const { return peer_id_; }
   Incarnation get_peer_incarnation() const { return peer_incarnation_; }
   ChannelPurpose get_purpose() const { return purpose_; }
+  // Returns the newest version that both ends support.
+  FormatVersion get_version() const { return version_; }
 
  private:
-  explicit Channel(runtime::Socket socket) : stream_(std::move(socket)) {}
+  Channel(runtime::Socket socket, const Options& options)
+      : stream_(std::move(socket)), get_cluster_version_(options.get_cluster_version) {}
 
   void secure_stream(const Options& options, runtime::TlsRole role);
 
   // Both return the hello message, which the proofs cover.
   std::string write_hello(const Options& options, Incarnation incarnation);
   std::string read_hello(const Options& options);
+  void check_version() const;
   void verify_proof(const Options& options, std::string_view expected_proof);
   void fill_input(size_t size, Duration idle_timeout);
 
   runtime::Stream stream_;
+  std::function<FormatVersion()> get_cluster_version_;
+  FormatVersion peer_cluster_version_ = kFormatVersion1;
+  FormatVersion version_ = kFormatVersion1;
   NodeId peer_id_ = kNoNode;
   Incarnation peer_incarnation_ = 0;
   ChannelPurpose purpose_ = ChannelPurpose::kControl;

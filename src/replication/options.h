@@ -29,6 +29,9 @@ struct Options {
   uint64_t max_peer_wal_keep_size = uint64_t{4} << 30;  // Retained for members that lag.
   uint64_t max_seed_rate = uint64_t{1} << 30;  // Bytes per second to a member that reseeds.
 
+  // Returns the oldest version that a peer may speak. The Replicator sets it.
+  std::function<FormatVersion()> get_cluster_version = [] { return kFormatVersion1; };
+
   // Called when the node learns that it is no longer a member. Must not block.
   std::function<void()> on_removed = [] {};
 };

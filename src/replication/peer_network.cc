@@ -63,7 +63,7 @@ void PeerNetwork::serve_channel(Channel channel) {
   const auto connection = std::make_shared<Connection>(Connection{std::move(channel)});
   connections_[peer_id] = connection.get();
   connection->writer = loop_.spawn([this, connection] { run_writer(*connection); });
-  callbacks_.on_connection_changed(peer_id, connection->channel.get_peer_incarnation(), true);
+  callbacks_.on_connection_changed(connection->channel, true);
   try {
     while (true) {
       const std::string_view payload = connection->channel.read_frame(options_.election_timeout);
@@ -118,7 +118,7 @@ void PeerNetwork::close_connection(Connection& connection) {
   channel.shut_down();
   connection.wake_writer();
   connections_.erase(channel.get_peer_id());
-  callbacks_.on_connection_changed(channel.get_peer_id(), channel.get_peer_incarnation(), false);
+  callbacks_.on_connection_changed(channel, false);
 }
 
 void PeerNetwork::send_frame(NodeId peer_id, std::string_view payload) {
@@ -128,6 +128,11 @@ void PeerNetwork::send_frame(NodeId peer_id, std::string_view payload) {
     entry->second->is_idle = false;
     entry->second->wake_writer();
   }
+}
+
+FormatVersion PeerNetwork::get_peer_version(NodeId peer_id) const {
+  const auto entry = connections_.find(peer_id);
+  return entry == connections_.end() ? 0 : entry->second->channel.get_version();
 }
 
 }  // namespace walshift::replication

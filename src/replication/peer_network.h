@@ -15,7 +15,7 @@ namespace walshift::replication {
 class PeerNetwork {
  public:
   struct Callbacks {
-    std::function<void(NodeId peer_id, Incarnation, bool is_connected)> on_connection_changed;
+    std::function<void(const Channel& channel, bool is_connected)> on_connection_changed;
     // An Error that this throws closes the channel.
     std::function<void(NodeId peer_id, std::string_view payload)> on_frame_received;
   };
@@ -35,6 +35,9 @@ class PeerNetwork {
 
   // Queues a non-empty frame, or drops it if the peer is not connected.
   void send_frame(NodeId peer_id, std::string_view payload);
+
+  // Returns the negotiated version, or 0 if the peer is not connected.
+  FormatVersion get_peer_version(NodeId peer_id) const;
 
  private:
   struct Connection;

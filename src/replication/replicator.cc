@@ -59,6 +59,7 @@ class Replicator::Implementation final : private consensus::Environment {
                  {std::bind_front(&Implementation::handle_connection_change, this),
                   std::bind_front(&Implementation::handle_control_frame, this)}),
         receiver_(loop_, options_, incarnation_, wal, listener, consensus_) {
+    options_.get_cluster_version = [&wal] { return wal.get_cluster_version(); };
     publish_membership();
   }
 
@@ -100,6 +101,13 @@ class Replicator::Implementation final : private consensus::Environment {
     WALSHIFT_CHECK(result.status == wal::AppendStatus::kAppended);
   }
 
+  void append_cluster_version(Term term, FormatVersion version) override {
+    const wal::AppendResult result =
+        wal_.append(wal::RecordType::kClusterVersion, wal::encode_cluster_version(version), term);
+    WALSHIFT_CHECK(result.status == wal::AppendStatus::kAppended);
+    log_info("raised the cluster version to {}, which every member supports", version);
+  }
+
   void truncate_log(Lsn end_lsn) override {
     log_info("truncating uncommitted WAL from {} to {}", format_lsn(end_lsn),
              format_lsn(wal_.get_insert_position().lsn));
@@ -124,8 +132,12 @@ class Replicator::Implementation final : private consensus::Environment {
   }
 
   void send_message(NodeId recipient_id, consensus::Message message) override {
+    const FormatVersion version = network_.get_peer_version(recipient_id);
+    if (version < consensus::get_message_version(message)) {
+      return;
+    }
     frame_buffer_.assign(1, static_cast<char>(ControlTag::kConsensus));
-    consensus::encode_message(std::move(message), frame_buffer_);
+    consensus::encode_message(message, version, frame_buffer_);
     network_.send_frame(recipient_id, frame_buffer_);
   }
 
@@ -200,8 +212,10 @@ class Replicator::Implementation final : private consensus::Environment {
     }
   }
 
-  void handle_connection_change(NodeId peer_id, Incarnation incarnation, bool is_connected) {
-    peer_incarnations_[peer_id] = incarnation;
+  void handle_connection_change(const Channel& channel, bool is_connected) {
+    const NodeId peer_id = channel.get_peer_id();
+    peer_incarnations_[peer_id] = channel.get_peer_incarnation();
+    consensus_.set_peer_version(peer_id, channel.get_version());
     consensus_.handle_connection_change(peer_id, is_connected, get_monotonic_time());
     publish_changes();
   }
@@ -212,6 +226,10 @@ class Replicator::Implementation final : private consensus::Environment {
         listener_.on_message_received(peer_id, frame.substr(1));
       }
       return;
+    }
+    if (static_cast<ControlTag>(frame.front()) != ControlTag::kConsensus) {
+      throw Error(sql_state::kProtocolViolation, "control frame has unknown tag {}",
+                  static_cast<uint8_t>(frame.front()));
     }
     consensus_.handle_message(peer_id, consensus::decode_message(frame.substr(1)),
                               get_monotonic_time());
@@ -342,8 +360,12 @@ class Replicator::Implementation final : private consensus::Environment {
   PeerStatus make_peer_status(NodeId id) {
     const consensus::MemberState& member = consensus_.get_member_state(id);
     const consensus::Acknowledgment& report = member.progress.acknowledgment;
-    return {id, member.is_connected, peer_incarnations_[id], report.flush_position.lsn,
-            report.upstream_id};
+    return {id,
+            member.is_connected,
+            peer_incarnations_[id],
+            report.flush_position.lsn,
+            report.upstream_id,
+            member.version};
   }
 
   void update_contacts() {

@@ -23,6 +23,7 @@ struct PeerStatus {
   // The peer's latest report. Known only on the primary.
   Lsn flush_lsn = kInvalidLsn;
   NodeId upstream_id = kNoNode;
+  FormatVersion version = kFormatVersion1;  // Negotiated by the latest connection.
 };
 
 struct Status {

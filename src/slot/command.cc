@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "slot/field_codec.h"
+#include "common/codec.h"
 
 namespace walshift::slot {
 namespace {
@@ -13,13 +13,6 @@ constexpr std::array kOperationNames = {"create",      "persist", "acquire",    
                                         "release",     "drop",    "invalidate", "end_session",
                                         "revoke_node", "join",    "sync",       "restore"};
 static_assert(kOperationNames.size() == static_cast<size_t>(Operation::kRestore) + 1);
-
-auto tie_fields(auto& command) {
-  return std::tie(command.operation, command.session.node_id, command.session.process_id,
-                  command.name, command.plugin, command.source_name, command.is_temporary,
-                  command.restart_lsn, command.confirmed_lsn, command.invalidation, command.time,
-                  command.sequence_number, command.incarnation, command.previous_incarnation);
-}
 
 Error make_invalidation_error(const Slot& slot) {
   std::string_view prevention = "create it with logical_slot_scope = cluster";
@@ -42,22 +35,12 @@ Error make_invalidation_error(const Slot& slot) {
 
 }  // namespace
 
-std::string encode_command(const Command& command) {
-  std::string payload;
-  ByteWriter writer(payload);
-  write_fields(writer, tie_fields(command));
-  return payload;
+std::string encode_command(const Command& command, FormatVersion version) {
+  return codec::encode(command, version);
 }
 
 Command decode_command(std::string_view payload) {
-  Command command;
-  ByteReader reader(payload);
-  read_fields(reader, tie_fields(command));
-  if (command.operation > Operation::kRestore) {
-    throw Error(sql_state::kDataCorrupted, "unknown slot operation {}",
-                static_cast<int>(command.operation));
-  }
-  return command;
+  return codec::decode<Command>(payload, "a slot operation");
 }
 
 std::string describe_command(const Command& command) {

@@ -23,6 +23,10 @@ enum class Operation : uint8_t {
   kRestore,  // Begins a cluster restored from a backup: ends all sessions, invalidates all slots.
 };
 
+constexpr bool is_defined(Operation operation, FormatVersion) {
+  return operation <= Operation::kRestore;
+}
+
 // A slot operation. It is the payload of a kSlot record and of a message to the primary.
 struct Command {
   Operation operation = Operation::kSync;
@@ -41,9 +45,15 @@ struct Command {
   uint64_t sequence_number = 0;
   uint64_t incarnation = 0;
   uint64_t previous_incarnation = 0;  // kJoin only.
+
+  auto get_fields() {
+    return std::tie(codec::version_1::kVarints, operation, session, name, plugin, source_name,
+                    is_temporary, restart_lsn, confirmed_lsn, invalidation, time, sequence_number,
+                    incarnation, previous_incarnation);
+  }
 };
 
-std::string encode_command(const Command& command);
+std::string encode_command(const Command& command, FormatVersion version);
 Command decode_command(std::string_view payload);
 
 // Returns one line for `walshift wal dump`.

@@ -1,18 +1,9 @@
 #include "slot/slot.h"
 
-#include "slot/field_codec.h"
-
 namespace walshift::slot {
 namespace {
 
 constexpr size_t kMaxNameLength = 63;
-
-auto tie_fields(auto& slot) {
-  return std::tie(slot.name, slot.plugin, slot.scope, slot.state, slot.is_temporary,
-                  slot.owner.node_id, slot.owner.process_id, slot.holder.node_id,
-                  slot.holder.process_id, slot.activation_lsn, slot.restart_lsn, slot.confirmed_lsn,
-                  slot.invalidation, slot.invalidation_lsn, slot.inactive_since);
-}
 
 }  // namespace
 
@@ -30,14 +21,6 @@ std::string_view get_invalidation_name(Invalidation invalidation) {
       break;
   }
   return {};
-}
-
-void encode_slot(const Slot& slot, ByteWriter& writer) { write_fields(writer, tie_fields(slot)); }
-
-Slot decode_slot(ByteReader& reader) {
-  Slot slot;
-  read_fields(reader, tie_fields(slot));
-  return slot;
 }
 
 void validate_slot_name(std::string_view name) {

@@ -4,8 +4,9 @@
 #include <string>
 #include <string_view>
 
-#include "common/bytes.h"
 #include "common/clock.h"
+#include "common/codec_fields.h"
+#include "common/error.h"
 #include "common/identifiers.h"
 
 namespace walshift::slot {
@@ -29,6 +30,12 @@ enum class Invalidation : uint8_t {
   kRestored
 };
 
+constexpr bool is_defined(Scope scope, FormatVersion) { return scope <= Scope::kLocal; }
+constexpr bool is_defined(State state, FormatVersion) { return state <= State::kReady; }
+constexpr bool is_defined(Invalidation invalidation, FormatVersion) {
+  return invalidation <= Invalidation::kRestored;
+}
+
 // Returns the value of pg_replication_slots.invalidation_reason; empty for kNone.
 std::string_view get_invalidation_name(Invalidation invalidation);
 
@@ -39,6 +46,7 @@ struct SessionId {
 
   bool is_set() const { return node_id != kNoNode; }
   bool operator==(const SessionId&) const = default;
+  auto get_fields() { return std::tie(node_id, process_id); }
 };
 
 struct Slot {
@@ -64,10 +72,13 @@ struct Slot {
   SessionId get_active_session() const { return owner.is_set() ? owner : holder; }
   bool is_active() const { return get_active_session().is_set(); }
   bool operator==(const Slot&) const = default;
-};
 
-void encode_slot(const Slot& slot, ByteWriter& writer);
-Slot decode_slot(ByteReader& reader);
+  const std::string& get_key() const { return name; }
+  auto get_fields() {
+    return std::tie(name, plugin, scope, state, is_temporary, owner, holder, activation_lsn,
+                    restart_lsn, confirmed_lsn, invalidation, invalidation_lsn, inactive_since);
+  }
+};
 
 // Throws 42602, 42622 or 42939 unless PostgreSQL accepts `name` for a new slot.
 void validate_slot_name(std::string_view name);

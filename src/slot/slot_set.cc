@@ -225,19 +225,4 @@ Lsn SlotSet::get_minimum_restart_lsn() const {
   return minimum;
 }
 
-void SlotSet::encode_slots(ByteWriter& writer) const {
-  writer.write_varint(slots_.size());
-  for (const auto& [name, slot] : slots_) {
-    encode_slot(slot, writer);
-  }
-}
-
-void SlotSet::decode_slots(ByteReader& reader) {
-  slots_.clear();
-  for (uint64_t count = reader.read_varint(); count > 0; --count) {
-    const Slot slot = decode_slot(reader);
-    slots_.emplace(slot.name, slot);
-  }
-}
-
 }  // namespace walshift::slot

@@ -44,8 +44,7 @@ class SlotSet {
   // Returns kMaxLsn if no slot needs WAL.
   Lsn get_minimum_restart_lsn() const;
 
-  void encode_slots(ByteWriter& writer) const;
-  void decode_slots(ByteReader& reader);
+  auto get_fields() { return std::tie(slots_); }
 
  private:
   Result create_slot(const Command& command, SlotPosition position);

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "common/check.h"
-#include "slot/field_codec.h"
+#include "common/codec.h"
 
 namespace walshift::slot {
 namespace {
@@ -38,20 +38,21 @@ std::vector<Command> make_maintenance_commands(const SlotSet& slots, const Limit
   return commands;
 }
 
-std::string encode_slot_set(const SlotSet& slots) {
-  std::string bytes;
-  ByteWriter writer(bytes);
-  slots.encode_slots(writer);
-  return bytes;
-}
-
 }  // namespace
 
+auto StateMachine::get_replicated_fields(auto& self) {
+  return std::tie(codec::version_1::kVarints, self.cluster_slots_, self.applied_lsn_,
+                  self.applied_term_, self.is_rich_, self.status_lsn_, self.open_transaction_lsns_,
+                  codec::version_1::kUncounted, self.applied_channels_);
+}
+
+auto StateMachine::get_local_fields(auto& self) {
+  return std::tie(codec::version_1::kVarints, self.local_slots_);
+}
+
 StateMachine::StateMachine(NodeId node_id, uint64_t incarnation, Environment& environment)
-    : node_id_(node_id),
-      incarnation_(incarnation),
-      environment_(environment),
-      saved_local_slots_(encode_slot_set(local_slots_)) {
+    : node_id_(node_id), incarnation_(incarnation), environment_(environment) {
+  saved_local_slots_ = encode_local_state();
   unapplied_requests_.push_back({Scope::kCluster,
                                  {.operation = Operation::kJoin,
                                   .session = {node_id},
@@ -129,7 +130,7 @@ void StateMachine::transmit_command(Command& command) {
   if (primary_term_ != 0) {
     append_forwarded_command(command);
   } else {
-    environment_.send_to_primary(encode_command(command));
+    environment_.send_to_primary(encode_command(command, cluster_version_));
   }
 }
 
@@ -140,7 +141,11 @@ void StateMachine::retransmit_commands() {
 }
 
 void StateMachine::receive_message(std::string_view payload) {
-  append_forwarded_command(decode_command(payload));
+  // The sender may have applied a higher cluster version before this node. It will retransmit.
+  if (const Command command = decode_command(payload);
+      codec::get_version(payload) <= cluster_version_) {
+    append_forwarded_command(command);
+  }
   finish_event();
 }
 
@@ -159,8 +164,8 @@ void StateMachine::append_forwarded_command(const Command& command) {
   if (!is_next || is_early) {
     return;
   }
-  if (const auto end_lsn =
-          environment_.append_slot_record(primary_term_, encode_command(command))) {
+  if (const auto end_lsn = environment_.append_slot_record(
+          primary_term_, encode_command(command, cluster_version_))) {
     channel = {command.incarnation, command.sequence_number};
     if (command.operation == Operation::kCreate) {
       appended_creation_lsn_ = *end_lsn;
@@ -217,6 +222,11 @@ void StateMachine::apply_status_record(bool is_on, Lsn end_lsn) {
       slots->apply_deactivation(end_lsn);
     }
   }
+  finish_event();
+}
+
+void StateMachine::apply_cluster_version(FormatVersion version) {
+  cluster_version_ = version;
   finish_event();
 }
 
@@ -350,7 +360,7 @@ void StateMachine::run_maintenance(const Limits& limits) {
   if (is_leading() && applied_lsn_ >= appended_maintenance_lsn_) {
     for (const Command& command : make_maintenance_commands(cluster_slots_, limits, now)) {
       appended_maintenance_lsn_ =
-          environment_.append_slot_record(primary_term_, encode_command(command))
+          environment_.append_slot_record(primary_term_, encode_command(command, cluster_version_))
               .value_or(kInvalidLsn);
     }
   } else if (!is_leading() && unapplied_requests_.empty()) {
@@ -364,36 +374,20 @@ void StateMachine::run_maintenance(const Limits& limits) {
 }
 
 std::string StateMachine::encode_replicated_state() const {
-  std::string bytes = encode_slot_set(cluster_slots_);
-  ByteWriter writer(bytes);
-  write_fields(writer, std::tie(applied_lsn_, applied_term_, is_rich_, status_lsn_));
-  writer.write_varint(open_transaction_lsns_.size());
-  for (const Lsn begin_lsn : open_transaction_lsns_) {
-    writer.write_varint(begin_lsn);
-  }
-  for (const auto& [node_id, channel] : applied_channels_) {
-    write_fields(writer, std::tie(node_id, channel.incarnation, channel.sequence_number));
-  }
-  return bytes;
+  return codec::encode(get_replicated_fields(*this), cluster_version_);
 }
 
 void StateMachine::restore_replicated_state(std::string_view bytes) {
-  ByteReader reader(bytes);
-  cluster_slots_.decode_slots(reader);
-  read_fields(reader, std::tie(applied_lsn_, applied_term_, is_rich_, status_lsn_));
-  for (uint64_t count = reader.read_varint(); count > 0; --count) {
-    open_transaction_lsns_.insert(reader.read_varint());
-  }
-  while (!reader.is_at_end()) {
-    NodeId node_id = kNoNode;
-    Channel channel;
-    read_fields(reader, std::tie(node_id, channel.incarnation, channel.sequence_number));
-    applied_channels_[node_id] = channel;
-  }
+  cluster_version_ = codec::decode_into(bytes, get_replicated_fields(*this), "the cluster slots");
+}
+
+std::string StateMachine::encode_local_state() const {
+  return codec::encode(get_local_fields(*this),
+                       std::max(cluster_version_, restored_local_version_));
 }
 
 std::optional<std::string> StateMachine::begin_local_save() {
-  std::string bytes = encode_slot_set(local_slots_);
+  std::string bytes = encode_local_state();
   if (bytes == saved_local_slots_) {
     return std::nullopt;
   }
@@ -410,8 +404,7 @@ void StateMachine::finish_local_save(std::string bytes) {
 }
 
 void StateMachine::restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn) {
-  ByteReader reader(bytes);
-  local_slots_.decode_slots(reader);
+  restored_local_version_ = codec::decode_into(bytes, get_local_fields(*this), "the local slots");
   saved_local_slots_ = bytes;
   saved_restart_lsn_ = local_slots_.get_minimum_restart_lsn();
   apply_local_command({.operation = Operation::kRevokeNode,
@@ -430,19 +423,15 @@ Lsn StateMachine::get_retained_lsn() const {
 }
 
 std::string StateMachine::encode_state_for_tests() const {
-  std::string bytes = encode_slot_set(local_slots_);
-  ByteWriter writer(bytes);
-  write_fields(writer, std::tuple(encode_replicated_state(), waiting_creations_.size(),
-                                  last_sequence_number_, primary_term_, writable_term_, phase_,
-                                  std::max(applied_lsn_, appended_status_lsn_),
-                                  std::max(applied_lsn_, appended_creation_lsn_),
-                                  std::max(applied_lsn_, activating_creation_lsn_),
-                                  appended_channels_.size()));
-  for (const auto& [node_id, channel] : appended_channels_) {
-    write_fields(writer, std::tie(node_id, channel.incarnation, channel.sequence_number));
-  }
+  std::string bytes = encode_local_state() + encode_replicated_state();
+  codec::encode(std::tuple(codec::version_1::kVarints, waiting_creations_.size(),
+                           last_sequence_number_, primary_term_, writable_term_,
+                           static_cast<int>(phase_), std::max(applied_lsn_, appended_status_lsn_),
+                           std::max(applied_lsn_, appended_creation_lsn_),
+                           std::max(applied_lsn_, activating_creation_lsn_), appended_channels_),
+                kFormatVersion1, bytes);
   for (const Request& request : unapplied_requests_) {
-    writer.write_string(encode_command(request.command));
+    codec::encode(request.command, cluster_version_, bytes);
   }
   return bytes;
 }

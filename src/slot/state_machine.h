@@ -77,6 +77,10 @@ class StateMachine {
   void apply_term_start(Term term, Lsn end_lsn);
   void apply_status_record(bool is_on, Lsn end_lsn);
   void apply_slot_record(std::string_view payload, Lsn end_lsn);
+  void apply_cluster_version(FormatVersion version);
+
+  // Returns the version of the applied log, in which commands and the state are encoded.
+  FormatVersion get_cluster_version() const { return cluster_version_; }
 
   // A chunked transaction is identified by `begin_lsn`, the start of its begin record. It must
   // begin before Environment::get_applied_lsn passes that record, and end only after that has
@@ -121,6 +125,8 @@ class StateMachine {
   struct Channel {
     uint64_t incarnation = 0;
     uint64_t sequence_number = 0;
+
+    auto get_fields() { return std::tie(incarnation, sequence_number); }
   };
 
   struct Request {
@@ -147,6 +153,11 @@ class StateMachine {
   bool is_switch_complete() const;
   SlotPosition make_position(Lsn lsn, bool is_decoding_enabled) const;
 
+  // The fields of a checkpoint and of the local slots' file (common/codec_fields.h).
+  static auto get_replicated_fields(auto& self);
+  static auto get_local_fields(auto& self);
+  std::string encode_local_state() const;
+
   void start_leading();
   void finish_event();
   bool advance_switch();
@@ -164,6 +175,7 @@ class StateMachine {
   Environment& environment_;
 
   // Replicated state.
+  FormatVersion cluster_version_ = kFormatVersion1;
   Lsn applied_lsn_ = kInvalidLsn;  // The end of the last term-start, status or slot record.
   Term applied_term_ = 0;
   bool is_rich_ = false;
@@ -173,6 +185,8 @@ class StateMachine {
   SlotSet cluster_slots_{Scope::kCluster};
 
   SlotSet local_slots_{Scope::kLocal};
+  // The file can be newer than the checkpoint, and redo must not save it in an older version.
+  FormatVersion restored_local_version_ = kFormatVersion1;
   std::string saved_local_slots_;
   Lsn saved_restart_lsn_ = kMaxLsn;
   Lsn saving_restart_lsn_ = kMaxLsn;

@@ -126,7 +126,9 @@ uint64_t Database::estimate_storage_size(catalog::StorageId storage_id) const {
   return store_.estimate_size(storage::make_prefix_range(make_storage_prefix(storage_id)));
 }
 
-void Database::discard_catalog_history(Lsn lsn) { applier_->request_history_discard(lsn); }
+void Database::discard_catalog_history(Lsn lsn) {
+  applier_->request_history_discard(lsn, wal_.get_cluster_version_at(lsn));
+}
 
 std::shared_ptr<const ExportedSnapshot> Database::export_snapshot(SnapshotPtr snapshot) {
   // A random name cannot select another snapshot after a client reconnects to another node.

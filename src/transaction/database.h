@@ -55,6 +55,9 @@ class Database {
   // that chunked commits leave behind, and returns when the next call is due, or kNoDeadline.
   TimePoint drain_overlays();
 
+  // Returns the newest format that a transaction may write.
+  FormatVersion get_cluster_version() const { return wal_.get_cluster_version(); }
+
   SpillDirectory& get_spill_directory() { return spill_directory_; }
 
   // The last `lsn` given to publish. During redo, get_snapshot can be ahead of it.

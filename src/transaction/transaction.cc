@@ -228,7 +228,7 @@ void Transaction::change_catalog(std::span<const catalog::Change> changes) {
   check_writable("a schema change");
   std::string encoded;
   ByteWriter writer(encoded);
-  catalog::encode_changes(changes, writer);
+  catalog::encode_changes(changes, database_.get_cluster_version(), writer);
   add_keyless_write(EntryType::kCatalogChange, encoded);
   catalog_ = get_catalog()->apply_changes(changes);
   catalog_changes_.insert(catalog_changes_.end(), changes.begin(), changes.end());

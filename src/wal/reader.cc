@@ -12,6 +12,7 @@ std::optional<Record> Reader::read_record(Lsn limit_lsn) {
   }
   const std::optional<Record> record = lsn_ < limit_lsn ? records_.read_record() : std::nullopt;
   if (record) {
+    check_record_type(*record);
     lsn_ = record->end_lsn;
   }
   return record;

@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kChecksumOffset = 4;
 constexpr size_t kTypeOffset = 8;
+constexpr const char* kNewerReleaseHint =
+    "Run the Walshift release that wrote the WAL, or a later one.";
 
 uint32_t compute_content_checksum(RecordType type, std::string_view payload) {
   return static_cast<uint32_t>(compute_checksum(payload, static_cast<uint64_t>(type)));
@@ -37,6 +39,8 @@ std::string_view get_record_type_name(RecordType type) {
       return "status";
     case RecordType::kMembership:
       return "membership";
+    case RecordType::kClusterVersion:
+      return "cluster_version";
     case RecordType::kSlot:
       return "slot";
     case RecordType::kLeanBegin:
@@ -50,7 +54,15 @@ std::string_view get_record_type_name(RecordType type) {
     case RecordType::kAbort:
       return "abort";
   }
-  return "unknown";
+  return {};
+}
+
+void check_record_type(const Record& record) {
+  if (get_record_type_name(record.type).empty()) [[unlikely]] {
+    throw Error(sql_state::kObjectNotInPrerequisiteState, "WAL record at {} has unknown type {}",
+                format_lsn(record.start_lsn), static_cast<int>(record.type))
+        .with_hint(kNewerReleaseHint);
+  }
 }
 
 RecordEncoder::RecordEncoder(RecordType type, std::string_view payload)
@@ -130,9 +142,32 @@ std::string encode_term_start(Term term) {
 
 Term decode_term_start(std::string_view payload) { return ByteReader(payload).read_fixed<Term>(); }
 
+std::string encode_cluster_version(FormatVersion version) {
+  std::string payload;
+  ByteWriter(payload).write_fixed(version);
+  return payload;
+}
+
+FormatVersion decode_cluster_version(std::string_view payload) {
+  const auto version = ByteReader(payload).read_fixed<FormatVersion>();
+  if (version > kNewestFormatVersion) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "the WAL has cluster version {}, but this binary supports versions up to {}",
+                version, kNewestFormatVersion)
+        .with_hint(kNewerReleaseHint);
+  }
+  return version;
+}
+
 std::string encode_status(bool is_on) { return std::string(1, is_on ? 1 : 0); }
 
-bool decode_status(std::string_view payload) { return ByteReader(payload).read_fixed<bool>(); }
+bool decode_status(std::string_view payload) {
+  const auto value = ByteReader(payload).read_fixed<uint8_t>();
+  if (value > 1) {
+    throw Error(sql_state::kDataCorrupted, "status record has unknown value {}", value);
+  }
+  return value == 1;
+}
 
 std::string start_chunked_payload(Lsn begin_lsn) {
   std::string payload;

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/format_version.h"
 #include "common/identifiers.h"
 
 // Record framing: size (4 bytes, header included), checksum (4), type (1), payload. The checksum
@@ -25,7 +26,8 @@ enum class RecordType : uint8_t {
   kStatus = 5,    // One byte: 1 turns rich mode on, 0 turns it off.
   kSlot = 6,      // A change to a cluster slot.
 
-  kMembership = 16,  // consensus/membership.h
+  kMembership = 16,      // consensus/membership.h
+  kClusterVersion = 17,  // The FormatVersion that later records may use, 4 bytes.
 
   // A chunked transaction: a begin record, chunks, and a commit or abort record, interleaved with
   // other records. A term-start record aborts the open ones. A begin record has no payload; the
@@ -37,12 +39,14 @@ enum class RecordType : uint8_t {
   kAbort = 11,
 };
 
+// Returns an empty name for an unknown type.
 std::string_view get_record_type_name(RecordType type);
 
 // Returns whether the record is about the cluster rather than the tables.
 inline bool is_control_record(RecordType type) {
   return type == RecordType::kTermStart || type == RecordType::kStatus ||
-         type == RecordType::kSlot || type == RecordType::kMembership;
+         type == RecordType::kSlot || type == RecordType::kMembership ||
+         type == RecordType::kClusterVersion;
 }
 
 inline bool is_chunked_begin(RecordType type) {
@@ -59,6 +63,10 @@ struct Record {
   RecordType type = RecordType::kTermStart;
   std::string_view payload;
 };
+
+// Throws 55000 unless this binary knows the type of `record`. Its checksum is valid, so it is not
+// corrupt, and a copy from a peer would not help.
+void check_record_type(const Record& record);
 
 // Frames a payload, which must outlive it. The constructor does the hashing, so that it need not
 // happen under the lock that assigns the LSN.
@@ -103,6 +111,10 @@ class RecordIterator {
 
 std::string encode_term_start(Term term);
 Term decode_term_start(std::string_view payload);
+
+std::string encode_cluster_version(FormatVersion version);
+// Throws 55000 for a version above kNewestFormatVersion.
+FormatVersion decode_cluster_version(std::string_view payload);
 
 std::string encode_status(bool is_on);
 // Returns true for an on record.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/codec.h"
 
 namespace walshift::wal {
 
@@ -15,6 +16,13 @@ void TermHistory::add_term(Term term, Lsn start_lsn) {
 void TermHistory::truncate(Lsn end_lsn) {
   std::erase_if(entries_, [&](const Entry& entry) { return entry.start_lsn >= end_lsn; });
   std::erase_if(memberships_, [&](const auto& record) { return record.start_lsn >= end_lsn; });
+  std::erase_if(cluster_versions_, [&](const auto& record) { return record.first >= end_lsn; });
+}
+
+FormatVersion TermHistory::get_cluster_version(Lsn end_lsn) const {
+  const auto next =
+      std::ranges::lower_bound(cluster_versions_, std::pair(end_lsn, FormatVersion{}));
+  return next == cluster_versions_.begin() ? kFormatVersion1 : std::prev(next)->second;
 }
 
 Term TermHistory::get_term_at(Lsn end_lsn) const {
@@ -30,26 +38,12 @@ Lsn TermHistory::find_common_end(Lsn end_lsn, const TermHistory& other, Lsn othe
 }
 
 void TermHistory::encode(ByteWriter& writer) const {
-  writer.write_varint(entries_.size());
-  for (const Entry& entry : entries_) {
-    writer.write_varint(entry.term);
-    writer.write_varint(entry.start_lsn);
-  }
-  writer.write_varint(memberships_.size());
-  for (const MembershipRecord& record : memberships_) {
-    writer.write_varint(record.start_lsn);
-    writer.write_string(record.payload);
-  }
+  writer.write_bytes(codec::encode(*this, get_cluster_version()));
 }
 
 TermHistory TermHistory::decode(ByteReader& reader) {
   TermHistory history;
-  for (uint64_t count = reader.read_varint(); count > 0; --count) {
-    history.entries_.push_back({reader.read_varint(), reader.read_varint()});
-  }
-  for (uint64_t count = reader.read_varint(); count > 0; --count) {
-    history.memberships_.push_back({reader.read_varint(), std::string(reader.read_string())});
-  }
+  codec::read_value(reader, history, "a term history");
   return history;
 }
 

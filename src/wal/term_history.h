@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "common/codec_fields.h"
 #include "common/identifiers.h"
 
 namespace walshift::wal {
@@ -14,10 +15,11 @@ struct LogPosition {
   Lsn lsn = kInvalidLsn;
 
   auto operator<=>(const LogPosition&) const = default;
+  auto get_fields() { return std::tie(term, lsn); }
 };
 
-// Where each term of a log begins, and a copy of each membership record: what an election needs of
-// a log whose segments may be gone. Records carry no term of their own.
+// Where each term of a log begins, and a copy of each membership and cluster version record: what
+// an election needs of a log whose segments may be gone. Records carry no term of their own.
 class TermHistory {
  public:
   struct Entry {
@@ -25,6 +27,7 @@ class TermHistory {
     Lsn start_lsn = kInvalidLsn;  // Of the term-start record.
 
     bool operator==(const Entry&) const = default;
+    auto get_fields() { return std::tie(term, start_lsn); }
   };
 
   struct MembershipRecord {
@@ -32,6 +35,7 @@ class TermHistory {
     std::string payload;
 
     bool operator==(const MembershipRecord&) const = default;
+    auto get_fields() { return std::tie(start_lsn, payload); }
   };
 
   // Both fields must exceed those of the last entry.
@@ -43,7 +47,13 @@ class TermHistory {
   void clear_memberships() { memberships_.clear(); }
   const std::vector<MembershipRecord>& get_memberships() const { return memberships_; }
 
-  // Removes the terms and memberships that start at or after `end_lsn`.
+  void add_cluster_version(Lsn start_lsn, FormatVersion version) {
+    cluster_versions_.emplace_back(start_lsn, version);
+  }
+  // Returns the cluster version of the log prefix that ends at `end_lsn`.
+  FormatVersion get_cluster_version(Lsn end_lsn = kMaxLsn) const;
+
+  // Removes the terms and records that start at or after `end_lsn`.
   void truncate(Lsn end_lsn);
 
   // Returns the term of the record that ends at `end_lsn`, or 0 if no record precedes it.
@@ -54,14 +64,20 @@ class TermHistory {
 
   const std::vector<Entry>& get_entries() const { return entries_; }
 
+  // Uses the last cluster version, which any reader of this log must support.
   void encode(ByteWriter& writer) const;
   static TermHistory decode(ByteReader& reader);
 
   bool operator==(const TermHistory&) const = default;
+  auto get_fields() {
+    return std::tie(codec::version_1::kVarints, entries_, memberships_, codec::kSinceVersion2,
+                    cluster_versions_);
+  }
 
  private:
   std::vector<Entry> entries_;
   std::vector<MembershipRecord> memberships_;
+  std::vector<std::pair<Lsn, FormatVersion>> cluster_versions_;
 };
 
 }  // namespace walshift::wal

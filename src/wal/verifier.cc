@@ -48,6 +48,7 @@ bool Verifier::check_chunked_record(const Record& record) {
 }
 
 void Verifier::check_record(const Record& record) {
+  check_record_type(record);
   first_known_lsn_ = std::min(first_known_lsn_, record.start_lsn);
   bool is_lean =
       record.type == RecordType::kLeanTransaction || record.type == RecordType::kLeanBegin;

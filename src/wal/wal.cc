@@ -10,7 +10,6 @@ namespace walshift::wal {
 namespace {
 
 constexpr std::string_view kHistoryFileName = "terms";
-constexpr uint32_t kHistoryFormatVersion = 1;
 constexpr Duration kDiskFullRetryInterval = 200ms;
 constexpr Duration kSealDelay = 100ms;
 
@@ -23,16 +22,17 @@ std::shared_ptr<char[]> copy_to_block(std::string_view bytes, size_t offset) {
   return block;
 }
 
+// The version of this file is what makes an older binary refuse the directory.
 void save_history(const Path& directory, const TermHistory& history) {
   std::string payload;
   ByteWriter writer(payload);
   history.encode(writer);
-  write_state_file(directory / kHistoryFileName, kHistoryFormatVersion, payload);
+  write_state_file(directory / kHistoryFileName, history.get_cluster_version(), payload);
 }
 
 TermHistory load_history(const Path& directory) {
   const Path path = directory / kHistoryFileName;
-  const auto payload = read_state_file(path, kHistoryFormatVersion);
+  const auto payload = read_state_file(path, kNewestFormatVersion);
   if (!payload) {
     throw Error(sql_state::kDataCorrupted, "term history \"{}\" is missing", path.native());
   }
@@ -70,6 +70,7 @@ Wal::Wal(WalOptions options)
       flush_watermark_(segments_->get_end_lsn()),
       retention_(segments_->get_oldest_lsn()) {
   history_.truncate(segments_->get_end_lsn());
+  cluster_version_ = history_.get_cluster_version();
   flusher_ = std::thread([this] { run_flusher(); });
 }
 
@@ -124,10 +125,21 @@ AppendResult Wal::append(RecordType type, std::string_view payload, Term term) {
   } else if (is_chunked_end(type)) {
     std::erase(lean_begin_lsns_, split_chunked_payload(payload).begin_lsn);
   }
-  if (type == RecordType::kMembership) [[unlikely]] {
-    history_.add_membership(tail_->get_end_lsn(), payload);
+  if (is_control_record(type)) [[unlikely]] {
+    update_history_unlocked({.start_lsn = tail_->get_end_lsn(), .type = type, .payload = payload});
   }
   return append_unlocked(encoder, std::move(block), wakeups);
+}
+
+void Wal::update_history_unlocked(const Record& record) {
+  if (record.type == RecordType::kTermStart) {
+    history_.add_term(decode_term_start(record.payload), record.start_lsn);
+  } else if (record.type == RecordType::kMembership) {
+    history_.add_membership(record.start_lsn, record.payload);
+  } else if (record.type == RecordType::kClusterVersion) {
+    cluster_version_ = decode_cluster_version(record.payload);
+    history_.add_cluster_version(record.start_lsn, cluster_version_);
+  }
 }
 
 bool Wal::is_barrier_complete() const {
@@ -167,6 +179,10 @@ bool Wal::append_replicated(LogPosition previous, std::string_view records,
       throw Error(sql_state::kDataCorrupted, "replicated WAL record at {} is corrupt",
                   format_lsn(previous.lsn + size));
     }
+    for (RecordIterator iterator(records, previous.lsn);
+         const auto record = iterator.read_record();) {
+      check_record_type(*record);
+    }
   };
   std::shared_ptr<char[]> block;
   if (records.size() <= kMaxLockedCopySize) {
@@ -187,11 +203,7 @@ bool Wal::append_replicated(LogPosition previous, std::string_view records,
   }
   RecordIterator iterator(records, previous.lsn);
   while (const auto record = iterator.read_record()) {
-    if (record->type == RecordType::kTermStart) {
-      history_.add_term(decode_term_start(record->payload), record->start_lsn);
-    } else if (record->type == RecordType::kMembership) {
-      history_.add_membership(record->start_lsn, record->payload);
-    }
+    update_history_unlocked(*record);
   }
   if (records.empty()) {
     return true;
@@ -213,6 +225,7 @@ void Wal::truncate(Lsn end_lsn) {
     ++truncation_count_;
     tail_->truncate(end_lsn);
     history_.truncate(end_lsn);
+    cluster_version_ = history_.get_cluster_version();
     insert_watermark_.rewind_to(end_lsn);
     flush_watermark_.rewind_to(end_lsn);
   }
@@ -250,6 +263,11 @@ Term Wal::get_term_at(Lsn end_lsn) const {
 TermHistory Wal::get_term_history() const {
   const std::lock_guard lock(mutex_);
   return history_;
+}
+
+FormatVersion Wal::get_cluster_version_at(Lsn end_lsn) const {
+  const std::lock_guard lock(mutex_);
+  return history_.get_cluster_version(end_lsn);
 }
 
 bool Wal::has_lost_durable_records() const { return segments_->has_lost_synced_records(); }

@@ -83,6 +83,13 @@ class Wal {
   Term get_term_at(Lsn end_lsn) const;
   TermHistory get_term_history() const;
 
+  // Returns the newest format that an appended record may have. Only a truncation lowers it, so it
+  // never falls while this node is the primary. Lock-free.
+  FormatVersion get_cluster_version() const { return cluster_version_; }
+  // Returns the version of the prefix that ends at `end_lsn`. With a committed LSN, that is the
+  // newest format that a local file may have.
+  FormatVersion get_cluster_version_at(Lsn end_lsn) const;
+
   // Whether opening found the log shorter than it had been synced: corruption, not a torn tail.
   // This stays true across restarts until it is cleared.
   bool has_lost_durable_records() const;
@@ -116,6 +123,8 @@ class Wal {
   // `block`, unless null, already has the payload at its offset in the record.
   AppendResult append_unlocked(const RecordEncoder& encoder, std::shared_ptr<char[]> block,
                                runtime::WakeupList& wakeups);
+  // Adds to history_ what it keeps of `record`, which is about to be appended.
+  void update_history_unlocked(const Record& record);
   void publish_insertion_unlocked(runtime::WakeupList& wakeups);
   Batch fetch_batch(Lsn start_lsn, Lsn limit_lsn, size_t disk_read_size) const;
   void run_flusher();
@@ -137,6 +146,7 @@ class Wal {
   std::vector<Lsn> lean_begin_lsns_;  // Of the open lean chunked transactions of open_term_.
   bool is_stopping_ = false;
 
+  std::atomic<FormatVersion> cluster_version_ = kFormatVersion1;  // The last one in history_.
   std::atomic<bool> log_logical_info_ = false;
   std::atomic<bool> is_disk_full_ = false;
   std::atomic<TimePoint> disk_wait_start_ = kNoDeadline;

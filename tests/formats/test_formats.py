@@ -9,9 +9,11 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from bench.system import run_command
+from bench.system import run_command, wait_until
 
-ARCHIVE_NAMES = ["version_1.tar.xz"]
+# Version 1 is named so that the tests fail, and are not skipped, if its archive is lost.
+ARCHIVE_NAMES = sorted({"version_1.tar.xz",
+                        *(path.name for path in Path(__file__).parent.glob("version_*.tar.xz"))})
 
 
 def check_results(node, results):
@@ -41,6 +43,13 @@ def test_tables_and_backlog_survive_recovery_and_a_checkpoint(node, expected_res
     node.execute("CHECKPOINT")
     node.restart()
     check_results(node, expected_results)
+
+
+def test_cluster_version_rises_to_the_newest(node, expected_results):
+    version = node.get_status()["supported_version"]
+    wait_until(lambda: node.fetch_value("SELECT walshift_cluster_version()") == version)
+    node.restart()
+    assert node.get_status()["cluster_version"] == version
 
 
 def test_roles_constraints_sequences_and_slots_continue(node, expected_results):

@@ -49,6 +49,9 @@ void parse_payload(const wal::Record& record) {
     case RecordType::kStatus:
       wal::decode_status(record.payload);
       break;
+    case RecordType::kClusterVersion:
+      wal::decode_cluster_version(record.payload);
+      break;
     case RecordType::kSlot:
       slot::describe_command(slot::decode_command(record.payload));
       break;
@@ -95,7 +98,8 @@ std::string make_rich_record(EntryType type, std::string_view value) {
 std::string make_catalog_record(auto object) {
   std::string changes;
   ByteWriter writer(changes);
-  catalog::encode_changes(std::array{catalog::make_put_change(std::move(object))}, writer);
+  catalog::encode_changes(std::array{catalog::make_put_change(std::move(object))},
+                          kNewestFormatVersion, writer);
   return make_rich_record(EntryType::kCatalogChange, changes);
 }
 
@@ -115,12 +119,18 @@ void add_record_targets(Targets& targets) {
        make_rich_record(EntryType::kMessage, transaction::encode_message({true, "a", "b"})),
        make_catalog_record(catalog::make_orders_table()),
        make_catalog_record(catalog::make_all_tables_publication()),
-       static_cast<char>(RecordType::kSlot) + slot::encode_command({.name = "orders"}),
-       static_cast<char>(RecordType::kMembership) + consensus::encode_membership(membership)}};
+       static_cast<char>(RecordType::kSlot) +
+           slot::encode_command({.name = "orders"}, kFormatVersion1),
+       static_cast<char>(RecordType::kSlot) +
+           slot::encode_command({.name = "orders"}, kNewestFormatVersion),
+       static_cast<char>(RecordType::kMembership) +
+           consensus::encode_membership(membership, kNewestFormatVersion)}};
   Target& target = targets["peer_message"] = {parse_peer_message, {"m" + std::string(40, '\0')}};
   for (const consensus::Message& message : std::initializer_list<consensus::Message>{
            consensus::ProbeReply{}, consensus::VoteRequest{}, consensus::Heartbeat{}}) {
-    consensus::encode_message(message, target.seeds.emplace_back("c"));
+    for (const FormatVersion version : {kFormatVersion1, kNewestFormatVersion}) {
+      consensus::encode_message(message, version, target.seeds.emplace_back("c"));
+    }
   }
 }
 

@@ -5,7 +5,7 @@
 #include <unordered_set>
 
 #include "common/checksum.h"
-#include "slot/field_codec.h"
+#include "common/codec.h"
 #include "tests/simulation/slot_model.h"
 
 // Visits every interleaving of a small configuration: two nodes with a session each, which creates
@@ -16,7 +16,6 @@ namespace {
 
 using slot::Operation;
 using slot::Scope;
-using slot::write_fields;
 
 enum class SessionStep : uint8_t {
   kCreate,
@@ -233,17 +232,20 @@ class SlotExploration : public testing::TestWithParam<std::array<Scope, 2>> {
   uint64_t hash_state() const {
     std::string bytes;
     ByteWriter writer(bytes);
-    const auto write_record = [&](const Record& record) {
-      write_fields(writer, std::tie(record.kind, record.payload));
+    const auto write_fields = [&](const auto&... fields) {
+      codec::encode(std::tie(codec::version_1::kVarints, fields...), kFormatVersion1, bytes);
     };
-    write_fields(writer, std::tuple(state_->term, state_->encoded_transaction,
-                                    state_->is_transaction_appended, state_->messages.size()));
+    const auto write_record = [&](const Record& record) {
+      write_fields(static_cast<int>(record.kind), record.payload);
+    };
+    write_fields(state_->term, static_cast<int>(state_->encoded_transaction),
+                 state_->is_transaction_appended, state_->messages.size());
     for (const std::string& message : state_->messages) {
       writer.write_string(message);
     }
     for (const NodeState& node : state_->nodes) {
-      write_fields(writer, std::tuple(node.machine.encode_state_for_tests(), node.session_step,
-                                      node.applied_lsn, node.log_logical_info, node.has_barrier));
+      write_fields(node.machine.encode_state_for_tests(), static_cast<int>(node.session_step),
+                   node.applied_lsn, node.log_logical_info, node.has_barrier);
       for (Lsn lsn = node.applied_lsn + 1; lsn <= state_->log.get_end_lsn(); ++lsn) {
         write_record(state_->log.get_record(lsn));
       }

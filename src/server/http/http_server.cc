@@ -163,6 +163,8 @@ HttpResponse HttpServer::report_status() const {
       {"problems", describe_problems(node_)},
       {"effective_wal_level", node_.get_effective_wal_level()},
       {"term", replication.leadership.term},
+      {"cluster_version", node_.get_cluster_version()},
+      {"supported_version", kNewestFormatVersion},
       {"oldest_lsn", format_lsn(node_.get_wal().get_retention().get_oldest_lsn())},
       {"flush_lsn", format_lsn(node_.get_wal().get_flush_watermark().get_lsn())},
       {"flush_term", node_.get_wal().get_flush_position().term},

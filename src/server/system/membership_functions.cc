@@ -67,6 +67,12 @@ void register_membership_functions(sql::Engine& engine) {
                                    1);
       },
       kVolatile);
+  functions.add_scalar(
+      "walshift_cluster_version", {}, kInt4,
+      [](const sql::FunctionCall& call) {
+        return Value::from_integer(get_session(call.session).get_node().get_cluster_version());
+      },
+      kVolatile);
   engine.get_virtual_tables().add_table({.name = "walshift_members",
                                          .columns = {{"id", kInt4},
                                                      {"name", kText},

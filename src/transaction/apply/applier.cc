@@ -114,7 +114,7 @@ void Applier::discard_history(Lsn discard_lsn, Lsn batch_lsn) {
   if (discarded_count > 0) {
     history_.discard_before(discard_lsn);
     batch_.add_mutation({MutationType::kPut, batch_lsn, make_system_key(SystemKey::kCatalogHistory),
-                         history_.encode(discard_lsn)});
+                         history_.encode(discard_lsn, discard_version_)});
   }
 }
 

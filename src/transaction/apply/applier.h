@@ -25,7 +25,11 @@ class Applier {
   void drain_overlay_slice();
   const std::vector<Overlay>& get_overlays() const { return stager_.get_overlays(); }
 
-  void request_history_discard(Lsn lsn) { discard_lsn_ = lsn; }
+  // `version` is the cluster version at `lsn`.
+  void request_history_discard(Lsn lsn, FormatVersion version) {
+    discard_version_ = version;
+    discard_lsn_ = lsn;
+  }
 
   Lsn get_stored_lsn() const { return stored_lsn_; }
   const catalog::CatalogPtr& get_catalog() const { return catalog_; }
@@ -44,6 +48,7 @@ class Applier {
   ChunkStager stager_;
   std::vector<Lsn> catalog_change_lsns_;  // Of the stored SystemKey::kCatalogChanges, ascending.
   std::atomic<Lsn> discard_lsn_ = kInvalidLsn;
+  std::atomic<FormatVersion> discard_version_ = kFormatVersion1;
 };
 
 }  // namespace walshift::transaction

@@ -54,14 +54,17 @@ TEST_F(CatalogTest, DecodesOldRowWithAddedAndDroppedColumns) {
 }
 
 TEST_F(CatalogTest, RejectsEveryTruncatedEncoding) {
-  std::string encoded;
-  ByteWriter writer(encoded);
-  encode_changes(
-      std::vector{make_put_change(table), make_put_change(make_all_tables_publication())}, writer);
-  for (size_t size = 0; size <= encoded.size(); ++size) {
-    ByteReader reader(std::string_view(encoded).substr(0, size));
-    EXPECT_EQ(capture_sql_state([&] { decode_changes(reader); }),
-              size < encoded.size() ? "XX001" : "00000");
+  for (const FormatVersion version : {kFormatVersion1, kNewestFormatVersion}) {
+    std::string encoded;
+    ByteWriter writer(encoded);
+    encode_changes(
+        std::vector{make_put_change(table), make_put_change(make_all_tables_publication())},
+        version, writer);
+    for (size_t size = 0; size <= encoded.size(); ++size) {
+      ByteReader reader(std::string_view(encoded).substr(0, size));
+      EXPECT_EQ(capture_sql_state([&] { decode_changes(reader); }),
+                size < encoded.size() ? "XX001" : "00000");
+    }
   }
 }
 
@@ -74,7 +77,7 @@ TEST_F(CatalogTest, HistoryDiscardsAndRestoresVersions) {
   EXPECT_EQ(history.get_catalog_at(199)->find_publication("all_tables"), nullptr);
 
   History restored;
-  restored.restore(history.encode(250));
+  restored.restore(history.encode(250, kNewestFormatVersion));
   EXPECT_NE(restored.get_catalog_at(200)->find_publication("all_tables"), nullptr);
   EXPECT_TRUE(restored.get_catalog_at(200)->find_relation(kPublicSchemaOid, "orders_status_idx"));
   EXPECT_EQ(restored.get_catalog_at(200)->get_version(), 2);

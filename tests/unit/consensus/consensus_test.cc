@@ -17,15 +17,17 @@ TEST(QuorumTest, CommitQuorumIntersectsElectionQuorum) {
 TEST(MessageTest, RejectsMalformedInput) {
   Heartbeat heartbeat{.term = 3, .durable_lsns = {1, 2}};
   heartbeat.history.add_term(3, 100);
-  std::string bytes;
-  encode_message(heartbeat, bytes);
-  EXPECT_EQ(std::get<Heartbeat>(decode_message(bytes)).history, heartbeat.history);
-  std::vector<std::string> inputs{bytes + "x", "\x7F"};
-  for (size_t size = 0; size < bytes.size(); ++size) {
-    inputs.push_back(bytes.substr(0, size));
-  }
-  for (const std::string& input : inputs) {
-    EXPECT_EQ(capture_sql_state([&] { decode_message(input); }), sql_state::kProtocolViolation);
+  for (const FormatVersion version : {kFormatVersion1, kNewestFormatVersion}) {
+    std::string bytes;
+    encode_message(heartbeat, version, bytes);
+    EXPECT_EQ(std::get<Heartbeat>(decode_message(bytes)).history, heartbeat.history);
+    std::vector<std::string> inputs{bytes + "x", "\x7F"};
+    for (size_t size = 0; size < bytes.size(); ++size) {
+      inputs.push_back(bytes.substr(0, size));
+    }
+    for (const std::string& input : inputs) {
+      EXPECT_EQ(capture_sql_state([&] { decode_message(input); }), sql_state::kProtocolViolation);
+    }
   }
 }
 

@@ -35,6 +35,9 @@ wal::TermHistory SimulatedCluster::Node::get_term_history() const {
   for (const auto& [index, payload] : disk.memberships) {
     history.add_membership(SimulatedDisk::kFirstLsn + index, payload);
   }
+  for (const auto& [index, cluster_version] : disk.cluster_versions) {
+    history.add_cluster_version(SimulatedDisk::kFirstLsn + index, cluster_version);
+  }
   return history;
 }
 
@@ -47,6 +50,12 @@ void SimulatedCluster::Node::append_membership(Term term, std::string_view paylo
   EXPECT_EQ(open_term, term);
   ++cluster_.membership_record_count_;
   disk.memberships[disk.record_terms.size()] = payload;
+  disk.record_terms.push_back(term);
+}
+
+void SimulatedCluster::Node::append_cluster_version(Term term, FormatVersion cluster_version) {
+  EXPECT_EQ(open_term, term);
+  disk.cluster_versions[disk.record_terms.size()] = cluster_version;
   disk.record_terms.push_back(term);
 }
 
@@ -75,8 +84,12 @@ void SimulatedCluster::Node::send_message(NodeId recipient_id, Message message) 
   if (is_heartbeat) {
     cluster_.check_lease(*this);
   }
+  const FormatVersion shared_version = std::min(version, cluster_.get_node(recipient_id).version);
+  if (shared_version < get_message_version(message)) {
+    return;
+  }
   std::string bytes;
-  encode_message(std::move(message), bytes);
+  encode_message(message, shared_version, bytes);
   cluster_.transmit({id, recipient_id, [this, bytes, is_heartbeat](Node& recipient) {
                        if (is_heartbeat) {
                          recipient.heartbeat_received_at = cluster_.now_;
@@ -193,6 +206,8 @@ void SimulatedCluster::restore_connections(NodeId id) {
   }
   for (Node& peer : nodes_) {
     if (peer.id != id && peer.consensus) {
+      peer.consensus->set_peer_version(id, std::min(node.version, peer.version));
+      node.consensus->set_peer_version(peer.id, std::min(node.version, peer.version));
       peer.consensus->handle_connection_change(id, true, now_);
       node.consensus->handle_connection_change(peer.id, true, now_);
     }
@@ -253,16 +268,20 @@ void SimulatedCluster::stream_records(Node& node) {
   const std::map<size_t, std::string> memberships(
       upstream.disk.memberships.lower_bound(start_index),
       upstream.disk.memberships.lower_bound(end_index));
+  const std::map<size_t, FormatVersion> cluster_versions(
+      upstream.disk.cluster_versions.lower_bound(start_index),
+      upstream.disk.cluster_versions.lower_bound(end_index));
   const wal::LogPosition end = upstream.disk.get_position(end_index);
   const Lsn commit_lsn = SimulatedDisk::kFirstLsn + std::min(upstream.committed_count, end_index);
-  transmit({upstream_id, node.id, [=](Node& recipient) {
-              if (recipient.get_insert_position() == start &&
-                  recipient.consensus->can_replicate(end)) {
-                std::ranges::copy(batch, std::back_inserter(recipient.disk.record_terms));
-                recipient.disk.memberships.insert(memberships.begin(), memberships.end());
-                recipient.consensus->advance_commit_lsn(commit_lsn);
-              }
-            }});
+  transmit(
+      {upstream_id, node.id, [=](Node& recipient) {
+         if (recipient.get_insert_position() == start && recipient.consensus->can_replicate(end)) {
+           std::ranges::copy(batch, std::back_inserter(recipient.disk.record_terms));
+           recipient.disk.memberships.insert(memberships.begin(), memberships.end());
+           recipient.disk.cluster_versions.insert(cluster_versions.begin(), cluster_versions.end());
+           recipient.consensus->advance_commit_lsn(commit_lsn);
+         }
+       }});
 }
 
 void SimulatedCluster::run_step() {

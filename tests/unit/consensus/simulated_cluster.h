@@ -16,11 +16,13 @@ struct SimulatedDisk {
   DurableState state;
   std::vector<Term> record_terms;
   std::map<size_t, std::string> memberships;  // The payloads of membership records, by index.
+  std::map<size_t, FormatVersion> cluster_versions;
   size_t flushed_count = 0;
 
   void truncate_records(size_t record_count) {
     record_terms.resize(record_count);
     memberships.erase(memberships.lower_bound(record_count), memberships.end());
+    cluster_versions.erase(cluster_versions.lower_bound(record_count), cluster_versions.end());
     flushed_count = std::min(flushed_count, record_count);
   }
 
@@ -46,6 +48,7 @@ class SimulatedCluster {
     void begin_term(Term term) override;
     void end_term() override { open_term = 0; }
     void append_membership(Term term, std::string_view payload) override;
+    void append_cluster_version(Term term, FormatVersion cluster_version) override;
     void truncate_log(Lsn end_lsn) override;
     void save_state(const DurableState& state) override { disk.state = state; }
     void send_message(NodeId recipient_id, Message message) override;
@@ -57,7 +60,8 @@ class SimulatedCluster {
 
     const NodeId id;
     SimulatedDisk disk;
-    std::optional<Consensus> consensus;  // nullopt while the node is down.
+    std::optional<Consensus> consensus;            // nullopt while the node is down.
+    FormatVersion version = kNewestFormatVersion;  // What its connections offer.
     bool has_connections = false;
     bool is_paused = false;
     bool is_disk_stalled = false;

@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "common/bytes.h"
+#include "common/crypto.h"
 #include "runtime/certificate.h"
 #include "tests/unit/common/test_support.h"
 
@@ -26,6 +28,7 @@ class ChannelTest : public testing::Test {
       server_state.set_value(capture_sql_state([&] {
         Channel channel = Channel::accept(listener.accept(loop), server_options, 11);
         EXPECT_EQ(channel.get_peer_incarnation(), 22);
+        negotiated_version = channel.get_version();
         EXPECT_EQ(channel.read_frame(10s), "header body");
       }));
     });
@@ -50,6 +53,32 @@ class ChannelTest : public testing::Test {
     });
   }
 
+  // Speaks the handshake of version 1, whose hello ends with the nonce.
+  SqlState connect_with_version_1() {
+    return run_handshake([&] {
+      std::string hello = "WALSHIFT";
+      ByteWriter writer(hello);
+      writer.write_fixed(kFormatVersion1);
+      writer.write_fixed(client_options.system_identifier);
+      writer.write_fixed(client_options.node_id);
+      writer.write_fixed(server_options.node_id);
+      writer.write_fixed(Incarnation{22});
+      writer.write_fixed(ChannelPurpose::kControl);
+      hello.append(32, 'n');
+      std::string frames;
+      append_frame(frames, hello);
+      runtime::Socket socket = runtime::Socket::connect(loop, address, kNoDeadline);
+      socket.write_all(std::exchange(frames, {}));
+      std::string reply(256, 0);
+      reply.resize(socket.read_some(reply, kNoDeadline));
+      append_frame(frames, compute_hmac_sha256("secret", "client" + hello + reply.substr(4)));
+      append_frame(frames, "header body");
+      socket.write_all(frames);
+      runtime::sleep_for(1h);
+    });
+  }
+
+  FormatVersion negotiated_version = 0;
   runtime::EventLoop loop{"test"};
   runtime::Listener listener{loop, {"127.0.0.1", 0}};
   const runtime::Address address{"127.0.0.1", listener.get_port()};
@@ -59,6 +88,33 @@ class ChannelTest : public testing::Test {
 
 TEST_F(ChannelTest, AcceptsAMember) {
   EXPECT_EQ(connect_as_member(), sql_state::kSuccessfulCompletion);
+}
+
+TEST_F(ChannelTest, NegotiatesTheNewestVersionWithAMemberThatLacksTheClusterVersion) {
+  server_options.get_cluster_version = [] { return kNewestFormatVersion; };
+  EXPECT_EQ(connect_as_member(), sql_state::kSuccessfulCompletion);
+  EXPECT_EQ(negotiated_version, kNewestFormatVersion);
+}
+
+TEST_F(ChannelTest, AcceptsVersion1) {
+  EXPECT_EQ(connect_with_version_1(), sql_state::kSuccessfulCompletion);
+  EXPECT_EQ(negotiated_version, kFormatVersion1);
+}
+
+TEST_F(ChannelTest, RefusesAVersionBelowTheClusterVersion) {
+  server_options.get_cluster_version = [] { return kFormatVersion2; };
+  EXPECT_EQ(connect_with_version_1(), sql_state::kProtocolViolation);
+}
+
+TEST_F(ChannelTest, SendsNothingOnceTheClusterVersionExceedsItsOwn) {
+  FormatVersion cluster_version = kNewestFormatVersion;
+  client_options.get_cluster_version = [&] { return cluster_version; };
+  const SqlState state = run_handshake([&] {
+    Channel channel = Channel::connect(loop, client_options, 22, 1, ChannelPurpose::kControl);
+    ++cluster_version;
+    channel.write_frame("header ", "body", 10s);
+  });
+  EXPECT_EQ(state, sql_state::kConnectionFailure);
 }
 
 class TlsChannelTest : public ChannelTest {

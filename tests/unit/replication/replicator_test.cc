@@ -155,10 +155,11 @@ TEST_F(ClusterTest, NodeWithItsOwnUncommittedRemovalPassesOnTheLog) {
     wal::Wal& wal = *get_node(id).wal;
     wal.truncate(end_lsn);
     wal.begin_term(term);
-    std::ignore = wal.append(wal::RecordType::kMembership, encode_membership(joint), term);
+    std::ignore =
+        wal.append(wal::RecordType::kMembership, encode_membership(joint, kFormatVersion1), term);
     if (id == 2) {
-      std::ignore =
-          wal.append(wal::RecordType::kMembership, encode_membership(joint.finish_change()), term);
+      std::ignore = wal.append(wal::RecordType::kMembership,
+                               encode_membership(joint.finish_change(), kFormatVersion1), term);
     }
     get_node(id).stop();
     get_node(id).start();

@@ -15,7 +15,8 @@ class SlotSetTest : public testing::Test {
  protected:
   SqlState apply_command(const Command& command) {
     return capture_sql_state([&] {
-      unwrap_result(slots_.apply_command(decode_command(encode_command(command)), kPosition));
+      unwrap_result(slots_.apply_command(
+          decode_command(encode_command(command, kNewestFormatVersion)), kPosition));
     });
   }
 

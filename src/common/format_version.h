@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+
+namespace walshift {
+
+// One number versions the WAL's contents, the files and the peer protocol. A binary reads and
+// writes every version up to kNewestFormatVersion (docs/storage-formats.md).
+using FormatVersion = uint32_t;
+
+inline constexpr FormatVersion kFormatVersion1 = 1;  // Walshift 0.1
+inline constexpr FormatVersion kFormatVersion2 = 2;  // Walshift 0.2
+inline constexpr FormatVersion kNewestFormatVersion = kFormatVersion2;
+
+}  // namespace walshift
