@@ -4,13 +4,18 @@
 
 #include <algorithm>
 
+#include "cli/directory_guards.h"
 #include "cli/progress_bar.h"
 #include "cli/sql_connection.h"
 #include "common/checksum.h"
 #include "node/directory.h"
+#include "node/initialization_marker.h"
+#include "node/node.h"
 #include "replication/reseed.h"
 #include "replication/vote_file.h"
 #include "slot/command.h"
+#include "storage/verification.h"
+#include "wal/reader.h"
 
 namespace walshift::cli {
 namespace {
@@ -39,6 +44,14 @@ uint64_t scan_file(const Path& path,
     consume_chunk(std::exchange(offset, offset + size), {buffer.data(), size});
   }
   return checksum;
+}
+
+// Ignores errors, because it runs while another one is being reported.
+void remove_contents(const Path& directory) {
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
+    fs::remove_all(entry, error);
+  }
 }
 
 void write_manifest(const Path& directory) {
@@ -168,59 +181,134 @@ void adopt_data(std::vector<NodeLayout> nodes) {
                               {.term = term, .is_recovering = false, .is_primary_forced = true});
 }
 
-}  // namespace
-
-void create_backup(const std::string& dsn, const Path& output_directory) {
-  if (fs::exists(output_directory) &&
-      !(fs::is_directory(output_directory) && fs::is_empty(output_directory))) {
-    throw Error(sql_state::kDuplicateObject, "--output-directory \"{}\" is not an empty directory",
-                output_directory.native());
+// Opens a copy of a node's files, which removes what a crash left unfinished. Returns the end of
+// its WAL, and throws unless a restore could replay up to there.
+Lsn recover_copy(const Path& directory, Lsn redo_lsn) {
+  wal::Wal wal({.directory = node::get_wal_directory(directory)});
+  if (wal.get_term_history().get_memberships().empty()) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState, "the node has no data");
   }
-  SqlConnection connection(dsn, /*is_replication=*/true);
-  connection.execute_query("SET statement_timeout = 0");
-  connection.execute_query("WALSHIFT_BACKUP");
+  const Lsn end_lsn = wal.get_flush_position().lsn;
+  for (wal::Reader reader(wal, redo_lsn); reader.read_record(end_lsn);) {
+  }
+  const auto store = transaction::open_store({.directory = node::get_store_directory(directory)});
+  node::verify_recovery_state(wal, *store, redo_lsn);
+  return end_lsn;
+}
+
+// Returns the end of the backup's WAL, which includes records whose commit the node had not
+// learned.
+Lsn copy_stopped_node(const Path& node_directory, const Path& output_directory) {
+  const node::Control control = node::read_control(node_directory).value();
+  node::write_control(output_directory, control);
+  for (const auto get_directory : {node::get_store_directory, node::get_wal_directory}) {
+    fs::copy(get_directory(node_directory), get_directory(output_directory),
+             fs::copy_options::recursive);
+  }
+  const Lsn end_lsn = recover_copy(output_directory, control.checkpoint.redo_lsn);
+  for (const auto& [relative_path, size] : replication::list_file_sizes(output_directory)) {
+    const Path path = output_directory / relative_path;
+    storage::verify_store_file(path);
+    File(path, File::Mode::kRead).sync();
+    sync_directory(path.parent_path());
+  }
+  return end_lsn;
+}
+
+void check_output_directory(const Path& directory) {
+  if (fs::exists(directory) && !(fs::is_directory(directory) && fs::is_empty(directory))) {
+    throw Error(sql_state::kDuplicateObject, "--output-directory \"{}\" is not an empty directory",
+                directory.native());
+  }
+  check_directory_owner(directory);
+}
+
+// Runs `write_files`, adds the manifest, and returns the LSN that `write_files` returned.
+Lsn write_backup(const Path& output_directory, const std::function<Lsn()>& write_files) {
   const bool is_created = create_directories_durably(output_directory);
+  const DirectoryLock lock(output_directory);
+  check_output_directory(output_directory);
   fs::permissions(output_directory, fs::perms::owner_all);
   // An existing directory stays, because it can be a mount point or a symbolic link.
   absl::Cleanup output_remover = [&] {
-    std::error_code error;
-    for (const fs::directory_entry& entry : fs::directory_iterator(output_directory, error)) {
-      fs::remove_all(entry, error);
-    }
-    if (is_created) {
+    remove_contents(output_directory);
+    if (std::error_code error; is_created) {
       fs::remove(output_directory, error);
     }
   };
-  const Lsn end_lsn = download_seed(connection, output_directory);
+  const Lsn end_lsn = write_files();
   write_manifest(output_directory);
   std::move(output_remover).Cancel();
+  return end_lsn;
+}
+
+}  // namespace
+
+void create_backup(const std::string& dsn, const Path& output_directory) {
+  check_output_directory(output_directory);
+  SqlConnection connection(dsn, /*is_replication=*/true);
+  connection.execute_query("SET statement_timeout = 0");
+  connection.execute_query("WALSHIFT_BACKUP");
+  const Lsn end_lsn =
+      write_backup(output_directory, [&] { return download_seed(connection, output_directory); });
   fmt::print("The backup in \"{}\" has every commit up to LSN {}.\n", output_directory.native(),
              format_lsn(end_lsn));
 }
 
+void create_offline_backup(const Path& node_directory, const Path& output_directory) {
+  check_output_directory(output_directory);
+  check_directory_owner(node_directory);
+  const std::optional<node::Control> control = node::read_control(node_directory);
+  if (!control) {
+    throw Error(sql_state::kUndefinedFile, "\"{}\" is not a node directory",
+                node_directory.native());
+  }
+  // Keeps the node from starting, and throws if it runs.
+  const node::Directory source(node_directory, control->system_identifier, control->node_id);
+  const Lsn end_lsn = write_backup(
+      output_directory, [&] { return copy_stopped_node(node_directory, output_directory); });
+  fmt::print(
+      "The backup in \"{}\" has this node's WAL, up to LSN {}. Other nodes may have later "
+      "commits.\n",
+      output_directory.native(), format_lsn(end_lsn));
+}
+
 void restore_backup(const Path& backup_directory, const Path& data_directory,
                     const ClusterOptions& options) {
+  check_directory_owner(data_directory);
+  create_directories_durably(data_directory);
+  const DirectoryLock lock(data_directory);
   check_no_clusters(data_directory);
+  // After a failure, the empty staging directory keeps `cluster up` from creating a cluster.
+  const Path staging_directory = get_restore_directory(data_directory);
+  create_directories_durably(staging_directory);
+  remove_contents(staging_directory);
+  check_no_clusters(staging_directory);
+  const absl::Cleanup staging_remover = [&] { remove_contents(staging_directory); };
   const std::vector<ManifestEntry> entries = read_manifest(backup_directory);
-  const Path staging_directory = data_directory / "restore.tmp";
-  fs::remove_all(staging_directory);
-  const absl::Cleanup staging_remover = [&] {
-    std::error_code error;
-    fs::remove_all(staging_directory, error);
-  };
   create_missing_clusters(staging_directory, options);
   const std::vector<NodeLayout> nodes = load_nodes(staging_directory);
   const server::Configuration& first = nodes.front().configuration;
   copy_files(entries, backup_directory, first.data_directory);
   adopt_data(nodes);
+  for (const NodeLayout& node : nodes) {
+    node::write_initialization_marker(
+        node::get_initialization_marker_path(node.configuration_path));
+  }
   sync_directory(staging_directory / first.cluster_name);
   fs::rename(staging_directory / first.cluster_name, data_directory / first.cluster_name);
   sync_directory(data_directory);
+  fs::remove(staging_directory);
+  const std::string instruction =
+      options.hosts.empty() ? "Start it with:"
+                            : fmt::format(
+                                  "Copy the directory to each host; {} needs \"{}\", which has the "
+                                  "data. Then run on each:",
+                                  nodes.front().get_host(), nodes.front().get_qualified_name());
   fmt::print(
       "Restored the backup into {} with system identifier {}. Its slots are invalidated.\n"
       "{} walshift cluster up --data-directory {}{}\n",
-      nodes.front().get_qualified_name(), first.system_identifier,
-      options.hosts.empty() ? "Start it with:" : "Copy the directory to each host, and run there:",
+      nodes.front().get_qualified_name(), first.system_identifier, instruction,
       data_directory.native(), options.hosts.empty() ? "" : " --host HOST");
 }
 

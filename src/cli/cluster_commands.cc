@@ -2,12 +2,14 @@
 
 #include <unistd.h>
 
+#include "cli/directory_guards.h"
+#include "cli/node_launcher.h"
 #include "cli/node_process.h"
 #include "cli/polling.h"
 #include "cli/status_report.h"
 #include "common/memory_budget.h"
 #include "consensus/membership.h"
-#include "replication/vote_file.h"
+#include "server/cluster_creation.h"
 #include "server/http/credentials.h"
 #include "server/http/http_server.h"
 
@@ -20,8 +22,11 @@ constexpr Duration kAnswerTimeout = 60s;
 // How long `up --host` waits for members that other hosts may be starting at the same time.
 constexpr Duration kOtherHostsTimeout = 2s;
 
+// How long `up` waits for a problem to end by itself, as at an election.
+constexpr Duration kProblemTimeout = 10s;
+
 // Returns whether the cluster has a primary, or enough running nodes to elect one. The first
-// election needs all of them.
+// election needs all of them, and so does one that waits for absent nodes.
 bool can_have_primary(const Json& cluster) {
   const Json& nodes = cluster["nodes"];
   size_t running_count = 0;
@@ -33,32 +38,47 @@ bool can_have_primary(const Json& cluster) {
     running_count += node["pid"].is_null() ? 0 : 1;
     is_new &= node.value("term", Term{0}) == 0;
   }
-  return is_new ? running_count == nodes.size()
-                : running_count >= consensus::get_election_quorum(nodes.size());
-}
-
-const Json& find_by_name(const Json& entries, const std::string& name) {
-  return *std::find_if(entries.begin(), entries.end(),
-                       [&](const Json& entry) { return entry["name"] == name; });
+  const bool is_waiting = std::ranges::any_of(
+      cluster["problems"], [](const Json& problem) { return problem["code"] == "election_wait"; });
+  return is_new || is_waiting ? running_count == nodes.size()
+                              : running_count >= consensus::get_election_quorum(nodes.size());
 }
 
 // Returns the first of `nodes` that is not ready and can become so, or nullptr.
 const NodeLayout* find_pending_node(const Json& status, const std::vector<NodeLayout>& nodes,
                                     TimePoint answer_deadline, TimePoint quorum_deadline) {
   for (const NodeLayout& node : nodes) {
-    const Json& cluster = find_by_name(status["clusters"], node.configuration.cluster_name);
-    const Json& role = find_by_name(cluster["nodes"], node.configuration.node_name)["role"];
+    const Json& entry = get_node_entry(status, node);
+    const Json& role = entry["role"];
     if (role == "down" && get_monotonic_time() > answer_deadline) {
-      throw Error(sql_state::kCannotConnectNow, "{} is running but did not answer within {} s",
-                  node.get_qualified_name(), kAnswerTimeout / 1s)
+      throw Error(sql_state::kCannotConnectNow, "{} is running but did not answer within {} s: {}",
+                  node.get_qualified_name(), kAnswerTimeout / 1s, entry.value("error", ""))
           .with_hint(fmt::format("See {}.", node.get_log_path().native()));
     }
-    if (role == "down" || (role == "recovering" &&
-                           (can_have_primary(cluster) || get_monotonic_time() < quorum_deadline))) {
+    if (role == "down" ||
+        (role == "recovering" && (can_have_primary(get_cluster_entry(status, node)) ||
+                                  get_monotonic_time() < quorum_deadline))) {
       return &node;
     }
   }
   return nullptr;
+}
+
+// Returns a problem that keeps `node` from becoming ready, or an empty string.
+std::string find_blocking_problem(const Json& status, const NodeLayout& node) {
+  const Json& cluster = get_cluster_entry(status, node);
+  for (const Json& entry : cluster["nodes"]) {
+    if (entry["role"] == "down" && !entry["pid"].is_null()) {
+      return "";  // A node that is still starting may end the problem.
+    }
+  }
+  for (const Json& problem : cluster["problems"]) {
+    if (problem["node"] == node.configuration.node_name ||
+        (!problem["node"].is_null() && cluster["health"] == "unavailable")) {
+      return format_problem(cluster, problem);
+    }
+  }
+  return "";
 }
 
 void print_startup_summary(const Json& status) {
@@ -78,33 +98,6 @@ void print_startup_summary(const Json& status) {
 
 Json fetch_node_status(const NodeLayout& node) {
   return fetch_status({node})["clusters"][0]["nodes"][0];
-}
-
-wal::LogPosition get_flush_position(const Json& node) {
-  return {node["flush_term"], parse_lsn(node["flush_lsn"].get<std::string>()).value()};
-}
-
-// Throws unless the cluster has no primary and `target` has the newest log of the running nodes.
-void check_forced_primary(const Json& nodes, const Json& target) {
-  const auto make_error = [&](const Json& node, std::string_view cause) {
-    return Error(sql_state::kObjectNotInPrerequisiteState,
-                 "cannot force {} to be the primary: {} {}", target["name"].get<std::string>(),
-                 node["name"].get<std::string>(), cause);
-  };
-  if (target["role"] == "down") {
-    throw make_error(target, "is down").with_hint("Start every node that still has its data.");
-  }
-  if (get_flush_position(target).term == 0) {
-    throw make_error(target, "has no data");
-  }
-  for (const Json& node : nodes) {
-    if (node["role"] == "primary") {
-      throw make_error(node, "is the primary").with_hint("Use walshift cluster switchover.");
-    }
-    if (node["role"] != "down" && get_flush_position(node) > get_flush_position(target)) {
-      throw make_error(node, "has newer WAL").with_hint("Force that node instead.");
-    }
-  }
 }
 
 bool are_on_same_machine(const NodeLayout& left, const NodeLayout& right) {
@@ -130,32 +123,70 @@ std::string divide_memory(const std::vector<NodeLayout>& all_nodes, const NodeLa
   return fmt::format("{}MB", std::max(kMinBudgetMegabytes, size >> 20));
 }
 
-// Updates the settings of `nodes` and starts those that are down. Returns the new processes.
-std::map<pid_t, const NodeLayout*> start_stopped_nodes(const std::vector<NodeLayout>& nodes,
-                                                       const ClusterOptions& options,
-                                                       const std::string& memory_budget) {
-  std::map<pid_t, const NodeLayout*> children;
+// Nodes without data would wait for each other, and fill the mount points of missing volumes.
+void check_data_exists(const std::vector<NodeLayout>& nodes) {
+  std::map<std::string, size_t> empty_counts;  // By cluster.
+  for (const NodeLayout& node : nodes) {
+    empty_counts[node.configuration.cluster_name] += node.has_data() ? 0 : 1;
+  }
+  for (const NodeLayout& node : nodes) {
+    if (empty_counts[node.configuration.cluster_name] == node.configuration.members.size() &&
+        server::is_cluster_initialized(node.configuration_path)) {
+      throw server::make_missing_data_error(node.configuration.data_directory);
+    }
+  }
+}
+
+// Creates the missing clusters, and updates the settings of the selected nodes, which it returns.
+std::vector<NodeLayout> prepare_nodes(const Path& data_directory, const ClusterOptions& options,
+                                      std::string_view node_name, std::string_view host) {
+  if (host.empty()) {
+    for (const Path& directory : create_missing_clusters(data_directory, options)) {
+      fmt::print("Created a new, empty cluster in \"{}\".\n", absolute(directory).native());
+    }
+    std::fflush(stdout);
+  }
+  check_clusters_exist(data_directory);
+  const DirectoryLock lock(data_directory);
+  const std::vector<NodeLayout> all_nodes = load_nodes(data_directory);
+  std::vector<NodeLayout> nodes = select_nodes(select_host_nodes(all_nodes, host), node_name);
+  check_single_machine(nodes);
+  check_local_host(nodes.front());
+  check_data_exists(nodes);
+  check_file_owners(nodes);
+  if (!host.empty() && !std::ranges::all_of(nodes, &NodeLayout::has_data)) {
+    ::sync();  // The operator's copy of the configuration must survive a power loss too.
+  }
+  const std::string memory_budget = divide_memory(all_nodes, nodes.front());
   for (const NodeLayout& node : nodes) {
     std::map<std::string, std::string> settings = options.settings;
     if (!node.configuration.settings.contains("memory_budget")) {
       settings.emplace("memory_budget", memory_budget);
     }
-    const bool has_new_settings = update_settings(node, settings);
-    if (!find_node_process(node)) {
-      children[start_node_process(node)] = &node;
-    } else if (has_new_settings) {
+    if (update_settings(node, settings) && find_node_process(node)) {
       fmt::print("{} is running; its new settings apply when it next starts.\n",
                  node.get_qualified_name());
     }
   }
-  return children;
+  return nodes;
+}
+
+// Throws unless `node`, which has no process in this data directory, runs nowhere else.
+void check_stopped(const NodeLayout& node, bool has_answered) {
+  check_local_host(node);
+  // A node that has run from this directory is stopped, even if another program has its port.
+  if (has_answered || (!node.has_data() && is_listening(node))) {
+    throw make_other_directory_error(node);
+  }
 }
 
 }  // namespace
 
 void initialize_fleet(const Path& data_directory, const ClusterOptions& options) {
   check_no_clusters(data_directory);
-  create_missing_clusters(data_directory, options);
+  if (create_missing_clusters(data_directory, options).empty()) {
+    check_no_clusters(data_directory);  // A concurrent command has created them.
+  }
   if (std::cmp_less(options.hosts.size(), options.node_count)) {
     fmt::print(stderr,
                "walshift: warning: --nodes {} exceeds the number of hosts ({}), so the loss of one "
@@ -173,36 +204,30 @@ void initialize_fleet(const Path& data_directory, const ClusterOptions& options)
 
 void start_cluster(const Path& data_directory, const ClusterOptions& options,
                    std::string_view node_name, std::string_view host) {
-  if (host.empty()) {
-    create_missing_clusters(data_directory, options);
-  }
-  std::vector<NodeLayout> all_nodes = load_nodes(data_directory);
-  const std::vector<NodeLayout> nodes = select_nodes(select_host_nodes(all_nodes, host), node_name);
-  check_single_machine(nodes);
-  const auto is_new = [](const NodeLayout& node) {
-    return !std::filesystem::exists(node.configuration.data_directory);
-  };
-  if (!host.empty() && std::ranges::any_of(nodes, is_new)) {
-    ::sync();  // The operator's copy of the configuration must survive a power loss too.
-  }
-  const std::string memory_budget = divide_memory(all_nodes, nodes.front());
-  all_nodes = select_cluster_members(std::move(all_nodes), nodes);
-
-  const auto children = start_stopped_nodes(nodes, options, memory_budget);
+  const std::vector<NodeLayout> nodes = prepare_nodes(data_directory, options, node_name, host);
+  const std::vector<NodeLayout> members = select_cluster_members(load_nodes(data_directory), nodes);
+  NodeLauncher launcher;
+  launcher.start_stopped_nodes(nodes);
 
   const TimePoint answer_deadline = make_deadline(kAnswerTimeout);
   const TimePoint quorum_deadline = make_deadline(host.empty() ? 0s : kOtherHostsTimeout);
+  TimePoint problem_deadline = make_deadline(kProblemTimeout);
   Json status;
   std::string description;
   const auto are_nodes_ready = [&] {
-    status = fetch_status(all_nodes);
+    status = fetch_status(members);
     const NodeLayout* pending_node =
         find_pending_node(status, nodes, answer_deadline, quorum_deadline);
     if (pending_node == nullptr) {
       return true;
     }
-    for (const auto& [pid, node] : children) {
-      check_node_process(*node, pid);
+    launcher.start_stopped_nodes(nodes);
+    if (const std::string problem = find_blocking_problem(status, *pending_node); problem.empty()) {
+      problem_deadline = make_deadline(kProblemTimeout);
+    } else if (get_monotonic_time() > problem_deadline) {
+      throw Error(sql_state::kCannotConnectNow, "{} is running but cannot accept clients",
+                  pending_node->get_qualified_name())
+          .with_detail(problem);
     }
     description = pending_node->get_qualified_name() + " to catch up";
     return false;
@@ -237,40 +262,30 @@ void switch_primary(const Path& data_directory, std::string_view node_name) {
   fmt::print("{} is the primary.\n", node.get_qualified_name());
 }
 
-void force_primary(const Path& data_directory, std::string_view node_name, bool accepts_data_loss) {
-  const NodeLayout node = select_one_node(data_directory, node_name);
-  const server::Configuration& configuration = node.configuration;
-  const Json status = fetch_status(select_cluster_members(load_nodes(data_directory), {node}));
-  const Json& nodes = status["clusters"][0]["nodes"];
-  const Json& target = find_by_name(nodes, configuration.node_name);
-  print_status_table(status);
-  check_forced_primary(nodes, target);
-  fmt::print(
-      "\nThe WAL of {} ends at {}. Every commit and slot change after that position will be lost,\n"
-      "even if it was acknowledged or delivered to a consumer. Nodes that are down must never "
-      "start\n"
-      "again with their old data.\n",
-      configuration.node_name, format_lsn(get_flush_position(target).lsn));
-  std::fflush(stdout);
-  if (!accepts_data_loss) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState, "nothing was changed")
-        .with_hint("Repeat the command with --accept-data-loss.");
-  }
-  Term highest_term = 0;
-  for (const Json& member : nodes) {
-    highest_term = std::max(highest_term, member.value("term", Term{0}));
-  }
-  stop_node_processes({node});
-  replication::force_primary_at_next_start(
-      configuration.data_directory, server::get_member(configuration, configuration.node_name).id,
-      highest_term);
-  start_cluster(data_directory, {}, node.get_qualified_name(), node.get_host());
-  fmt::print("\n{} is forced. Start any missing members with empty data directories.\n",
-             node.get_qualified_name());
-}
-
 void stop_cluster(const Path& data_directory, std::string_view node_name, std::string_view host) {
-  stop_node_processes(select_nodes(select_host_nodes(load_nodes(data_directory), host), node_name));
+  const std::vector<NodeLayout> nodes =
+      select_nodes(select_host_nodes(load_nodes(data_directory), host), node_name);
+  const DirectoryLock lock(data_directory);
+  std::vector<NodeLayout> other_nodes = nodes;
+  std::erase_if(other_nodes,
+                [](const NodeLayout& node) { return find_node_process(node).has_value(); });
+  stop_node_processes(nodes);
+
+  const Json status = fetch_status(other_nodes);
+  const auto is_running = [&](const NodeLayout& node) {
+    return get_node_entry(status, node)["role"] != "down";
+  };
+  const bool has_own_node =
+      other_nodes.size() < nodes.size() ||
+      std::ranges::any_of(
+          nodes, [&](const NodeLayout& node) { return node.has_data() && !is_running(node); });
+  if (!node_name.empty() || !host.empty() || !has_own_node) {
+    for (const NodeLayout& node : other_nodes) {
+      check_stopped(node, is_running(node));
+    }
+  } else if (const auto count = std::ranges::count_if(other_nodes, is_running); count > 0) {
+    fmt::print("{} node(s) of other hosts are still running.\n", count);
+  }
 }
 
 }  // namespace walshift::cli

@@ -13,10 +13,8 @@ void start_cluster(const Path& data_directory, const ClusterOptions& options,
                    std::string_view node_name, std::string_view host = {});
 void switch_primary(const Path& data_directory, std::string_view node_name);
 
-// Recovers from the permanent loss of an election quorum. Prints what may be lost, and changes
-// nothing unless `accepts_data_loss`.
-void force_primary(const Path& data_directory, std::string_view node_name, bool accepts_data_loss);
-
+// Throws if a node that `node_name` or `host` selects may still run. Without either, it stops the
+// nodes that run from `data_directory`.
 void stop_cluster(const Path& data_directory, std::string_view node_name, std::string_view host);
 
 }  // namespace walshift::cli

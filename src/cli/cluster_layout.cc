@@ -2,13 +2,16 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <numeric>
 #include <set>
 
+#include "cli/directory_guards.h"
 #include "common/crypto.h"
 #include "common/error.h"
+#include "node/initialization_marker.h"
 #include "runtime/address.h"
 #include "runtime/certificate.h"
 #include "server/cluster_creation.h"
@@ -101,7 +104,67 @@ void write_cluster_files(const Path& directory, const std::string& name, int clu
   }
 }
 
+// Returns 0 unless `path` has the name of a cluster's directory.
+int parse_cluster_number(const Path& path) {
+  int number = 0;
+  return RE2::FullMatch(path.filename().native(), R"(cluster(\d{1,4}))", &number) ? number : 0;
+}
+
+int get_last_cluster_number(const Path& data_directory) {
+  int last_number = 0;
+  for (const Path& directory : list_cluster_directories(data_directory)) {
+    last_number = std::max(last_number, parse_cluster_number(directory));
+  }
+  return last_number;
+}
+
+// An empty cluster in these directories would be mistaken for the one that the operator meant.
+void check_creation_directory(const Path& data_directory) {
+  const auto make_error = [&](std::string_view cause) {
+    return Error(sql_state::kObjectNotInPrerequisiteState, "cannot create a cluster in \"{}\": {}",
+                 data_directory.native(), cause);
+  };
+  check_directory_owner(data_directory);
+  if (const Path path = get_restore_directory(data_directory); fs::exists(path)) {
+    throw make_error("a restore into it has not succeeded")
+        .with_hint(fmt::format("Repeat walshift backup restore, or delete \"{}\".", path.native()));
+  }
+  if (fs::exists(data_directory / server::kBasePortFileName) || node::has_data(data_directory)) {
+    throw make_error("it is the directory of a cluster, a node or a backup")
+        .with_hint("--data-directory is the directory that contains cluster1.");
+  }
+  if (get_last_cluster_number(data_directory) > 0) {
+    return;
+  }
+  for (const auto& entry : fs::directory_iterator(data_directory)) {
+    if (std::error_code error; entry.path().extension() != ".tmp" &&
+                               fs::exists(entry.path() / server::kBasePortFileName, error)) {
+      throw make_error(fmt::format("\"{}\" is a renamed cluster", entry.path().filename().native()))
+          .with_hint("Rename it to cluster1, or move it out of the data directory.");
+    }
+  }
+}
+
+std::vector<NodeLayout> load_cluster_nodes(const Path& directory) {
+  std::vector<NodeLayout> nodes;
+  for (const auto& file : fs::directory_iterator(directory)) {
+    if (const Path path = file.path().lexically_normal(); path.extension() == ".toml") {
+      NodeLayout node{path, server::load_configuration(path)};
+      if (path.stem() == node.configuration.node_name) {
+        nodes.push_back(std::move(node));
+      }
+    }
+  }
+  if (nodes.empty()) {
+    throw Error(sql_state::kUndefinedFile, "\"{}\" has no file NODE_NAME.toml", directory.native())
+        .with_hint("Check that its volume is mounted.");
+  }
+  return nodes;
+}
+
 }  // namespace
+
+bool NodeLayout::has_data() const { return node::has_data(configuration.data_directory); }
 
 std::string NodeLayout::get_qualified_name() const {
   return fmt::format("{}/{}", configuration.cluster_name, configuration.node_name);
@@ -139,7 +202,13 @@ std::string NodeLayout::format_dsn() const {
          escape_dsn_value(runtime::get_authority_path(directory));
 }
 
-void create_missing_clusters(const Path& data_directory, const ClusterOptions& options) {
+std::string NodeLayout::format_dsn_with_password() const {
+  return format_dsn() +
+         " password=" + escape_dsn_value(server::read_secret_file(configuration.password_file));
+}
+
+std::vector<Path> create_missing_clusters(const Path& data_directory,
+                                          const ClusterOptions& options) {
   if (const int end_port = options.base_port + options.cluster_count * kPortsPerCluster;
       end_port > UINT16_MAX + 1) {
     throw Error(
@@ -147,12 +216,17 @@ void create_missing_clusters(const Path& data_directory, const ClusterOptions& o
         "--base-port {} with --clusters {} needs ports up to {}, but the highest port is {}",
         options.base_port, options.cluster_count, end_port - 1, UINT16_MAX);
   }
+  create_directories_durably(data_directory);
+  const DirectoryLock lock(data_directory);
+  // A host of a fleet can lack the clusters that have no node on it.
+  const int first_index = get_last_cluster_number(data_directory);
+  if (first_index < options.cluster_count) {
+    check_creation_directory(data_directory);
+  }
+  std::vector<Path> directories;
   const std::string monitoring_token = generate_secret();  // One scrape job serves all clusters.
-  for (int index = 0; index < options.cluster_count; ++index) {
+  for (int index = first_index; index < options.cluster_count; ++index) {
     const std::string name = fmt::format("cluster{}", index + 1);
-    if (fs::exists(data_directory / name)) {
-      continue;
-    }
     const Path temporary_directory = data_directory / (name + ".tmp");
     fs::remove_all(temporary_directory);
     create_directories_durably(temporary_directory);
@@ -162,15 +236,16 @@ void create_missing_clusters(const Path& data_directory, const ClusterOptions& o
                           monitoring_token + "\n");
     fs::rename(temporary_directory, data_directory / name);
     sync_directory(data_directory);
+    directories.push_back(data_directory / name);
   }
+  return directories;
 }
 
 std::vector<Path> list_cluster_directories(const Path& data_directory) {
   std::vector<Path> directories;
   if (fs::exists(data_directory)) {
     for (const auto& entry : fs::directory_iterator(fs::absolute(data_directory))) {
-      const std::string name = entry.path().filename();
-      if (entry.is_directory() && name.starts_with("cluster") && !name.ends_with(".tmp")) {
+      if (parse_cluster_number(entry) > 0) {
         directories.push_back(entry.path());
       }
     }
@@ -185,19 +260,37 @@ void check_no_clusters(const Path& data_directory) {
   }
 }
 
-std::vector<NodeLayout> load_nodes(const Path& data_directory) {
-  std::vector<NodeLayout> nodes;
-  for (const Path& cluster : list_cluster_directories(data_directory)) {
-    for (const auto& file : fs::directory_iterator(cluster)) {
-      if (file.path().extension() == ".toml") {
-        const Path path = file.path().lexically_normal();
-        nodes.push_back({path, server::load_configuration(path)});
-      }
-    }
-  }
-  if (nodes.empty()) {
+void check_clusters_exist(const Path& data_directory) {
+  if (list_cluster_directories(data_directory).empty()) {
     throw Error(sql_state::kUndefinedFile, "no cluster found in \"{}\"", data_directory.native())
-        .with_hint("Create one with: walshift cluster up --data-directory DIRECTORY");
+        .with_hint(
+            "Check --data-directory, and that its volume is mounted. walshift cluster up creates a "
+            "new, empty cluster.");
+  }
+}
+
+void check_file_owners(const std::vector<NodeLayout>& nodes) {
+  for (const NodeLayout& node : nodes) {
+    check_directory_owner(node.configuration_path.parent_path());
+    check_node_directory_owner(node.configuration.data_directory);
+  }
+}
+
+std::vector<NodeLayout> load_nodes(const Path& data_directory) {
+  check_clusters_exist(data_directory);
+  std::vector<NodeLayout> nodes;
+  std::map<std::string, Path> directories;  // By cluster_name.
+  for (const Path& directory : list_cluster_directories(data_directory)) {
+    for (NodeLayout& node : load_cluster_nodes(directory)) {
+      const std::string& name = node.configuration.cluster_name;
+      if (const Path& first = directories.emplace(name, directory).first->second;
+          first != directory) {
+        throw Error(sql_state::kDuplicateObject, R"("{}" and "{}" both have the cluster_name "{}")",
+                    first.native(), directory.native(), name)
+            .with_hint("Move the copy out of the data directory.");
+      }
+      nodes.push_back(std::move(node));
+    }
   }
   // Shorter names first puts cluster2 before cluster10.
   std::ranges::sort(nodes, {}, [](const NodeLayout& node) {
@@ -235,6 +328,20 @@ std::vector<NodeLayout> select_host_nodes(std::vector<NodeLayout> nodes, std::st
   if (nodes.empty()) {
     throw Error(sql_state::kUndefinedObject, "no node is on host \"{}\"", host)
         .with_hint("Write --host as in the ADDRESS column of walshift cluster status.");
+  }
+  return nodes;
+}
+
+std::vector<NodeLayout> select_one_cluster(std::vector<NodeLayout> nodes, std::string_view name) {
+  std::erase_if(nodes, [&](const NodeLayout& node) {
+    return !name.empty() && node.configuration.cluster_name != name;
+  });
+  if (nodes.empty()) {
+    throw Error(sql_state::kUndefinedObject, "cluster \"{}\" does not exist", name);
+  }
+  if (nodes.front().configuration.cluster_name != nodes.back().configuration.cluster_name) {
+    throw Error(sql_state::kAmbiguousParameter, "the data directory has several clusters")
+        .with_hint("Name one with --cluster.");
   }
   return nodes;
 }

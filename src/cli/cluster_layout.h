@@ -38,23 +38,44 @@ struct NodeLayout {
 
   std::string get_host() const;
 
+  // Returns whether the node has run from its data_directory on this machine.
+  bool has_data() const;
+
   // Returns the first of the cluster's ports.
   int read_base_port() const;
 
   // Returns a libpq keyword string for the superuser.
   std::string format_dsn() const;
+
+  // The same with the contents of password_file, which an operator can change without pgpass.
+  std::string format_dsn_with_password() const;
 };
 
-// Creates the clusters that do not exist, each atomically.
-void create_missing_clusters(const Path& data_directory, const ClusterOptions& options);
+// Exists from the start of `backup restore` until it succeeds.
+inline Path get_restore_directory(const Path& data_directory) {
+  return data_directory / "restore.tmp";
+}
 
-// Returns the directories of the clusters in `data_directory`, which need not exist.
+// Creates the clusters after the last one that exists, each atomically, and returns their
+// directories. Throws if `data_directory` evidently was not meant for a new cluster.
+std::vector<Path> create_missing_clusters(const Path& data_directory,
+                                          const ClusterOptions& options);
+
+// Returns the directories of the clusters in `data_directory`, which need not exist. Their names
+// are "clusterN"; a copy such as "cluster1.bak" is not a cluster.
 std::vector<Path> list_cluster_directories(const Path& data_directory);
 
 // Throws if `data_directory` has a cluster.
 void check_no_clusters(const Path& data_directory);
 
-// Returns the nodes, ordered by cluster and name. Throws if there is none.
+// Throws if `data_directory` has no cluster.
+void check_clusters_exist(const Path& data_directory);
+
+// Throws if root would create files for `nodes` that their owner could not open.
+void check_file_owners(const std::vector<NodeLayout>& nodes);
+
+// Returns the nodes, ordered by cluster and name. Throws if there is none, or if two directories
+// have the same cluster_name. Ignores a file that is not named for its node_name.
 std::vector<NodeLayout> load_nodes(const Path& data_directory);
 
 // Returns the nodes whose name or qualified name is `name`, or all if it is empty. Throws if there
@@ -66,6 +87,9 @@ NodeLayout select_one_node(const Path& data_directory, std::string_view node_nam
 
 // Returns the nodes on `host`, or all if it is empty. Throws if there is none.
 std::vector<NodeLayout> select_host_nodes(std::vector<NodeLayout> nodes, std::string_view host);
+
+// Returns the nodes of the cluster `name`, which may be empty if there is only one.
+std::vector<NodeLayout> select_one_cluster(std::vector<NodeLayout> nodes, std::string_view name);
 
 // Returns those of `nodes` that are in the same cluster as one of `selected_nodes`.
 std::vector<NodeLayout> select_cluster_members(std::vector<NodeLayout> nodes,

@@ -80,11 +80,33 @@ Lsn get_applied_lsn(const Json& node) {
   return parse_lsn(node.value("applied_lsn", "0/0")).value();
 }
 
+// Returns the newest "members" that a cluster's `nodes` report. It is empty if none answers, or if
+// they run version 0.1.0.
+Json get_newest_members(const Json& nodes) {
+  const auto is_older = [](const Json& left, const Json& right) {
+    return left.value("membership_version", int64_t{-1}) <
+           right.value("membership_version", int64_t{-1});
+  };
+  return std::max_element(nodes.begin(), nodes.end(), is_older)->value("members", Json::array());
+}
+
 // Returns the names of the members that `nodes` report and do not include.
 std::vector<std::string> list_unknown_members(const Json& nodes) {
   std::vector<std::string> names;
   for (const Json& member : get_newest_members(nodes)) {
     if (find_by_name(nodes, member["name"].get<std::string>()) == nullptr) {
+      names.push_back(member["name"]);
+    }
+  }
+  return names;
+}
+
+// Returns the names of the members that answer this command and have no connection to `node`.
+std::vector<std::string> list_disconnected_members(const Json& nodes, const Json& node) {
+  std::vector<std::string> names;
+  for (const Json& member : node.value("members", Json::array())) {
+    const Json* entry = find_by_name(nodes, member["name"].get<std::string>());
+    if (!member["is_reachable"] && entry != nullptr && (*entry)["role"] != "down") {
       names.push_back(member["name"]);
     }
   }
@@ -103,7 +125,7 @@ Json list_problems(const Json& nodes, const std::vector<std::string>& primary_na
                             fmt::join(primary_names, " and ")));
   }
   if (const auto names = list_unknown_members(nodes); !names.empty()) {
-    add_problem(nullptr, kStaleConfigurationCode,
+    add_problem(nullptr, "stale_configuration",
                 fmt::format("this copy of the cluster's directory has no configuration for member "
                             "{}; copy the files from the machine that added it",
                             fmt::join(names, ", ")));
@@ -111,6 +133,13 @@ Json list_problems(const Json& nodes, const std::vector<std::string>& primary_na
   for (const Json& node : nodes) {
     for (const Json& problem : node["problems"]) {
       add_problem(node["name"], problem["code"], problem["message"]);
+    }
+    if (const auto names = list_disconnected_members(nodes, node);
+        !names.empty() && node["primary"].is_null() && node["problems"].empty()) {
+      add_problem(node["name"], "disconnected",
+                  fmt::format("it has no primary, and no connection to the running {}; check the "
+                              "network, peer_secret and the certificates",
+                              fmt::join(names, ", ")));
     }
   }
   return problems;
@@ -149,12 +178,12 @@ const Json* find_by_name(const Json& entries, std::string_view name) {
   return entry == entries.end() ? nullptr : &*entry;
 }
 
-Json get_newest_members(const Json& nodes) {
-  const auto is_older = [](const Json& left, const Json& right) {
-    return left.value("membership_version", int64_t{-1}) <
-           right.value("membership_version", int64_t{-1});
-  };
-  return std::max_element(nodes.begin(), nodes.end(), is_older)->value("members", Json::array());
+const Json& get_cluster_entry(const Json& status, const NodeLayout& node) {
+  return *find_by_name(status["clusters"], node.configuration.cluster_name);
+}
+
+const Json& get_node_entry(const Json& status, const NodeLayout& node) {
+  return *find_by_name(get_cluster_entry(status, node)["nodes"], node.configuration.node_name);
 }
 
 server::HttpResponse send_node_request(const NodeLayout& node, const server::HttpRequest& request,

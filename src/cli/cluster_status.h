@@ -14,9 +14,6 @@ using Json = nlohmann::ordered_json;
 inline constexpr std::array<std::string_view, 3> kHealthNames = {"unavailable", "degraded",
                                                                  "healthy"};
 
-// The code of the problem that a cluster has a member without a file in the data directory.
-inline constexpr std::string_view kStaleConfigurationCode = "stale_configuration";
-
 // The "error" of a node whose address answers with status 401.
 inline constexpr std::string_view kWrongTokenError =
     "the node at this address has another monitoring_token";
@@ -24,9 +21,9 @@ inline constexpr std::string_view kWrongTokenError =
 // Returns the element of `entries` whose "name" is `name`, or nullptr.
 const Json* find_by_name(const Json& entries, std::string_view name);
 
-// Returns the newest "members" that a cluster's `nodes` report. It is empty if none answers, or if
-// they run version 0.1.0.
-Json get_newest_members(const Json& nodes);
+// Return the parts of a result of fetch_status that describe `node` and its cluster.
+const Json& get_node_entry(const Json& status, const NodeLayout& node);
+const Json& get_cluster_entry(const Json& status, const NodeLayout& node);
 
 // Sends `request` to the node's http_address, with TLS if the node has a certificate directory.
 server::HttpResponse send_node_request(const NodeLayout& node, const server::HttpRequest& request,

@@ -4,6 +4,8 @@
 
 #include "cli/backup_commands.h"
 #include "cli/cluster_commands.h"
+#include "cli/directory_guards.h"
+#include "cli/force_commands.h"
 #include "cli/hosts_file.h"
 #include "cli/membership_commands.h"
 #include "cli/status_report.h"
@@ -39,7 +41,10 @@ void add_serve_command(CLI::App& app, Arguments& arguments) {
       ->type_name("FILE");
   serve->add_flag("--create-cluster", arguments.creates_cluster,
                   "For the first start of a cluster whose FILE is in a read-only directory");
-  serve->callback([&] { server::run_server(arguments.path, arguments.creates_cluster); });
+  serve->callback([&] {
+    check_node_directory_owner(server::load_configuration(arguments.path).data_directory);
+    server::run_server(arguments.path, arguments.creates_cluster);
+  });
 }
 
 void add_setting(ClusterOptions& options, const std::string& assignment) {
@@ -188,15 +193,25 @@ void add_backup_commands(CLI::App& app, Arguments& arguments) {
   CLI::App* backup =
       app.add_subcommand("backup", "Create and restore backups")->require_subcommand(1);
 
-  CLI::App* create = backup->add_subcommand("create", "Copy a consistent state of a running node");
-  create
+  CLI::App* create = backup->add_subcommand("create", "Copy a consistent state of a node");
+  CLI::App* source = create->add_option_group("source")->require_option(1);
+  source
       ->add_option("--dsn", arguments.dsn, "A libpq connection string, for a role with REPLICATION")
-      ->required()
       ->type_name("DSN");
+  source
+      ->add_option("--node-directory", arguments.path,
+                   "A stopped node, in a cluster without a primary")
+      ->check(CLI::ExistingDirectory);
   create->add_option("--output-directory", arguments.backup_directory, "An empty or new directory")
       ->required()
       ->type_name("DIRECTORY");
-  create->callback([&] { create_backup(arguments.dsn, arguments.backup_directory); });
+  create->callback([&] {
+    if (arguments.path.empty()) {
+      create_backup(arguments.dsn, arguments.backup_directory);
+    } else {
+      create_offline_backup(arguments.path, arguments.backup_directory);
+    }
+  });
 
   CLI::App* restore =
       backup->add_subcommand("restore", "Verify a backup and create a new cluster from it");

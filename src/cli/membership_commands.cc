@@ -3,13 +3,18 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "cli/cluster_commands.h"
 #include "cli/cluster_status.h"
+#include "cli/directory_guards.h"
+#include "cli/node_launcher.h"
 #include "cli/node_process.h"
 #include "cli/polling.h"
 #include "cli/sql_connection.h"
+#include "cli/status_report.h"
 #include "consensus/membership.h"
+#include "node/initialization_marker.h"
 #include "runtime/address.h"
 
 namespace walshift::cli {
@@ -20,12 +25,21 @@ using server::MemberConfiguration;
 
 constexpr Duration kQuorumTimeout = 10s;
 
+constexpr int64_t kMaintenanceLockKey = 0x77616C7368696674;  // "walshift" in ASCII.
+
+// Lets the command that has switched over take the lock first. Otherwise the new primary's host
+// could switch back.
+constexpr Duration kLockRetryDelay = 1s;
+
+// Omits a standby without an upstream, which is cut off from the primary.
 Nodes select_by_role(const Nodes& cluster, std::initializer_list<std::string_view> roles) {
-  const Json status = fetch_status(cluster)["clusters"][0]["nodes"];
+  const Json status = fetch_status(cluster);
   Nodes nodes;
-  for (size_t index = 0; index < cluster.size(); ++index) {
-    if (std::ranges::count(roles, status[index]["role"].get<std::string>()) > 0) {
-      nodes.push_back(cluster[index]);
+  for (const NodeLayout& node : cluster) {
+    const Json& entry = get_node_entry(status, node);
+    if (std::ranges::count(roles, entry["role"].get<std::string>()) > 0 &&
+        (entry["role"] != "standby" || !entry["upstream"].is_null())) {
+      nodes.push_back(node);
     }
   }
   return nodes;
@@ -33,21 +47,24 @@ Nodes select_by_role(const Nodes& cluster, std::initializer_list<std::string_vie
 
 bool is_primary(const NodeLayout& node) { return !select_by_role({node}, {"primary"}).empty(); }
 
-SqlConnection connect_to_primary(const Nodes& cluster) {
+NodeLayout wait_for_primary(const Nodes& cluster) {
   Nodes primaries;
-  if (!wait_until([&] { return (primaries = select_by_role(cluster, {"primary"})).size() == 1; },
-                  "a primary", make_deadline(kQuorumTimeout))) {
-    throw Error(sql_state::kCannotConnectNow, "{} has no primary",
-                cluster.front().configuration.cluster_name)
-        .with_hint("Start its nodes with walshift cluster up.");
+  if (wait_until([&] { return (primaries = select_by_role(cluster, {"primary"})).size() == 1; },
+                 "a primary", make_deadline(kQuorumTimeout))) {
+    return primaries.front();
   }
-  return SqlConnection(primaries.front().format_dsn());
+  const Json entry = fetch_status(cluster)["clusters"][0];
+  throw Error(sql_state::kCannotConnectNow, "{} has {}", cluster.front().configuration.cluster_name,
+              primaries.empty() ? "no primary" : "several primaries")
+      .with_hint(entry["problems"].empty() ? "Start its nodes with walshift cluster up."
+                                           : format_problem(entry, entry["problems"][0]));
 }
 
-void demote_if_primary(const Path& data_directory, const Nodes& cluster, const NodeLayout& node) {
-  if (!is_primary(node)) {
-    return;
-  }
+SqlConnection connect_to_primary(const Nodes& cluster) {
+  return SqlConnection(wait_for_primary(cluster).format_dsn_with_password());
+}
+
+void demote_primary(const Path& data_directory, const Nodes& cluster, const NodeLayout& node) {
   const Nodes standbys = select_by_role(cluster, {"standby"});
   if (standbys.empty()) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
@@ -58,12 +75,10 @@ void demote_if_primary(const Path& data_directory, const Nodes& cluster, const N
 
 // Returns when the node answers queries. Does not start a node that is running.
 void start_node(const NodeLayout& node) {
-  const auto pid = find_node_process(node) ? std::nullopt : std::optional(start_node_process(node));
+  NodeLauncher launcher;
   wait_until(
       [&] {
-        if (pid) {
-          check_node_process(node, *pid);
-        }
+        launcher.start_stopped_nodes({node});
         return !select_by_role({node}, {"primary", "standby"}).empty();
       },
       node.get_qualified_name() + " to catch up");
@@ -137,31 +152,24 @@ NodeLayout make_node_layout(NodeLayout node, const MemberConfiguration& member) 
   return node;
 }
 
-Nodes select_one_cluster(Nodes nodes, std::string_view name) {
-  std::erase_if(nodes, [&](const NodeLayout& node) {
-    return !name.empty() && node.configuration.cluster_name != name;
+// Without `node`, the cluster must still be able to commit and to elect a primary. The quorum is
+// that of the primary's `members`, because the local files can be stale.
+void check_redundancy(const Nodes& cluster, const NodeLayout& node, Members members) {
+  std::erase(members.entries, members.learner);
+  const size_t required_count = consensus::get_election_quorum(members.entries.size());
+  std::erase_if(members.entries, [&](const MemberConfiguration& member) {
+    return member.name == node.configuration.node_name;
   });
-  if (nodes.empty()) {
-    throw Error(sql_state::kUndefinedObject, "cluster \"{}\" does not exist", name);
-  }
-  if (nodes.front().configuration.cluster_name != nodes.back().configuration.cluster_name) {
-    throw Error(sql_state::kAmbiguousParameter, "the data directory has several clusters")
-        .with_hint("Name one with --cluster.");
-  }
-  return nodes;
-}
-
-// Without `node`, the cluster must still be able to commit and to elect a primary.
-void check_redundancy(const Nodes& cluster, const NodeLayout& node) {
-  const size_t required_count = consensus::get_election_quorum(cluster.size());
-  const auto has_enough_nodes = [&] {
-    Nodes others = select_by_role(cluster, {"primary", "standby"});
-    std::erase_if(others, [&](const NodeLayout& other) {
-      return other.configuration_path == node.configuration_path;
-    });
-    return others.size() >= required_count;
+  const auto is_other_voter = [&](const NodeLayout& other) {
+    return std::ranges::count(members.entries, other.configuration.node_name,
+                              &MemberConfiguration::name) > 0;
   };
-  if (required_count >= cluster.size() ||
+  const auto has_enough_nodes = [&] {
+    return std::cmp_greater_equal(
+        std::ranges::count_if(select_by_role(cluster, {"primary", "standby"}), is_other_voter),
+        required_count);
+  };
+  if (required_count > members.entries.size() ||
       !wait_until(has_enough_nodes, "the other nodes", make_deadline(kQuorumTimeout))) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "cannot restart {} without downtime: fewer than {} other nodes are ready",
@@ -170,10 +178,54 @@ void check_redundancy(const Nodes& cluster, const NodeLayout& node) {
   }
 }
 
+// Returns a session on the primary that holds the advisory lock with which commands on all hosts
+// take nodes away one at a time. The lock ends with the session, also at a change of primary.
+SqlConnection acquire_maintenance_lock(const Nodes& cluster) {
+  while (true) {
+    const NodeLayout primary = wait_for_primary(cluster);
+    try {
+      SqlConnection connection(primary.format_dsn_with_password());
+      wait_until(
+          [&] {
+            return connection.execute_query("SELECT pg_catalog.pg_try_advisory_lock($1::bigint)",
+                                            {std::to_string(kMaintenanceLockKey)})[0][0] == "t";
+          },
+          "a restart or removal of another node of " + primary.configuration.cluster_name);
+      if (is_primary(primary)) {
+        return connection;
+      }
+    } catch (const Error&) {
+      if (is_primary(primary)) {
+        throw;
+      }
+    }
+    std::this_thread::sleep_for(kLockRetryDelay);
+  }
+}
+
+// Like acquire_maintenance_lock, and `node` is then not the primary. Calls `check_cluster`, under
+// the lock, before a switchover and before it returns.
+SqlConnection reserve_standby(const Path& data_directory, const Nodes& cluster,
+                              const NodeLayout& node,
+                              const std::function<void(SqlConnection& primary)>& check_cluster) {
+  while (true) {
+    SqlConnection primary = acquire_maintenance_lock(cluster);
+    check_cluster(primary);
+    if (!is_primary(node)) {
+      primary.execute_query("SELECT 1");  // Throws if a failover has ended the lock meanwhile.
+      return primary;
+    }
+    demote_primary(data_directory, cluster, node);
+  }
+}
+
 }  // namespace
 
 void add_node(const Path& data_directory, const NodeAddition& addition) {
+  check_clusters_exist(data_directory);
+  std::optional<DirectoryLock> lock(std::in_place, data_directory);
   Nodes cluster = select_one_cluster(load_nodes(data_directory), addition.cluster_name);
+  check_file_owners(cluster);
   const NodeLayout first_node = cluster.front();
   const std::string host = addition.host.empty() ? first_node.get_host() : addition.host;
   if (addition.host.empty() && !std::ranges::all_of(cluster, [&](const NodeLayout& node) {
@@ -207,7 +259,9 @@ void add_node(const Path& data_directory, const NodeAddition& addition) {
   if (!std::filesystem::exists(node.configuration_path)) {
     cluster.push_back(node);
   }
+  node::write_initialization_marker(node::get_initialization_marker_path(node.configuration_path));
   save_members(cluster, fetch_members(primary));
+  lock.reset();
   if (!addition.host.empty()) {
     fmt::print(
         "{} is a learner, and gets its vote when it has caught up.\n"
@@ -230,11 +284,13 @@ void remove_node(const Path& data_directory, std::string_view node_name) {
   const NodeLayout node = select_one_node(data_directory, node_name);
   const std::string& name = node.configuration.node_name;
   const Nodes cluster = select_cluster_members(load_nodes(data_directory), {node});
-  demote_if_primary(data_directory, cluster, node);
-  SqlConnection primary = connect_to_primary(cluster);
+  check_file_owners(cluster);
+  // The primary itself refuses a removal that would leave no responsive majority.
+  SqlConnection primary = reserve_standby(data_directory, cluster, node, [](SqlConnection&) {});
+  const DirectoryLock lock(data_directory);
   primary.execute_query(
       "SELECT walshift_remove_node(name) FROM pg_catalog.walshift_members WHERE name = $1", {name});
-  save_members(cluster, fetch_members(primary));
+  save_members(select_cluster_members(load_nodes(data_directory), {node}), fetch_members(primary));
   fmt::print("{} is removed. Its directory \"{}\" can be deleted.\n", node.get_qualified_name(),
              node.configuration.data_directory.native());
 }
@@ -248,12 +304,14 @@ void restart_cluster(const Path& data_directory, std::string_view node_name,
     throw Error(sql_state::kObjectNotInPrerequisiteState, "no selected node runs on this machine")
         .with_hint("Start nodes with walshift cluster up.");
   }
+  check_file_owners(nodes);
   // Primaries come last, so that each cluster needs one switchover.
   std::ranges::partition(nodes, std::not_fn(is_primary));
   for (const NodeLayout& node : nodes) {
     const Nodes cluster = select_cluster_members(all_nodes, {node});
-    check_redundancy(cluster, node);
-    demote_if_primary(data_directory, cluster, node);
+    const SqlConnection lock_holder = reserve_standby(
+        data_directory, cluster, node,
+        [&](SqlConnection& primary) { check_redundancy(cluster, node, fetch_members(primary)); });
     stop_node_processes({node});
     start_node(node);
     fmt::print("{} has restarted.\n", node.get_qualified_name());

@@ -13,11 +13,13 @@
 #include "common/clock.h"
 #include "common/error.h"
 #include "node/directory.h"
+#include "runtime/socket.h"
 
 namespace walshift::cli {
 namespace {
 
 constexpr Duration kStopTimeout = 15s;
+constexpr Duration kConnectTimeout = 1s;
 constexpr Duration kPollInterval = 10ms;
 constexpr uint64_t kLogTailSize = 600;
 
@@ -44,7 +46,46 @@ bool signal_nodes(const std::vector<NodeLayout>& nodes, int signal_number) {
   return is_any_running;
 }
 
+// Runs `function` in a coroutine. Returns the message of its Error, if it throws one.
+std::optional<std::string> catch_socket_error(
+    const std::function<void(runtime::EventLoop&)>& function) {
+  try {
+    runtime::run_concurrently(1, [&](runtime::EventLoop& loop, size_t) { function(loop); });
+    return std::nullopt;
+  } catch (const Error& error) {
+    return error.get_message();
+  }
+}
+
 }  // namespace
+
+void check_local_host(const NodeLayout& node) {
+  const auto bind_any_port = [&](runtime::EventLoop& loop) {
+    const runtime::Listener listener(loop, {node.get_host(), 0});
+  };
+  if (const auto cause = catch_socket_error(bind_any_port)) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "{} is on host {}, which is not this machine", node.get_qualified_name(),
+                node.get_host())
+        .with_detail(*cause)
+        .with_hint("Run the command on that host.");
+  }
+}
+
+bool is_listening(const NodeLayout& node) {
+  return !catch_socket_error([&](runtime::EventLoop& loop) {
+    runtime::Socket::connect(loop, runtime::parse_address(node.configuration.http_address),
+                             make_deadline(kConnectTimeout));
+  });
+}
+
+Error make_other_directory_error(const NodeLayout& node) {
+  return Error(sql_state::kObjectInUse, "{} is running on host {}, but not from \"{}\"",
+               node.get_qualified_name(), node.get_host(),
+               node.configuration.data_directory.native())
+      .with_hint(
+          "Run the command on that host, with the --data-directory that the node runs from.");
+}
 
 std::optional<pid_t> find_node_process(const NodeLayout& node) {
   const Path lock_path = node::get_lock_path(node.configuration.data_directory);

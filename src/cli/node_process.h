@@ -5,12 +5,22 @@
 #include <optional>
 
 #include "cli/cluster_layout.h"
+#include "common/error.h"
 
 namespace walshift::cli {
 
 // Returns the process that has locked the node's directory. Unlike a pid file, a lock is never
 // stale, so this cannot name an unrelated process.
 std::optional<pid_t> find_node_process(const NodeLayout& node);
+
+// Throws unless the node's host is an address of this machine.
+void check_local_host(const NodeLayout& node);
+
+// Returns whether some program accepts connections on the node's http_address.
+bool is_listening(const NodeLayout& node);
+
+// Returns the error for a node that runs, but not from its directory in this data directory.
+Error make_other_directory_error(const NodeLayout& node);
 
 // Starts `walshift serve` in a new session, with its output appended to the node's log.
 pid_t start_node_process(const NodeLayout& node);

@@ -1,8 +1,13 @@
 #include "node/initialization_marker.h"
 
+#include "node/directory.h"
 #include "replication/vote_file.h"
 
 namespace walshift::node {
+
+bool has_data(const Path& directory) {
+  return exists(get_wal_directory(directory)) || exists(get_store_directory(directory));
+}
 
 void write_initialization_marker(const Path& marker_path) {
   if (!std::filesystem::exists(marker_path)) {

@@ -10,6 +10,9 @@ inline Path get_initialization_marker_path(Path configuration_path) {
   return configuration_path.replace_extension("initialized");
 }
 
+// Returns whether a node has created its WAL or its row store in `directory`.
+bool has_data(const Path& directory);
+
 // Records durably that the cluster has data. Does nothing if `marker_path` exists.
 void write_initialization_marker(const Path& marker_path);
 

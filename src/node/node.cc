@@ -15,8 +15,8 @@ namespace {
 // Exceeds the time from the loss of a primary to the election of its successor.
 constexpr Duration kFailoverTimeout = 2s;
 
-// Returns the LSN up to which `store` has applied `wal`. Throws XX001 unless replay can begin at
-// `redo_lsn` and reach the end of `wal`.
+}  // namespace
+
 Lsn verify_recovery_state(wal::Wal& wal, const storage::Store& store, Lsn redo_lsn) {
   const Lsn oldest_lsn = wal.get_retention().get_oldest_lsn();
   const Lsn end_lsn = wal.get_flush_watermark().get_lsn();
@@ -32,8 +32,6 @@ Lsn verify_recovery_state(wal::Wal& wal, const storage::Store& store, Lsn redo_l
   }
   return stored_lsn;
 }
-
-}  // namespace
 
 std::string_view get_role_name(Role role) {
   switch (role) {

@@ -121,6 +121,10 @@ class Node final : private replication::Listener {
   std::optional<DiskMonitor> disk_monitor_;
 };
 
+// Returns the LSN up to which `store` has applied `wal`. Throws XX001 unless replay can begin at
+// `redo_lsn` and reach the end of `wal`.
+Lsn verify_recovery_state(wal::Wal& wal, const storage::Store& store, Lsn redo_lsn);
+
 // Constructs a Node. If its files are corrupt (XX001) and it has enough peers to recover from, it
 // quarantines them and starts empty.
 std::unique_ptr<Node> open_node(const NodeOptions& options);

@@ -98,7 +98,7 @@ void configure_cluster_creation(const Path& configuration_path, bool creates_clu
   options.can_create_cluster =
       (can_write_marker || creates_cluster) && !is_cluster_initialized(configuration_path);
   if (!options.can_create_cluster && options.replication.members.size() == 1 &&
-      !exists(node::get_wal_directory(options.directory))) {
+      !node::has_data(options.directory)) {
     throw make_missing_data_error(options.directory);
   }
 }

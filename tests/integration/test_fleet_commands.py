@@ -24,8 +24,8 @@ def run_cluster_command(walshift_binary, tmp_path):
                            tmp_path / directory, *arguments, check=check)
 
     yield run_subcommand
-    for path in tmp_path.glob("*/cluster1"):
-        run_subcommand("down", directory=path.parent)
+    for directory in {path.parents[2] for path in tmp_path.glob("*/cluster1/node*/lock")}:
+        run_subcommand("down", directory=directory)
 
 
 @pytest.fixture

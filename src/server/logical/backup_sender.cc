@@ -14,7 +14,8 @@ void send_backup(Session& session) {
   node::Node& node = session.get_node();
   if (node.get_replicator().get_status().leadership.primary_id == kNoNode) {
     throw Error(sql_state::kCannotConnectNow,
-                "cannot take a backup: this node has no primary, so it may lack commits");
+                "cannot take a backup: this node has no primary, so it may lack commits")
+        .with_hint("To save what it has, stop it and run walshift backup create --node-directory.");
   }
   // Applies a new record, and so every earlier one.
   node.get_slot_service().synchronize_slots();

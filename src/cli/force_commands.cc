@@ -1,0 +1,154 @@
+#include "cli/force_commands.h"
+
+#include "cli/cluster_commands.h"
+#include "cli/directory_guards.h"
+#include "cli/node_process.h"
+#include "cli/polling.h"
+#include "cli/status_report.h"
+#include "node/directory.h"
+#include "replication/vote_file.h"
+
+namespace walshift::cli {
+namespace {
+
+using sql_state::kObjectNotInPrerequisiteState;
+
+// Exceeds the time for which nodes still report a primary or a peer that has failed.
+constexpr Duration kFailureDetectionTimeout = 5s;
+
+// With fewer members, a node whose WAL is corrupt does not start.
+constexpr size_t kMinSelfRepairingMemberCount = 3;
+
+// A node that is down has the position of an empty WAL.
+wal::LogPosition get_flush_position(const Json& node) {
+  return {node.value("flush_term", Term{0}), parse_lsn(node.value("flush_lsn", "0/0")).value()};
+}
+
+const Json& get_newest_node(const Json& nodes) {
+  return *std::max_element(nodes.begin(), nodes.end(), [](const Json& left, const Json& right) {
+    return get_flush_position(left) < get_flush_position(right);
+  });
+}
+
+const Json* find_primary(const Json& nodes) {
+  const auto primary = std::find_if(nodes.begin(), nodes.end(),
+                                    [](const Json& node) { return node["role"] == "primary"; });
+  return primary == nodes.end() ? nullptr : &*primary;
+}
+
+// Returns evidence of a running member that has not answered this command, or an empty string. The
+// nodes can know members that the local files lack, and reach ones that this machine cannot.
+std::string find_hidden_member(const Json& nodes) {
+  for (const Json& node : nodes) {
+    const std::string name = node["name"];
+    if (node["role"] == "down" &&
+        (!node["pid"].is_null() || node.value("error", "") == kWrongTokenError)) {
+      return fmt::format("{} is running but does not report its status", name);
+    }
+    for (const char* key : {"primary", "upstream"}) {  // Version 0.1.0 reports only the second.
+      if (const Json source = node.value(key, Json()); !source.is_null()) {
+        return fmt::format("{} has the {} {}", name, key, source.get<std::string>());
+      }
+    }
+    for (const Json& member : node.value("members", Json::array())) {
+      const std::string member_name = member["name"];
+      const Json* entry = find_by_name(nodes, member_name);
+      if (member["is_reachable"] && (entry == nullptr || (*entry)["role"] == "down")) {
+        return fmt::format("{} is connected to {}", name, member_name);
+      }
+    }
+  }
+  return "";
+}
+
+// Prints and returns the entries of `cluster`. Throws unless it has no primary, and every member
+// that is known to run has answered.
+Json fetch_survivors(const std::vector<NodeLayout>& cluster, std::string_view action) {
+  Json status;
+  Json nodes;
+  wait_until(
+      [&] {
+        status = fetch_status(cluster);
+        nodes = status["clusters"][0]["nodes"];
+        return find_primary(nodes) != nullptr || find_hidden_member(nodes).empty();
+      },
+      "the nodes to detect failures", make_deadline(kFailureDetectionTimeout));
+  print_status_table(status);
+  if (const Json* primary = find_primary(nodes)) {
+    throw Error(kObjectNotInPrerequisiteState, "cannot {}: {} is the primary", action,
+                (*primary)["name"].get<std::string>())
+        .with_hint("Use walshift cluster switchover.");
+  }
+  if (const std::string evidence = find_hidden_member(nodes); !evidence.empty()) {
+    throw Error(kObjectNotInPrerequisiteState, "cannot {}: {}", action, evidence)
+        .with_hint(
+            "Update this copy of the cluster's directory if it is stale, or stop that node.");
+  }
+  return nodes;
+}
+
+void confirm_data_loss(const Json& target, bool accepts_data_loss) {
+  fmt::print(
+      "\nThe WAL of {} ends at {}. Every commit and slot change after that position will be lost,\n"
+      "even if it was acknowledged or delivered to a consumer.\n",
+      target["name"].get<std::string>(), target.value("flush_lsn", "its last intact record"));
+  std::fflush(stdout);
+  if (!accepts_data_loss) {
+    throw Error(kObjectNotInPrerequisiteState, "nothing was changed")
+        .with_hint("Repeat the command with --accept-data-loss.");
+  }
+}
+
+// Throws unless `node` belongs to this data directory and has the newest WAL of `nodes`.
+void check_forced_primary(const Json& nodes, const NodeLayout& node, std::string_view action) {
+  const Json& target = *find_by_name(nodes, node.configuration.node_name);
+  const auto make_error = [&](const Json& entry, std::string_view cause) {
+    return Error(kObjectNotInPrerequisiteState, "cannot {}: {} {}", action,
+                 entry["name"].get<std::string>(), cause);
+  };
+  check_local_host(node);
+  if (target["role"] == "down") {
+    if (node.configuration.members.size() >= kMinSelfRepairingMemberCount || !node.has_data()) {
+      throw make_error(target, "is down").with_hint("Start every node that still has its data.");
+    }
+  } else if (!find_node_process(node)) {
+    throw make_other_directory_error(node);
+  } else if (get_flush_position(target).term == 0) {
+    throw make_error(target, "has no data");
+  }
+  const Json& newest = get_newest_node(nodes);
+  if (const auto position = get_flush_position(newest);
+      position.term > 0 && position > get_flush_position(target)) {
+    throw make_error(newest, target["role"] == "down" ? "is running with data" : "has newer WAL")
+        .with_hint("Force that node instead.");
+  }
+}
+
+}  // namespace
+
+void force_primary(const Path& data_directory, std::string_view node_name, bool accepts_data_loss) {
+  const NodeLayout node = select_one_node(data_directory, node_name);
+  const server::Configuration& configuration = node.configuration;
+  check_node_directory_owner(configuration.data_directory);
+  const std::string action = fmt::format("force {} to be the primary", configuration.node_name);
+  {
+    const DirectoryLock lock(data_directory);
+    const Json nodes =
+        fetch_survivors(select_cluster_members(load_nodes(data_directory), {node}), action);
+    check_forced_primary(nodes, node, action);
+    confirm_data_loss(*find_by_name(nodes, configuration.node_name), accepts_data_loss);
+    Term highest_term = 0;
+    for (const Json& member : nodes) {
+      highest_term = std::max(highest_term, member.value("term", Term{0}));
+    }
+    stop_node_processes({node});
+    replication::force_primary_at_next_start(
+        configuration.data_directory, server::get_member(configuration, configuration.node_name).id,
+        highest_term);
+  }
+  start_cluster(data_directory, {}, node.get_qualified_name(), node.get_host());
+  fmt::print("\n{} is forced. Start the members that are down only with empty data directories.\n",
+             node.get_qualified_name());
+}
+
+}  // namespace walshift::cli

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "common/file.h"
+
+// The `walshift cluster` commands that can lose commits. Each prints what may be lost, and changes
+// nothing unless `accepts_data_loss`.
+namespace walshift::cli {
+
+// Recovers from the permanent loss of an election quorum.
+void force_primary(const Path& data_directory, std::string_view node_name, bool accepts_data_loss);
+
+}  // namespace walshift::cli
