@@ -13,8 +13,7 @@ function(import_library name)
 endfunction()
 
 import_library(abseil
-  absl_failure_signal_handler absl_examine_stack absl_stacktrace absl_symbolize
-  absl_debugging_internal absl_demangle_internal absl_malloc_internal
+  absl_symbolize absl_debugging_internal absl_demangle_internal absl_malloc_internal
   absl_raw_hash_set absl_hash absl_city absl_low_level_hash absl_time absl_civil_time
   absl_time_zone absl_strings absl_strings_internal absl_int128 absl_throw_delegate absl_base
   absl_spinlock_wait absl_raw_logging_internal)

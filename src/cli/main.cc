@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/allocator.h"
 #include "cli/backup_commands.h"
 #include "cli/cluster_commands.h"
 #include "cli/directory_guards.h"
@@ -43,7 +44,7 @@ void add_serve_command(CLI::App& app, Arguments& arguments) {
                   "For the first start of a cluster whose FILE is in a read-only directory");
   serve->callback([&] {
     check_node_directory_owner(server::load_configuration(arguments.path).data_directory);
-    server::run_server(arguments.path, arguments.creates_cluster);
+    server::run_server(arguments.path, arguments.creates_cluster, purge_excess_memory);
   });
 }
 

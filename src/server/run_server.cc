@@ -14,6 +14,7 @@
 #include "node/node.h"
 #include "runtime/certificate.h"
 #include "runtime/crash_report.h"
+#include "runtime/worker.h"
 #include "server/client_listener.h"
 #include "server/cluster_creation.h"
 #include "server/http/http_server.h"
@@ -35,6 +36,8 @@ constexpr Duration kCommitResolutionTimeout = 5s;
 constexpr Duration kDisconnectionTimeout = 1s;
 
 constexpr Duration kProblemLogInterval = 1s;
+
+constexpr Duration kPurgeInterval = 50ms;
 
 // Returns the signals that the main thread waits for. Threads that start later inherit the mask.
 sigset_t configure_process() {
@@ -193,8 +196,13 @@ int serve_until_signal(SettingService& settings, const Path& configuration_path,
 
 }  // namespace
 
-void run_server(const Path& configuration_path, bool creates_cluster) {
+void run_server(const Path& configuration_path, bool creates_cluster, void (*purge_memory)()) {
   const sigset_t signals = configure_process();
+  const runtime::Worker memory_purger("purge-memory", [purge_memory] {
+    for (;; runtime::sleep_for(kPurgeInterval)) {
+      purge_memory();
+    }
+  });
   SettingService settings(configuration_path);
   while (serve_until_signal(settings, absolute(configuration_path), creates_cluster, signals) ==
          kReopenSignal) {

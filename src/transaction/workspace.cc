@@ -15,6 +15,18 @@ LockRequest* create_request(std::pmr::memory_resource& arena, LockOwner& owner, 
   return request;
 }
 
+bool try_grow_reservation(MemoryReservation& reservation, size_t size) {
+  // Spilling less would turn ordinary transactions into chunked ones whenever memory is short, so
+  // those may together exceed the work memory by an eighth.
+  constexpr size_t kMaxOrdinarySize = size_t{256} << 10;
+  const size_t increase = size - std::min(size, reservation.get_size());
+  if (size < kMaxOrdinarySize && get_reserved_work_memory() < get_work_memory_limit() / 8 * 9) {
+    reservation.force_add_bytes(increase);
+    return true;
+  }
+  return reservation.try_add_bytes(increase);
+}
+
 }  // namespace
 
 Workspace::Workspace(PrimaryState& state, std::atomic<bool>* is_waiting,
@@ -188,14 +200,10 @@ void Workspace::release_object_locks_from(size_t lock_index) {
 }
 
 void Workspace::reserve_memory_or_spill() {
-  // Spilling less would turn ordinary transactions into chunked ones whenever memory is short.
-  constexpr size_t kGuaranteedSize = size_t{256} << 10;
   const SpillDirectory& directory = state_.get_spill_directory();
   const size_t threshold_size = directory.get_threshold_size();
   if (const size_t size = get_memory_size();
-      size < threshold_size &&
-      (reservation_.try_add_bytes(size - std::min(size, reservation_.get_size())) ||
-       size < kGuaranteedSize)) {
+      size < threshold_size && try_grow_reservation(reservation_, size)) {
     next_check_size_ = std::min(threshold_size, size + MemoryReservation::kGranularity);
     return;
   }

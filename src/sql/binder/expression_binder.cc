@@ -316,6 +316,7 @@ Expression bind_indirection(const Node& node, Scope& scope) {
   Expression result = bind_expression(node["arg"], scope);
   bool follows_subscript = false;
   for (const Node& step : node["indirection"]) {
+    scope.add_depth(2);
     if (step.has_type("A_Indices")) {
       if (follows_subscript) {
         throw_unsupported("a multidimensional array subscript");
@@ -384,7 +385,10 @@ Expression bind_expression(const Node& node, Scope& scope) {
   scope.check_stack_depth();
   const auto entry = kBinders.find(node.get_type());
   const auto bind = entry == kBinders.end() ? reject_expression : entry->second;
-  return bind_with_position(node, [&] { return bind(node, scope); });
+  const size_t sibling_depth = std::exchange(scope.state.added_depth, 0);
+  Expression expression = bind_with_position(node, [&] { return bind(node, scope); });
+  scope.state.added_depth = std::max(scope.state.added_depth, sibling_depth);
+  return expression;
 }
 
 std::vector<Expression> bind_expressions(const Node& list, Scope& scope) {

@@ -28,6 +28,7 @@ bool has_row_operands(const Node& node) {
 
 std::vector<Expression> bind_shared_fields(const Node& node, SharedOperands& shared, Scope& scope) {
   std::vector<Expression> fields = bind_row_fields(node, scope);
+  scope.add_depth(fields.size());
   for (Expression& field : fields) {
     field = shared.add_operand(std::move(field));
   }

@@ -75,6 +75,7 @@ Expression make_row_ordering(std::string_view operator_name, std::span<Expressio
   if (left.size() == 1) {
     return compare_fields(operator_name, std::move(left[0]), std::move(right[0]), scope);
   }
+  scope.add_depth(4);
   SharedOperands shared(scope);
   const Expression left_field = shared.add_operand(std::move(left[0]));
   const Expression right_field = shared.add_operand(std::move(right[0]));

@@ -149,6 +149,16 @@ void Scope::charge_expansion(const Expression& expression, size_t copy_count) co
   }
 }
 
+void Scope::add_depth(size_t level_count) const {
+  constexpr size_t kMaxAddedDepth = 2000;
+  state.added_depth += level_count;
+  if (state.added_depth > kMaxAddedDepth) {
+    throw Error(sql_state::kStatementTooComplex,
+                "subscripts and row comparisons are nested more than {} levels deep",
+                kMaxAddedDepth);
+  }
+}
+
 void Scope::count_join() const {
   if (++state.join_count > kMaxJoinCount) {
     throw Error(sql_state::kStatementTooComplex,

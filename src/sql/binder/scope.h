@@ -27,6 +27,7 @@ struct BindState {
   bool needs_literals = false;
   size_t join_count = 0;  // Includes WITH queries.
   StackGuard stack_guard;
+  size_t added_depth = 0;  // The most that Scope::add_depth has added to a path in an expression.
   size_t expansion_size = 0;
   MemoryReservation expansion_memory;
 };
@@ -90,6 +91,9 @@ struct Scope {
 
   // Counts a join or another construct that deepens the plan but not the parse tree.
   void count_join() const;
+  // Counts levels that an expression has in addition to those of its parse tree, after its operands
+  // are bound. Throws 54001.
+  void add_depth(size_t level_count) const;
   // Charges the copies that `*` or a field selection has made, whose size the statement's text does
   // not bound. Throws 53200.
   void charge_expansion(std::span<const OutputColumn> columns) const;

@@ -2,16 +2,23 @@
 
 #include <algorithm>
 
+#include "runtime/memory_pool.h"
+
 namespace walshift::sql {
 namespace {
 
-// A small statement runs even while others hold all work memory.
-constexpr size_t kGuaranteedStatementMemory = size_t{256} << 10;
+constexpr size_t kMinSmallStatementLimit = size_t{256} << 10;
 
-// Idle transactions and cursors can hold all work memory, so statements of moderate size may
-// together exceed it by a quarter.
+// Idle transactions and cursors can hold all work memory, which must not make a small statement
+// fail. Small statements may together exceed it by a quarter, and then take turns in this pool.
+runtime::MemoryPool small_statement_pool("a query");
+
+size_t get_small_statement_limit() {
+  return std::max(kMinSmallStatementLimit, get_work_memory_limit() / 32);
+}
+
 bool can_overdraw(size_t statement_size) {
-  return statement_size <= get_work_memory_limit() / 32 &&
+  return statement_size <= get_small_statement_limit() &&
          get_reserved_work_memory() < get_work_memory_limit() / 4 * 5;
 }
 
@@ -37,15 +44,14 @@ size_t estimate_size(std::span<const types::Value> values) {
 
 bool OperatorMemory::is_scarce() const {
   return total_.get_size() > get_statement_memory_limit() / 2 ||
-         (total_.get_size() > kGuaranteedStatementMemory / 2 &&
+         (total_.get_size() > kMinSmallStatementLimit / 2 &&
           get_reserved_work_memory() > get_statement_memory_limit());
 }
 
 bool OperatorMemory::try_add_bytes(size_t size) {
   constexpr size_t kStep = MemoryReservation::kGranularity;
   const size_t new_total = total_.get_size() + size;
-  if (new_total <= kGuaranteedStatementMemory || new_total / kStep == total_.get_size() / kStep ||
-      can_overdraw(new_total)) {
+  if (new_total / kStep == total_.get_size() / kStep || can_overdraw(new_total)) {
     total_.force_add_bytes(size);
   } else if (new_total > get_statement_memory_limit() || !total_.try_add_bytes(size)) {
     return false;
@@ -60,9 +66,19 @@ void OperatorMemory::force_add_bytes(size_t size) {
 }
 
 void OperatorMemory::add_bytes(size_t size) {
-  if (!try_add_bytes(size)) {
+  if (try_add_bytes(size)) [[likely]] {
+    return;
+  }
+  if (total_.get_size() + size > get_small_statement_limit()) {
     throw_out_of_memory(size);
   }
+  // A worker must not wait for its leader.
+  if (execution_.get_leader() == nullptr) {
+    execution_.get_state(&small_statement_pool, [] {
+      return small_statement_pool.acquire_memory({get_small_statement_limit()});
+    });
+  }
+  force_add_bytes(size);
 }
 
 void OperatorMemory::check_limit() const {

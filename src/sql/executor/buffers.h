@@ -18,9 +18,11 @@ class OperatorMemory {
  public:
   // `purpose` is a literal that completes "out of memory for ...".
   OperatorMemory(Execution& execution, const char* purpose)
-      : total_(execution.memory_), purpose_(purpose) {}
+      : execution_(execution), purpose_(purpose) {}
   OperatorMemory(OperatorMemory&& other) noexcept
-      : total_(other.total_), purpose_(other.purpose_), size_(std::exchange(other.size_, 0)) {}
+      : execution_(other.execution_),
+        purpose_(other.purpose_),
+        size_(std::exchange(other.size_, 0)) {}
   ~OperatorMemory() { release_all(); }
 
   size_t get_size() const { return size_; }
@@ -31,7 +33,7 @@ class OperatorMemory {
   [[nodiscard]] bool try_add_bytes(size_t size);
   // For a bounded amount that an operator needs in order to spill.
   void force_add_bytes(size_t size);
-  // These throw 53200 where try_add_bytes returns false.
+  // Where try_add_bytes returns false, these wait if the statement is small, or else throw 53200.
   void add_bytes(size_t size);
   void add_row(std::span<const types::Value> row);
   // Throws 53200 if force_add_bytes has taken the statement past its limit.
@@ -42,7 +44,8 @@ class OperatorMemory {
  private:
   [[noreturn]] void throw_out_of_memory(size_t size) const;
 
-  MemoryReservation& total_;
+  Execution& execution_;
+  MemoryReservation& total_ = execution_.memory_;
   const char* purpose_;
   size_t size_ = 0;
 };

@@ -1,0 +1,9 @@
+#pragma once
+
+namespace walshift::cli {
+
+// Returns the allocator's free pages to the kernel if the process exceeds its memory budget.
+// jemalloc keeps them for ten seconds in each thread's arena, so they add up over the threads.
+void purge_excess_memory();
+
+}  // namespace walshift::cli

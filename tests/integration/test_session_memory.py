@@ -1,0 +1,131 @@
+"""Sessions share, evict, spill or wait for memory. bench.memory measures the resident result."""
+
+import contextlib
+import os
+import socket
+import struct
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from bench.system import wait_until
+from tests.integration.sql_outcome import capture_outcome, make_outcome
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def node(start_cluster):
+    """Has 32 MiB of work memory, 16 MiB for running statements and 4 MiB for cached plans."""
+    node = start_cluster(1, {"memory_budget": "64MB"}).nodes[0]
+    node.execute("CREATE TABLE scans (id int, note text)")
+    return node
+
+
+@pytest.fixture
+def connect(node):
+    with contextlib.ExitStack() as stack:
+        yield lambda: stack.enter_context(contextlib.closing(node.connect()))
+
+
+def format_list(length):
+    return ", ".join(map(str, range(length)))
+
+
+def format_insert(row_count):
+    """Needs 3.2 KiB per row."""
+    return "INSERT INTO scans VALUES " + ", ".join(f"({i}, 'x')" for i in range(row_count))
+
+
+def count_spill_files(node):
+    descriptors = Path(f"/proc/{node.pid}/fd").iterdir()
+    return sum("/spill/" in os.path.realpath(path) for path in descriptors)
+
+
+def test_large_statements_wait_while_small_ones_and_the_lock_holder_run(node, connect):
+    statement = format_insert(4000)
+    holder, other = connect(), connect()
+    holder.execute("BEGIN; LOCK scans")
+    with ThreadPoolExecutor(6) as executor:
+        try:
+            outcomes = [executor.submit(capture_outcome, connect(), statement) for _ in range(6)]
+            wait_until(lambda: node.fetch_value(
+                "SELECT count(*) >= 2 FROM pg_stat_activity WHERE wait_event_type = 'Lock'"))
+            assert capture_outcome(other, f"SELECT 1 IN ({format_list(500)})") == [(True,)]
+            other.execute("SET statement_timeout = '1s'")
+            assert capture_outcome(other, f"SELECT 1 IN ({format_list(10_000)})") == "57014"
+            holder.execute(statement)
+        finally:
+            holder.execute("COMMIT")
+        assert [outcome.result() for outcome in outcomes] == ["INSERT 0 4000"] * 6
+
+
+def test_idle_prepared_statements_and_portals_leave_the_memory_to_others(connect):
+    """Each statement needs most of the memory that any statement can get."""
+    statement = format_insert(12_000).encode()
+    sessions = [connect() for _ in range(4)]
+    for session, name in zip(sessions, [b"", b"named"] * 2):
+        session.execute("BEGIN")
+        assert "sql_state" not in make_outcome(session.pgconn.prepare(name, statement))
+    for session, name in zip(sessions, [b"", b"named"] * 2):
+        assert session.pgconn.exec_prepared(name, []).command_status == b"INSERT 0 12000"
+
+
+def test_spilled_statements_keep_their_text_and_types(node, connect):
+    session = connect()
+    for index in range(60):
+        session.execute(f"PREPARE query{index} (bigint) AS SELECT {index}, $1, id FROM scans "
+                        f"WHERE id = $2 AND note <> '{'x' * 100_000}'")
+    assert count_spill_files(node) == 1
+    session.execute("INSERT INTO scans VALUES (7, ''); ALTER TABLE scans ADD weight int")
+    for index in range(60):
+        assert capture_outcome(session, f"EXECUTE query{index} (5, 7)") == [(index, 5, 7)]
+    session.execute("ALTER TABLE scans ALTER id TYPE bigint")
+    for index in range(60):
+        assert capture_outcome(session, f"EXECUTE query{index} (5, 7)") == "0A000"
+    session.execute("DEALLOCATE ALL")
+    wait_until(lambda: count_spill_files(node) == 0, "the file to be closed")
+
+
+def test_prepare_reports_the_position_in_its_own_text(connect):
+    with pytest.raises(psycopg.errors.UndefinedColumn) as error:
+        connect().execute('PREPARE "as" (int) AS SELECT missing')
+    assert error.value.diag.statement_position == "30"
+
+
+def test_small_query_runs_while_idle_transactions_hold_the_work_memory(connect):
+    for row_count in [3000] * 12 + [500] * 8 + [150] * 8:
+        connect().execute("BEGIN; INSERT INTO scans SELECT i, repeat('x', 800) "
+                          f"FROM generate_series(1, {row_count}) AS i")
+    query = "SELECT count(DISTINCT i) FROM generate_series(1, 5000) AS i"
+    assert capture_outcome(connect(), query) == [(5000,)]
+
+
+@pytest.mark.parametrize("template", [
+    "SET app.value{} = '" + "x" * 100_000 + "'",
+    "SAVEPOINT savepoint{}",
+    "DECLARE cursor{} CURSOR FOR SELECT 1 IN (" + format_list(200) + ")",
+], ids=["settings", "savepoints", "cursors"])
+def test_session_state_is_bounded(connect, template):
+    for _ in range(2):
+        session = connect()
+        session.execute(f"BEGIN; SET app.document = '{'x' * 100_000}'")
+        for index in range(50):
+            session.execute(template.format(index))
+        with pytest.raises(psycopg.errors.OutOfMemory):
+            for index in range(50, 500):
+                session.execute(template.format(index))
+        connect().execute("BEGIN; SET app.tenant = 1; SAVEPOINT a; DECLARE b CURSOR FOR SELECT 1")
+        session.execute("ROLLBACK")
+
+
+def test_client_that_stalls_inside_a_message_gives_up_its_memory(connect):
+    stalled, other = connect(), connect()
+    with socket.socket(fileno=os.dup(stalled.fileno())) as client:
+        client.settimeout(60)
+        # The kernel buffers less, so the node has admitted the message when sendall returns.
+        client.sendall(b"Q" + struct.pack("!I", 40 * MIB) + b" " * 39 * MIB)
+        assert other.execute("SELECT length(%b)", [b"x" * 8 * MIB]).fetchone() == (8 * MIB,)
+        assert b"incomplete message" in client.recv(1000)
