@@ -3,9 +3,11 @@
 import contextlib
 import http.client
 import json
+import os
 import re
 import signal
 import subprocess
+import tomllib
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -28,6 +30,12 @@ def make_token_headers(token_path: Path | None) -> dict[str, str]:
     return {"Authorization": f"Bearer {token_path.read_text().strip()}"}
 
 
+def remove_witnesses(system_identifier: str, node_id: int | None = None) -> None:
+    pattern = f"walshift-{os.geteuid()}-{system_identifier}-{node_id or '*'}-*"
+    for path in Path("/dev/shm").glob(pattern):
+        path.unlink(missing_ok=True)
+
+
 class Node(Server):
     """One node. `pid` is None unless its process is expected to be running."""
 
@@ -41,6 +49,7 @@ class Node(Server):
         self.port = int(status["listen_address"].rpartition(":")[2])
         self.password = (self.directory.parent / "password").read_text().strip()
         self.pid: int | None = status["pid"]
+        self.system_identifier: str = status.get("system_identifier", "")
 
     def get_status(self) -> NodeStatus:
         return self.cluster.get_status()[self.name]
@@ -70,6 +79,12 @@ class Node(Server):
 
     def kill(self) -> None:
         self.cluster.kill([self])
+
+    def remove_witness(self) -> None:
+        """Makes the next start of the stopped node like the first one after a reboot."""
+        configuration = tomllib.loads(self.directory.with_suffix(".toml").read_text())
+        [node_id] = [each["id"] for each in configuration["members"] if each["name"] == self.name]
+        remove_witnesses(self.system_identifier, node_id)
 
     def pause(self) -> None:
         self._send_signal(signal.SIGSTOP)
@@ -104,6 +119,11 @@ class Cluster(BaseCluster):
         self._node_count = node_count
         self._initial_settings = settings or {}
         self._unexpected_exits: list[str] = []
+
+    def __exit__(self, *exception: object) -> None:
+        super().__exit__(*exception)
+        if self.nodes:
+            remove_witnesses(self.nodes[0].system_identifier)
 
     def run_command(self, command: str, *arguments: object,
                     check: bool = True) -> subprocess.CompletedProcess[str]:

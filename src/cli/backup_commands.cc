@@ -113,7 +113,8 @@ Lsn download_seed(SqlConnection& connection, const Path& directory) {
     return frame;
   };
   const Lsn end_lsn =
-      replication::receive_seed({.read_frame = read_frame}, directory, [](Lsn) {}).end_lsn;
+      replication::receive_seed({.read_frame = read_frame}, directory, [](const wal::Wal&) {
+      }).end_lsn;
   const std::string expected_checksum = std::to_string(checksum);
   if (read_frame() != expected_checksum || connection.read_copy_data()) {
     throw Error(sql_state::kDataCorrupted, "the backup was corrupted in transit");

@@ -3,13 +3,15 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "consensus/validation.h"
 
 namespace walshift::consensus {
 
-Consensus::Consensus(Configuration configuration, Environment& environment, DurableState state,
-                     Lsn commit_lsn, TimePoint now)
+Consensus::Consensus(Configuration configuration, Environment& environment, Witness& witness,
+                     DurableState state, Lsn commit_lsn, TimePoint now)
     : configuration_(std::move(configuration)),
       environment_(environment),
+      witness_(witness),
       random_(configuration_.random_seed),
       state_(state),
       saved_state_(state),
@@ -20,7 +22,10 @@ Consensus::Consensus(Configuration configuration, Environment& environment, Dura
   load_membership();
   set_announced_membership(make_initial_membership(configuration_.initial_members));
   observe_membership(membership_);
-  state_.term = std::max(state_.term, environment_.get_insert_position().term);
+  compare_disk_with_witness();
+  if (state_.has_unrelated_log) {
+    stop_for_unrelated_log();
+  }
   if (state_.term > 0 && (membership_.members.size() > 1 || !membership_.removed_ids.empty())) {
     // The previous process may have granted a lease just before it ended, even to a removed node.
     granted_lease_expiry_ = primary_timeout_at_ = now + get_lease_duration();
@@ -28,7 +33,8 @@ Consensus::Consensus(Configuration configuration, Environment& environment, Dura
 }
 
 void Consensus::handle_message(NodeId sender_id, const Message& message, TimePoint now) {
-  if (is_removed_) {
+  validate_message(sender_id, message);
+  if (is_removed_ || state_.has_unrelated_log) {
     return;
   }
   if (!is_primary()) {
@@ -59,13 +65,13 @@ void Consensus::handle_flush(TimePoint now) {
   if (is_primary()) {
     evaluate_quorum(now);
   } else if (primary_id_ != kNoNode) {
-    send_message(primary_id_, make_acknowledgment());
+    send_acknowledgment();
   }
 }
 
 void Consensus::handle_timer(TimePoint now) {
   if (state_.is_primary_forced) {
-    become_forced_primary(now);
+    continue_forced_start(now);
   }
   if (now < timer_deadline_) {
     return;
@@ -83,13 +89,16 @@ void Consensus::handle_timer(TimePoint now) {
   } else {
     timer_deadline_ = now + configuration_.heartbeat_interval;
     broadcast_message(Probe{now});
+    if (is_provisional_voter_ && now >= primary_timeout_at_) {
+      start_pre_vote(now);
+    }
     try_become_voter(now);
   }
 }
 
 void Consensus::advance_commit_lsn(Lsn commit_lsn) {
   if (commit_lsn > commit_lsn_) {
-    commit_lsn_ = commit_lsn;
+    witness_.commit_lsn = commit_lsn_ = commit_lsn;
     environment_.publish_commit_lsn(commit_lsn);
   }
 }
@@ -116,6 +125,8 @@ void Consensus::save_state() {
     environment_.save_state(state_);
     saved_state_ = state_;
   }
+  witness_.term = state_.term;
+  witness_.voted_for = state_.voted_for;
 }
 
 // Saving here makes every promise durable before it leaves, with one sync for a term and its vote.
@@ -138,6 +149,9 @@ void Consensus::observe_term(Term term, TimePoint now) {
     return;
   }
   step_down(now);
+  if (state_.is_primary_forced) {
+    mark_disk_outdated("it is the output of a restore, and the restored cluster has already run");
+  }
   state_.term = term;
   state_.voted_for = kNoNode;
   primary_id_ = kNoNode;

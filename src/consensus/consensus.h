@@ -8,6 +8,7 @@
 
 #include "consensus/messages.h"
 #include "consensus/replay_progress.h"
+#include "consensus/witness.h"
 
 namespace walshift::consensus {
 
@@ -28,8 +29,29 @@ struct DurableState {
   bool is_recovering = true;
   // Set by an operator: the node starts as the primary, without an election, once.
   bool is_primary_forced = false;
+  // The log was written apart from the cluster's, so the node takes no part in the cluster.
+  bool has_unrelated_log = false;
 
   bool operator==(const DurableState&) const = default;
+};
+
+// WAL that a node keeps although the primary lacks it.
+struct HistoryConflict {
+  enum class Kind {
+    kCommitted,
+    kPossiblyCommitted,
+    kUnrelated,  // The logs differ within a term, so start_lsn is unknown.
+  };
+
+  Kind kind = Kind::kCommitted;
+  Lsn start_lsn = kInvalidLsn;
+  Lsn end_lsn = kInvalidLsn;
+};
+
+// Why a node cannot vote although it reaches an election quorum.
+struct DiskWait {
+  std::string_view recovery_cause;  // Empty if the disk is not known to be outdated.
+  std::vector<std::string> absent_names;
 };
 
 // The log, disk and network of one node. Methods must not call back into Consensus.
@@ -40,6 +62,7 @@ class Environment {
   virtual wal::LogPosition get_insert_position() const = 0;
   virtual wal::LogPosition get_flush_position() const = 0;
   virtual wal::TermHistory get_term_history() const = 0;
+  virtual bool is_inside_record(Lsn lsn) const = 0;
 
   // Returns when the current bounded write to the log began, or kNoDeadline if there is none.
   virtual TimePoint get_disk_wait_start() const = 0;
@@ -74,8 +97,12 @@ struct MemberState {
 
   // Replies to this node's probes.
   bool has_replied = false;
+  bool is_recovering = false;
   bool has_reported_term_zero = false;
   bool has_confirmed_term = false;
+
+  // From the member's latest request for a vote.
+  std::optional<wal::LogPosition> reported_log_end;
 
   // When this node sent the latest request that the member granted.
   TimePoint pre_vote_requested_at = kNever;
@@ -108,10 +135,11 @@ struct MemberState {
 // after the event occurred. Not thread-safe.
 class Consensus {
  public:
-  // `environment` must outlive the Consensus. `commit_lsn` is known to be committed.
-  Consensus(Configuration configuration, Environment& environment, DurableState state,
-            Lsn commit_lsn, TimePoint now);
+  // `environment` and `witness` must outlive the Consensus. `commit_lsn` is known to be committed.
+  Consensus(Configuration configuration, Environment& environment, Witness& witness,
+            DurableState state, Lsn commit_lsn, TimePoint now);
 
+  // Throws 08P01, with no effect, for an invalid message.
   void handle_message(NodeId sender_id, const Message& message, TimePoint now);
   void handle_connection_change(NodeId peer_id, bool is_connected, TimePoint now);
 
@@ -133,6 +161,10 @@ class Consensus {
 
   // Asks the primary, if one is known, to transfer leadership here. Repeat it until that happens.
   void request_leadership();
+
+  // Makes this node the primary of a new history epoch, without votes, which can lose commits.
+  // Throws 55000 if a primary works or this node does not reach an election quorum.
+  void force_election(TimePoint now);
 
   // From now on, this node transfers leadership whenever it has it. It still stands for election,
   // because it may have the only log that can win.
@@ -158,6 +190,13 @@ class Consensus {
   // Reports that the local log is committed up to `commit_lsn`.
   void advance_commit_lsn(Lsn commit_lsn);
 
+  // Reports that the local log ends inside a record of the same term in the primary's log.
+  void report_log_mismatch();
+
+  const std::optional<HistoryConflict>& get_conflict() const { return conflict_; }
+  std::optional<DiskWait> find_disk_wait() const;
+  std::string_view get_recovery_cause() const { return recovery_cause_; }
+
   Term get_term() const { return state_.term; }
   NodeId get_primary_id() const { return primary_id_; }
   bool is_primary() const { return primary_id_ == configuration_.node_id; }
@@ -182,7 +221,7 @@ class Consensus {
   const MemberState& get_member_state(NodeId id) const { return members_.at(id); }
 
   // Returns the first commit LSN that this node learned, as a voter, from a primary with a lease.
-  // kInvalidLsn until then.
+  // kInvalidLsn until then, and during a conflict.
   Lsn get_catch_up_lsn() const { return catch_up_lsn_; }
 
  private:
@@ -215,6 +254,7 @@ class Consensus {
   // reconfiguration.cc
   void process_message(MemberState& sender, const Removal& removal, TimePoint now);
   void load_membership();
+  bool is_only_voter() const;
   void set_announced_membership(const Membership& membership);
   void observe_membership(const Membership& membership);
   void append_membership(const Membership& membership, TimePoint now);
@@ -227,11 +267,24 @@ class Consensus {
   // recovery.cc
   void process_message(MemberState& sender, const Probe& probe, TimePoint now);
   void process_message(MemberState& sender, const ProbeReply& reply, TimePoint now);
+  void compare_disk_with_witness();
+  void mark_disk_outdated(std::string_view cause);
   void set_recovery_target(Lsn primary_end_lsn);
-  void try_become_voter(TimePoint now);
   bool is_disk_verified() const;
+  void try_become_voter(TimePoint now);
+  void become_voter();
+  bool can_vote_for(wal::LogPosition log_end) const;
+
+  // history_loss.cc
+  void continue_forced_start(TimePoint now);
   void become_forced_primary(TimePoint now);
   void forget_lost_commits(Lsn primary_end_lsn);
+  std::optional<HistoryConflict> find_conflict(const wal::TermHistory& history,
+                                               Lsn common_end_lsn) const;
+  void enter_conflict(const HistoryConflict& conflict);
+  bool is_in_conflicting_history(wal::LogPosition position) const;
+  bool detect_unrelated_log(const Membership& peer_membership, TimePoint now);
+  void stop_for_unrelated_log();
 
   // election.cc
   void process_message(MemberState& sender, const VoteRequest& request, TimePoint now);
@@ -261,11 +314,12 @@ class Consensus {
   // standby.cc
   void process_message(MemberState& sender, const Heartbeat& heartbeat, TimePoint now);
   void process_message(MemberState& sender, const Resignation& resignation, TimePoint now);
-  void follow_primary(NodeId primary_id, const wal::TermHistory& history);
-  Acknowledgment make_acknowledgment() const;
+  bool try_follow_primary(NodeId primary_id, const Heartbeat& heartbeat, TimePoint now);
+  void send_acknowledgment();
 
   const Configuration configuration_;
   Environment& environment_;
+  Witness& witness_;
   std::map<NodeId, MemberState> members_;  // Includes former members.
   std::minstd_rand random_;
 
@@ -279,8 +333,11 @@ class Consensus {
   DurableState saved_state_;
   NodeId primary_id_ = kNoNode;
   Member followed_primary_;
-  // While a primary is known, the local log is a prefix of the log with this history.
+  // While a primary is known, the local log is a prefix of the log with this history. During a
+  // conflict, it is the history that the node refuses.
   wal::TermHistory primary_history_;
+  std::optional<HistoryConflict> conflict_;
+  Term mismatched_term_ = 0;  // The term of the latest report_log_mismatch.
   Lsn commit_lsn_;
   Lsn catch_up_lsn_ = kInvalidLsn;
   // The next heartbeat on a primary, the next pre-vote on another voter, else the next probe.
@@ -288,6 +345,10 @@ class Consensus {
 
   const TimePoint started_at_;
   bool is_voter_ = false;
+  // Nothing shows whether the disk is current, so the node votes only as can_vote_for allows.
+  bool is_provisional_voter_ = false;
+  std::string_view recovery_cause_ = "it is empty, or has lost WAL or a vote";
+  TimePoint forced_start_deadline_ = kNoDeadline;
   TimePoint became_voter_at_ = kNever;
   std::optional<Term> forced_term_;         // The latest term that a forced primary has reported.
   std::optional<Lsn> recovery_target_lsn_;  // In the log of the current term's primary.

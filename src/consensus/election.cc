@@ -16,7 +16,7 @@ void Consensus::schedule_election(TimePoint earliest_time) {
 }
 
 void Consensus::handle_state_saved(Duration sync_duration, TimePoint now) {
-  if (is_voter_ && !is_primary()) {
+  if ((is_voter_ || is_provisional_voter_) && !is_primary()) {
     primary_timeout_at_ = std::max(
         primary_timeout_at_, now + std::min(3 * sync_duration, configuration_.election_timeout));
     timer_deadline_ = std::max(timer_deadline_, primary_timeout_at_);
@@ -53,7 +53,7 @@ void Consensus::start_election(VoteKind kind, TimePoint now) {
 }
 
 void Consensus::count_votes(TimePoint now) {
-  if (!can_be_elected_) {
+  if (!can_be_elected_ || !can_vote_for(environment_.get_insert_position())) {
     return;
   }
   // Votes expire, so that a voter that loses its disk knows when they can no longer be counted.
@@ -64,16 +64,21 @@ void Consensus::count_votes(TimePoint now) {
   const auto has_pre_voted = [&](const MemberState& peer) {
     return peer.pre_vote_requested_at >= std::max(oldest_valid_time, *pre_vote_started_at_);
   };
-  // The first election waits until every member has seen that the cluster is new. After a
-  // restart of all nodes none remembers what the others had, so a disk may be older unnoticed;
+  // The first election waits until every member has seen that the cluster is new. A member of
+  // version 1 has no Witness, so after a restart of all nodes its disk may be older unnoticed;
   // waiting a while for unanimity lets the node with the newest log win.
   const bool needs_unanimity =
       state_.term == 0 ||
       (catch_up_lsn_ == kInvalidLsn && now < became_voter_at_ + configuration_.election_timeout);
-  const QuorumRule pre_vote_rule = needs_unanimity ? get_unanimous_quorum : get_election_quorum;
+  const auto is_unanimous = [&] {
+    return has_quorum(membership_, get_unanimous_quorum, [&](const MemberState& peer) {
+      return has_pre_voted(peer) || (peer.is_recovering && state_.term > 0);
+    });
+  };
   if (is_candidate_ && has_quorum(membership_, get_election_quorum, has_voted)) {
     become_primary(now);
-  } else if (pre_vote_started_at_ && has_quorum(membership_, pre_vote_rule, has_pre_voted)) {
+  } else if (pre_vote_started_at_ && has_quorum(membership_, get_election_quorum, has_pre_voted) &&
+             (!needs_unanimity || is_unanimous())) {
     start_election(VoteKind::kVote, now);
   }
 }
@@ -90,9 +95,11 @@ void Consensus::process_message(MemberState& sender, const VoteReply& reply, Tim
 }
 
 void Consensus::process_message(MemberState& sender, const VoteRequest& request, TimePoint now) {
+  sender.reported_log_end = request.log_end;
   const bool is_granted =
-      is_voter_ && (request.kind == VoteKind::kPreVote ? decide_pre_vote(sender.id, request, now)
-                                                       : decide_vote(sender.id, request, now));
+      can_vote_for(request.log_end) && !is_in_conflicting_history(request.log_end) &&
+      (request.kind == VoteKind::kPreVote ? decide_pre_vote(sender.id, request, now)
+                                          : decide_vote(sender.id, request, now));
   send_message(sender.id, VoteReply{state_.term, request, is_granted});
 }
 

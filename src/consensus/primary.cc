@@ -8,6 +8,8 @@ namespace walshift::consensus {
 
 void Consensus::become_primary(TimePoint now) {
   step_down(now);
+  become_voter();
+  conflict_.reset();
   primary_id_ = configuration_.node_id;
   environment_.begin_term(state_.term);
   primary_history_ = environment_.get_term_history();
@@ -155,7 +157,8 @@ void Consensus::process_message(MemberState& sender, const Acknowledgment& ackno
                                 TimePoint now) {
   observe_term(acknowledgment.term, now);
   const wal::LogPosition& position = acknowledgment.flush_position;
-  if (!is_primary() || acknowledgment.term != state_.term || position.lsn == kInvalidLsn ||
+  if (!is_primary() || acknowledgment.term != state_.term ||
+      acknowledgment.heartbeat_sent_at > now || position.lsn == kInvalidLsn ||
       position.lsn > environment_.get_insert_position().lsn ||
       position.term != primary_history_.get_term_at(position.lsn)) {
     return;
@@ -168,8 +171,9 @@ void Consensus::process_message(MemberState& sender, const Acknowledgment& ackno
 }
 
 void Consensus::evaluate_quorum(TimePoint now) {
+  witness_.flush_position = environment_.get_flush_position();
   get_member(configuration_.node_id).progress.acknowledgment = {
-      state_.term, now, environment_.get_flush_position(), kNoNode, true};
+      state_.term, now, witness_.flush_position, kNoNode, true};
 
   const Lsn quorum_lsn = membership_.find_quorum_value(get_commit_quorum, [&](NodeId id) {
     const Acknowledgment& report = get_member(id).progress.acknowledgment;

@@ -20,6 +20,10 @@ void Consensus::load_membership() {
   }
 }
 
+bool Consensus::is_only_voter() const {
+  return has_quorum(membership_, get_unanimous_quorum, [](const MemberState&) { return false; });
+}
+
 void Consensus::set_announced_membership(const Membership& membership) {
   if (membership != announced_membership_) {
     announced_membership_ = membership;
@@ -140,12 +144,16 @@ void Consensus::raise_cluster_version() {
   }
 }
 
-void Consensus::process_message(MemberState& /*sender*/, const Removal& /*removal*/,
-                                TimePoint now) {
+void Consensus::process_message(MemberState& sender, const Removal& /*removal*/, TimePoint now) {
+  // While a primary counts this node as a voter, another sender has the log of another history.
+  if (primary_id_ != kNoNode && sender.id != primary_id_ &&
+      announced_membership_.has_voter(configuration_.node_id)) {
+    return;
+  }
   step_down(now);
   primary_id_ = kNoNode;
   is_removed_ = true;
-  is_voter_ = false;
+  is_voter_ = is_provisional_voter_ = false;
   timer_deadline_ = kNoDeadline;
 }
 

@@ -1,9 +1,51 @@
 // Decides when a node that has started may vote and acknowledge. Raft assumes that disks never
-// forget; an empty or restored disk does, so each node first checks its own against its peers.
+// forget; an empty or restored disk does, so each node first checks its own against its Witness
+// and its peers.
+
+#include <atomic>
 
 #include "consensus/consensus.h"
 
 namespace walshift::consensus {
+
+void Consensus::compare_disk_with_witness() {
+  const wal::LogPosition flush_position = environment_.get_flush_position();
+  if (state_.term == 0 && flush_position.term == 0) {
+    witness_ = {};  // An empty disk recovers anyway, or belongs to a cluster that is created again.
+  }
+  const bool has_lost_vote = state_.term < witness_.term ||
+                             (state_.term == witness_.term && witness_.voted_for != kNoNode &&
+                              state_.voted_for != witness_.voted_for);
+  // The only voter has promised no vote to anybody, so it can do without a lost vote file.
+  if (is_only_voter() && state_.term <= 1 && state_.voted_for == kNoNode &&
+      flush_position.term > 0) {
+    state_.is_recovering = false;
+  }
+  const bool is_newly_forced = state_.is_primary_forced && state_.term > witness_.term;
+  if (!is_newly_forced &&
+      (flush_position < witness_.flush_position || (has_lost_vote && !is_only_voter()))) {
+    mark_disk_outdated("it lacks WAL or a vote that this node confirmed since the machine booted");
+  }
+  if (const Term term = std::max(flush_position.term, witness_.term); term > state_.term) {
+    state_.term = term;
+    state_.voted_for = kNoNode;
+  }
+  witness_.is_complete &= !state_.is_recovering && !state_.is_primary_forced;
+  if (witness_.is_complete) {
+    advance_commit_lsn(std::min(witness_.commit_lsn, flush_position.lsn));
+  } else {
+    witness_.inherited_end_lsn = flush_position.lsn;
+  }
+  witness_.commit_lsn = commit_lsn_;
+}
+
+void Consensus::mark_disk_outdated(std::string_view cause) {
+  recovery_cause_ = cause;
+  state_.is_recovering = true;
+  state_.is_primary_forced = false;
+  witness_.is_complete = false;
+  is_voter_ = is_provisional_voter_ = false;
+}
 
 void Consensus::process_message(MemberState& sender, const Probe& probe, TimePoint /*now*/) {
   send_message(sender.id,
@@ -12,18 +54,25 @@ void Consensus::process_message(MemberState& sender, const Probe& probe, TimePoi
 }
 
 void Consensus::process_message(MemberState& sender, const ProbeReply& reply, TimePoint now) {
+  if (detect_unrelated_log(reply.membership, now)) {
+    return;
+  }
   observe_term(reply.term, now);
   observe_membership(reply.membership);
-  // Committed WAL is never truncated, so a shorter log means an older disk.
+  // Committed WAL is never truncated, so a shorter log means an older disk. A node that has caught
+  // up since it started has everything, and the report then stems from another history.
   if (reply.highest_durable_lsn > environment_.get_flush_position().lsn && !is_forced_primary_ &&
-      !state_.is_recovering) {
+      !state_.is_recovering && catch_up_lsn_ == kInvalidLsn) {
     step_down(now);
-    state_.is_recovering = true;
-    is_voter_ = false;
+    mark_disk_outdated("it lacks committed WAL that this node had reported to its peers");
     timer_deadline_ = now;
     save_state();
   }
   sender.has_replied = true;
+  sender.is_recovering = reply.is_recovering;
+  if (reply.is_recovering) {
+    sender.reported_log_end = wal::LogPosition{};  // It cannot be elected, so no wait would help.
+  }
   if (reply.is_forced_primary) {
     forced_term_ = std::max(forced_term_.value_or(0), reply.term);
   }
@@ -36,16 +85,19 @@ void Consensus::process_message(MemberState& sender, const ProbeReply& reply, Ti
 }
 
 void Consensus::set_recovery_target(Lsn primary_end_lsn) {
+  if (witness_.is_complete || recovery_target_lsn_) {
+    return;
+  }
   const bool intersects_every_election = announced_membership_.find_quorum_value(
       get_recovery_quorum, [&](NodeId id) { return get_member(id).has_confirmed_term; });
-  if (state_.is_recovering && !recovery_target_lsn_ &&
-      (intersects_every_election || forced_term_ == state_.term)) {
+  // A provisional voter has learned the term of every node that it can have voted for.
+  if (intersects_every_election || is_provisional_voter_ || forced_term_ == state_.term) {
     recovery_target_lsn_ = primary_end_lsn;
   }
 }
 
 bool Consensus::is_disk_verified() const {
-  if (!state_.is_recovering || announced_membership_.members.size() == 1) {
+  if (witness_.is_complete) {
     return forced_term_ == state_.term ||
            has_quorum(announced_membership_, get_election_quorum, &MemberState::has_replied);
   }
@@ -58,13 +110,18 @@ bool Consensus::is_disk_verified() const {
 }
 
 void Consensus::try_become_voter(TimePoint now) {
-  if (is_voter_ || !is_disk_verified()) {
+  if (is_voter_ || state_.is_primary_forced) {
     return;
   }
-  is_voter_ = true;
+  if (is_disk_verified()) {
+    become_voter();
+  } else if (!is_provisional_voter_ && !state_.is_recovering &&
+             has_quorum(announced_membership_, get_unanimous_quorum, &MemberState::has_replied)) {
+    is_provisional_voter_ = true;
+  } else {
+    return;
+  }
   became_voter_at_ = now;
-  state_.is_recovering = false;
-  recovery_target_lsn_.reset();
   if (state_.voted_for == kNoNode) {
     state_.voted_for = configuration_.node_id;  // Abstains, in case it has forgotten a vote.
   }
@@ -74,25 +131,47 @@ void Consensus::try_become_voter(TimePoint now) {
   schedule_election(defers_to_first_member ? now + configuration_.election_timeout : now);
 }
 
-// Until an election quorum has recovered, a forced primary never steps down for lack of peers, and
-// members that start accept its term alone. Commits need the usual quorum.
-void Consensus::become_forced_primary(TimePoint now) {
-  observe_term(state_.term + 1, now);
-  state_ = {.term = state_.term, .voted_for = configuration_.node_id, .is_recovering = false};
-  save_state();
+void Consensus::become_voter() {
   is_voter_ = true;
-  is_forced_primary_ = true;
-  election_cause_ = "forced by an operator";
-  forget_lost_commits(environment_.get_insert_position().lsn);
-  become_primary(now);
+  is_provisional_voter_ = false;
+  state_.is_recovering = false;
+  recovery_target_lsn_.reset();
+  witness_.flush_position = environment_.get_flush_position();
+  std::atomic_signal_fence(std::memory_order_release);
+  witness_.is_complete = true;
 }
 
-// Only a forced primary can lack WAL that was committed.
-void Consensus::forget_lost_commits(Lsn primary_end_lsn) {
-  for (auto& [id, member] : members_) {
-    member.durable_lsn = std::min(member.durable_lsn, primary_end_lsn);
-    member.highest_durable_lsn = std::min(member.highest_durable_lsn, primary_end_lsn);
+// Each commit that this disk may have forgotten is also in the log of another voter, and so in
+// every log that is at least as new as all of theirs.
+bool Consensus::can_vote_for(wal::LogPosition log_end) const {
+  return is_voter_ ||
+         (is_provisional_voter_ &&
+          has_quorum(announced_membership_, get_unanimous_quorum, [&](const MemberState& peer) {
+            return peer.reported_log_end && *peer.reported_log_end <= log_end;
+          }));
+}
+
+std::optional<DiskWait> Consensus::find_disk_wait() const {
+  if (witness_.is_complete || recovery_target_lsn_ || conflict_ || is_removed_ ||
+      environment_.get_insert_position().term == 0 ||
+      !has_quorum(announced_membership_, get_election_quorum, &MemberState::is_connected)) {
+    return std::nullopt;
   }
+  DiskWait wait;
+  for (const Member& member : announced_membership_.members) {
+    if (member.id != configuration_.node_id && member.state != VotingState::kLearner &&
+        !members_.at(member.id).is_connected) {
+      wait.absent_names.push_back(member.name);
+    }
+  }
+  if (!state_.is_recovering) {
+    return wait.absent_names.empty() ? std::nullopt : std::optional(wait);
+  }
+  const bool can_peers_elect = announced_membership_.find_quorum_value(
+      get_election_quorum,
+      [&](NodeId id) { return members_.at(id).is_connected && !members_.at(id).is_recovering; });
+  wait.recovery_cause = recovery_cause_;
+  return can_peers_elect ? std::nullopt : std::optional(wait);
 }
 
 }  // namespace walshift::consensus

@@ -1,26 +1,28 @@
 // A standby's duties: following the primary, truncation and the choice of upstream.
 
-#include "common/check.h"
 #include "consensus/consensus.h"
 
 namespace walshift::consensus {
 
 void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat, TimePoint now) {
+  if (primary_id_ != sender.id && detect_unrelated_log(heartbeat.membership, now)) {
+    return;
+  }
   observe_term(heartbeat.term, now);
   if (heartbeat.term < state_.term) {
     send_message(sender.id, Acknowledgment{.term = state_.term});  // Deposes the sender.
     return;
   }
-  if (primary_id_ != sender.id) {
-    WALSHIFT_CHECK(primary_id_ == kNoNode);
-    step_down(now);
-    follow_primary(sender.id, heartbeat.history);
-    followed_primary_ = {sender.id, heartbeat.primary_name, heartbeat.primary_address};
-    forget_lost_commits(heartbeat.end_lsn);
+  // A second primary of one term has another history, and is ignored.
+  if (primary_id_ != sender.id &&
+      (primary_id_ != kNoNode || !try_follow_primary(sender.id, heartbeat, now))) {
+    return;
   }
   heartbeat_sent_at_ = std::max(heartbeat_sent_at_, heartbeat.sent_at);
   granted_lease_expiry_ = now + get_lease_duration();
-  primary_timeout_at_ = now + configuration_.election_timeout;
+  // A delayed heartbeat must not undo the effect of a closed connection.
+  primary_timeout_at_ =
+      sender.is_connected ? now + configuration_.election_timeout : granted_lease_expiry_;
   is_upstream_lagging_ = heartbeat.is_upstream_lagging;
   set_announced_membership(heartbeat.membership);
   const std::vector<Member>& members = announced_membership_.members;
@@ -37,32 +39,39 @@ void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat,
       catch_up_lsn_ = heartbeat.commit_lsn;
     }
   }
-  send_message(sender.id, make_acknowledgment());
+  send_acknowledgment();
 }
 
-void Consensus::follow_primary(NodeId primary_id, const wal::TermHistory& history) {
-  primary_id_ = primary_id;
-  primary_history_ = history;
+bool Consensus::try_follow_primary(NodeId primary_id, const Heartbeat& heartbeat, TimePoint now) {
+  primary_history_ = heartbeat.history;
   save_state();
+  forget_lost_commits(heartbeat.end_lsn);
   const Lsn end_lsn = environment_.get_insert_position().lsn;
   // The primary's own term is still growing, so no record of that term diverges.
   const Lsn common_end_lsn =
-      environment_.get_term_history().find_common_end(end_lsn, history, kMaxLsn);
+      environment_.get_term_history().find_common_end(end_lsn, primary_history_, kMaxLsn);
+  if (const auto conflict = find_conflict(primary_history_, common_end_lsn)) {
+    enter_conflict(*conflict);
+    return false;
+  }
+  step_down(now);
+  conflict_.reset();
+  primary_id_ = primary_id;
+  followed_primary_ = {primary_id, heartbeat.primary_name, heartbeat.primary_address};
   if (common_end_lsn < end_lsn) {
-    if (common_end_lsn < commit_lsn_) {
-      log_fatal(
-          "this node has committed WAL from {} to {} that the primary lacks; if that primary was "
-          "forced, move this node's data directory away and start it again",
-          format_lsn(common_end_lsn), format_lsn(commit_lsn_));
-    }
+    witness_.flush_position = std::min(
+        witness_.flush_position, {primary_history_.get_term_at(common_end_lsn), common_end_lsn});
     environment_.truncate_log(common_end_lsn);
+    witness_.inherited_end_lsn = std::min(witness_.inherited_end_lsn, common_end_lsn);
     load_membership();
   }
+  return true;
 }
 
-void Consensus::process_message(MemberState& /*sender*/, const Resignation& resignation,
+void Consensus::process_message(MemberState& sender, const Resignation& resignation,
                                 TimePoint now) {
-  if (resignation.term != state_.term || !is_voter_) {
+  if (resignation.term != state_.term || !is_voter_ || conflict_ ||
+      (primary_id_ != kNoNode && primary_id_ != sender.id)) {
     return;
   }
   primary_id_ = kNoNode;
@@ -77,9 +86,11 @@ void Consensus::process_message(MemberState& /*sender*/, const Resignation& resi
   }
 }
 
-Acknowledgment Consensus::make_acknowledgment() const {
-  return {state_.term,       heartbeat_sent_at_, environment_.get_flush_position(),
-          get_upstream_id(), is_voter_,          environment_.get_replay_progress().applied_lsn};
+void Consensus::send_acknowledgment() {
+  witness_.flush_position = environment_.get_flush_position();
+  send_message(primary_id_, Acknowledgment{state_.term, heartbeat_sent_at_, witness_.flush_position,
+                                           get_upstream_id(), is_voter_,
+                                           environment_.get_replay_progress().applied_lsn});
 }
 
 void Consensus::request_leadership() {
@@ -94,8 +105,8 @@ NodeId Consensus::get_upstream_id() const {
   }
   const Member* member = announced_membership_.find_member(configuration_.node_id);
   const NodeId configured_id = member == nullptr ? kNoNode : member->upstream;
-  const bool can_cascade =
-      configured_id != kNoNode && !is_upstream_lagging_ && members_.at(configured_id).is_connected;
+  const bool can_cascade = announced_membership_.find_member(configured_id) != nullptr &&
+                           !is_upstream_lagging_ && members_.at(configured_id).is_connected;
   return can_cascade ? configured_id : primary_id_;
 }
 

@@ -100,7 +100,7 @@ class Node final : private replication::Listener {
   void on_leadership_changed(const replication::Leadership& leadership) override;
   void on_message_received(NodeId sender_id, std::string_view payload) override;
   consensus::ReplayProgress get_replay_progress() const override;
-  void on_seed_received() override { options_.on_reopen_required(); }
+  void on_reopen_required() override { options_.on_reopen_required(); }
   void export_seed(const Path& output_directory, NodeId recipient_id) override;
   void verify_seed_file(const Path& path) override;
 

@@ -103,15 +103,16 @@ std::string Channel::read_hello(const Options& options) {
   }
   const auto sender_id = reader.read_fixed<NodeId>();
   const auto recipient_id = reader.read_fixed<NodeId>();
-  if (recipient_id != options.node_id || sender_id == options.node_id ||
+  peer_incarnation_ = reader.read_fixed<Incarnation>();
+  purpose_ = reader.read_fixed<ChannelPurpose>();
+  if (recipient_id != options.node_id ||
+      (sender_id == options.node_id && purpose_ != ChannelPurpose::kIdentity) ||
       (peer_id_ != kNoNode && sender_id != peer_id_)) {
     throw Error(sql_state::kInvalidAuthorizationSpecification,
                 "node id {} received an unexpected handshake from node id {} to node id {}",
                 options.node_id, sender_id, recipient_id);
   }
   peer_id_ = sender_id;
-  peer_incarnation_ = reader.read_fixed<Incarnation>();
-  purpose_ = reader.read_fixed<ChannelPurpose>();
   reader.read_bytes(kNonceSize);
   version_ = std::min(kNewestFormatVersion,
                       reader.is_at_end() ? kFormatVersion1 : reader.read_fixed<FormatVersion>());

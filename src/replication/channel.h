@@ -9,7 +9,9 @@
 
 namespace walshift::replication {
 
-enum class ChannelPurpose : uint8_t { kControl, kWalStream, kSeed };
+// A kIdentity channel ends after the handshake, also on a node of version 1, which does not know
+// it.
+enum class ChannelPurpose : uint8_t { kControl, kWalStream, kSeed, kIdentity };
 
 // Appends to `output` a frame with `payload`.
 void append_frame(std::string& output, std::string_view payload);

@@ -21,8 +21,9 @@ class Listener {
   // Called for each acknowledgment, so it must take no lock.
   virtual consensus::ReplayProgress get_replay_progress() const = 0;
 
-  // A seed is ready (reseed.h). The node receives no WAL until it is closed and opened again.
-  virtual void on_seed_received() = 0;
+  // Asks for the node to be closed and opened again: to install a seed (reseed.h), or to end the
+  // sessions that read a history which the primary lacks.
+  virtual void on_reopen_required() = 0;
 
   // Writes into the empty `output_directory`, laid out like a node's directory, the files from
   // which `recipient_id` can recover with this node's retained WAL. Unlike the callbacks, it runs

@@ -48,7 +48,9 @@ void Receiver::run_stream() {
       if (upstream_id_ != primary_id_) {
         receive_from(primary_id_);
       }
-      break;
+      if (consensus_.get_primary_id() == primary_id_) {
+        break;
+      }
     } catch (const Error& error) {
       failure_log.report_failure("receiving WAL", error);
     }
@@ -67,13 +69,21 @@ void Receiver::receive_from(NodeId source_id) {
 }
 
 // The node may have been elected during the download, and must not forget a record that it has.
-void Receiver::accept_seed(Lsn seed_end_lsn) {
-  const Lsn end_lsn = wal_.get_insert_position().lsn;
-  if (seed_end_lsn < end_lsn || consensus_.is_primary()) {
+void Receiver::accept_seed(const wal::Wal& seed_wal) {
+  const wal::LogPosition seed_end = seed_wal.get_insert_position();
+  // The source may be a standby that has not yet heard of a forced primary.
+  if (consensus_.get_conflict() ||
+      (consensus_.get_upstream_id() != kNoNode && !consensus_.can_replicate(seed_end))) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "a seed that ends at {} in term {} is not part of the current primary's log",
+                format_lsn(seed_end.lsn), seed_end.term);
+  }
+  const wal::LogPosition end = wal_.get_insert_position();
+  if (!seed_wal.contains(end) || consensus_.is_primary()) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "a seed that ends at {} cannot replace the WAL of this {}, which ends at {}",
-                format_lsn(seed_end_lsn), consensus_.is_primary() ? "primary" : "standby",
-                format_lsn(end_lsn));
+                format_lsn(seed_end.lsn), consensus_.is_primary() ? "primary" : "standby",
+                format_lsn(end.lsn));
   }
   consensus_.stop_candidacy();
 }
@@ -97,7 +107,7 @@ void Receiver::run_reseed() {
                                                std::bind_front(&Receiver::accept_seed, this));
         log_info("received a seed up to {} ({} bytes reused)", format_lsn(seed.end_lsn),
                  seed.reused_size);
-        listener_.on_seed_received();
+        listener_.on_reopen_required();
         return;
       } catch (const Error& error) {
         failure_log.report_failure("reseeding", error);

@@ -23,7 +23,7 @@ class Receiver {
  private:
   void run_stream();
   void receive_from(NodeId source_id);
-  void accept_seed(Lsn seed_end_lsn);
+  void accept_seed(const wal::Wal& seed_wal);
   void run_reseed();
 
   runtime::EventLoop& loop_;

@@ -6,17 +6,22 @@
 #include "common/check.h"
 #include "common/crypto.h"
 #include "common/log.h"
+#include "replication/address_verifier.h"
+#include "replication/commit_file.h"
 #include "replication/failure_log.h"
 #include "replication/peer_network.h"
+#include "replication/problems.h"
 #include "replication/receiver.h"
 #include "replication/reseed.h"
 #include "replication/vote_file.h"
+#include "replication/witness_file.h"
 
 namespace walshift::replication {
 namespace {
 
 constexpr size_t kMaxHandshakeCount = 64;
 constexpr Duration kMembershipChangeTimeout = 10s;
+constexpr Duration kCommitSaveInterval = 1s;
 constexpr uint64_t kMinPeerWalKeepSize = uint64_t{16} << 20;
 
 // The first byte of a frame on a control channel.
@@ -48,13 +53,16 @@ class Replicator::Implementation final : private consensus::Environment {
       : options_(std::move(options)),
         wal_(wal),
         listener_(listener),
-        commit_watermark_(std::min(options_.committed_lsn, wal.get_flush_position().lsn)),
+        commit_file_(options_.directory, wal),
+        commit_watermark_(std::min(std::max(options_.committed_lsn, commit_file_.get_lsn()),
+                                   wal.get_flush_position().lsn)),
         peer_hold_(wal.get_retention().acquire_oldest_hold("the peers")),
-        consensus_(make_configuration(options_, incarnation_), *this,
+        socket_listener_(loop_, runtime::parse_address(configured_address_)),
+        witness_file_(options_),
+        consensus_(make_configuration(options_, incarnation_), *this, witness_file_.get_witness(),
                    load_durable_state(options_.directory, wal), commit_watermark_.get_lsn(),
                    get_monotonic_time()),
-        socket_listener_(
-            loop_, runtime::parse_address(get_member(options_, options_.node_id).peer_address)),
+        address_verifier_(loop_, options_, incarnation_),
         network_(loop_, options_, incarnation_,
                  {std::bind_front(&Implementation::handle_connection_change, this),
                   std::bind_front(&Implementation::handle_control_frame, this)}),
@@ -70,12 +78,16 @@ class Replicator::Implementation final : private consensus::Environment {
     loop_.spawn([this] { run_timer(); });
     loop_.spawn([this] { run_acceptor(); });
     network_.start();
-    loop_.post([this] { update_contacts(); });
+    loop_.spawn([this] { verify_own_address(); });
+    loop_.spawn([this] { run_commit_saver(); });
   }
 
   void stop() {
     loop_.stop();
     wal_.end_term();
+    if (const auto lsn = find_unsaved_commit_lsn()) {
+      commit_file_.save_lsn(*lsn);
+    }
     const std::lock_guard lock(mutex_);
     lease_expiry_ = consensus::kNever;
     status_.leadership = {.term = status_.leadership.term};
@@ -88,6 +100,7 @@ class Replicator::Implementation final : private consensus::Environment {
   wal::LogPosition get_insert_position() const override { return wal_.get_insert_position(); }
   wal::LogPosition get_flush_position() const override { return wal_.get_flush_position(); }
   wal::TermHistory get_term_history() const override { return wal_.get_term_history(); }
+  bool is_inside_record(Lsn lsn) const override { return wal_.is_inside_record(lsn); }
   TimePoint get_disk_wait_start() const override { return wal_.get_disk_wait_start(); }
   consensus::ReplayProgress get_replay_progress() const override {
     return listener_.get_replay_progress();
@@ -167,6 +180,43 @@ class Replicator::Implementation final : private consensus::Environment {
     }
   }
 
+  std::optional<Lsn> find_unsaved_commit_lsn() const {
+    const Lsn lsn = std::min(commit_watermark_.get_lsn(), wal_.get_flush_watermark().get_lsn());
+    return lsn > std::max(commit_file_.get_lsn(), wal::kFirstLsn) ? std::optional(lsn)
+                                                                  : std::nullopt;
+  }
+
+  void run_commit_saver() {
+    while (true) {
+      if (const auto lsn = find_unsaved_commit_lsn()) {
+        runtime::run_blocking([&] { commit_file_.save_lsn(*lsn); });
+      }
+      runtime::sleep_for(kCommitSaveInterval);
+    }
+  }
+
+  // A copy of a member's directory contacts no peer, because one of version 1 would accept it. The
+  // two addresses can also differ by spelling or by forwarding.
+  void verify_own_address() {
+    update_contacts();
+    FailureLog failure_log;
+    const Member member = get_member(options_, options_.node_id);
+    while (member.peer_address != configured_address_ && options_.members.size() > 1) {
+      try {
+        address_verifier_.verify_process(member.id, incarnation_);
+        break;
+      } catch (const Error& error) {
+        failure_log.report_failure("connecting to this member's own address", error);
+      }
+      address_problem_ = describe_address_mismatch(member, configured_address_);
+      publish_problems();
+      runtime::sleep_for(options_.election_timeout);
+    }
+    address_problem_.reset();
+    is_own_address_verified_ = true;
+    update_contacts();
+  }
+
   void run_acceptor() {
     while (true) {
       try {
@@ -189,7 +239,12 @@ class Replicator::Implementation final : private consensus::Environment {
     try {
       channel = Channel::accept(std::move(socket), options_, incarnation_);
       --handshake_count_;
+      if (channel->get_purpose() != ChannelPurpose::kIdentity) {
+        address_verifier_.verify_process(channel->get_peer_id(), channel->get_peer_incarnation());
+      }
       switch (channel->get_purpose()) {
+        case ChannelPurpose::kIdentity:
+          return;
         case ChannelPurpose::kControl:
           return network_.serve_channel(std::move(*channel));
         case ChannelPurpose::kWalStream:
@@ -244,13 +299,13 @@ class Replicator::Implementation final : private consensus::Environment {
     }
   }
 
-  // Runs `change` on the loop, and blocks the calling task until its records have committed.
-  void change_membership(std::function<void(TimePoint now)> change) {
+  // Runs `function` in a coroutine of the loop, and blocks the calling task until it ends.
+  void run_on_loop(std::function<void()> function) {
     const auto result = std::make_shared<std::optional<std::exception_ptr>>();
-    loop_.spawn([this, result, change = std::move(change)] {
+    loop_.spawn([this, result, function = std::move(function)] {
       std::exception_ptr exception;
       try {
-        run_membership_change(change);
+        function();
       } catch (const Error&) {
         exception = std::current_exception();
       }
@@ -263,6 +318,11 @@ class Replicator::Implementation final : private consensus::Environment {
     if (**result) {
       std::rethrow_exception(**result);
     }
+  }
+
+  // Blocks the calling task until the records of `change` have committed.
+  void change_membership(std::function<void(TimePoint now)> change) {
+    run_on_loop([this, change = std::move(change)] { run_membership_change(change); });
   }
 
   void run_membership_change(const std::function<void(TimePoint now)>& change) {
@@ -321,13 +381,20 @@ class Replicator::Implementation final : private consensus::Environment {
       receiver_.restart_stream(upstream_id, leadership.primary_id);
     }
     publish_status(leadership, upstream_id);
+    publish_problems();
+    if (consensus_.get_conflict() && catch_up_lsn_ != kInvalidLsn) {
+      listener_.on_reopen_required();
+    }
     catch_up_lsn_.store(consensus_.get_catch_up_lsn(), std::memory_order_release);
     advance_peer_hold();
     const bool is_recovering = consensus_.is_recovering() && leadership.term > 0;
     if (std::exchange(is_recovering_, is_recovering) != is_recovering) {
-      log_info("{}", is_recovering ? "the local disk is empty or outdated; not voting until it has "
-                                     "caught up with a primary"
-                                   : "the local disk is current; voting again");
+      log_info("{}", is_recovering
+                         ? fmt::format(
+                               "the local disk is empty or outdated ({}); not voting until it has "
+                               "caught up with a primary",
+                               consensus_.get_recovery_cause())
+                         : "the local disk is current; voting again");
     }
     if (consensus_.get_timer_deadline() < timer_deadline_) {
       timer_task_->unpark();
@@ -357,6 +424,29 @@ class Replicator::Implementation final : private consensus::Environment {
     }
   }
 
+  void publish_problems() {
+    std::vector<Problem> problems;
+    if (address_problem_) {
+      problems.push_back(*address_problem_);
+    }
+    if (const auto& conflict = consensus_.get_conflict()) {
+      problems.push_back(describe_problem(*conflict));
+    }
+    // A wait ends by itself within two election timeouts if there is a primary.
+    if (const auto wait = consensus_.find_disk_wait(); !wait) {
+      disk_wait_deadline_ = kNoDeadline;
+    } else if (get_monotonic_time() < disk_wait_deadline_) {
+      disk_wait_deadline_ =
+          std::min(disk_wait_deadline_, make_deadline(2 * options_.election_timeout));
+    } else {
+      problems.push_back(describe_problem(*wait));
+    }
+    if (problems != status_.problems) {
+      const std::lock_guard lock(mutex_);
+      status_.problems = std::move(problems);
+    }
+  }
+
   PeerStatus make_peer_status(NodeId id) {
     const consensus::MemberState& member = consensus_.get_member_state(id);
     const consensus::Acknowledgment& report = member.progress.acknowledgment;
@@ -370,7 +460,9 @@ class Replicator::Implementation final : private consensus::Environment {
 
   void update_contacts() {
     options_.members = consensus_.list_contacts();
-    network_.update_connectors();
+    if (is_own_address_verified_) {
+      network_.update_connectors();
+    }
   }
 
   void publish_membership() {
@@ -399,6 +491,8 @@ class Replicator::Implementation final : private consensus::Environment {
   const Incarnation incarnation_ = generate_random_number() | 1;
   wal::Wal& wal_;
   Listener& listener_;
+  const std::string configured_address_ = get_member(options_, options_.node_id).peer_address;
+  CommitFile commit_file_;
 
   // Published to other threads. The loop writes status_ under mutex_ and reads it without.
   runtime::Watermark commit_watermark_;
@@ -411,9 +505,11 @@ class Replicator::Implementation final : private consensus::Environment {
 
   // Only for the loop's thread.
   const std::unique_ptr<wal::RetentionHold> peer_hold_;
-  consensus::Consensus consensus_;
   runtime::EventLoop loop_{"replication"};
   runtime::Listener socket_listener_;
+  WitnessFile witness_file_;
+  consensus::Consensus consensus_;
+  AddressVerifier address_verifier_;
   PeerNetwork network_;
   Receiver receiver_;
   std::shared_ptr<runtime::Task> timer_task_;
@@ -423,6 +519,9 @@ class Replicator::Implementation final : private consensus::Environment {
   std::string_view stall_cause_;
   bool is_recovering_ = false;
   bool is_removed_ = false;
+  bool is_own_address_verified_ = false;
+  std::optional<Problem> address_problem_;
+  TimePoint disk_wait_deadline_ = kNoDeadline;  // When the current DiskWait becomes a problem.
   std::map<NodeId, Incarnation> peer_incarnations_;
   size_t handshake_count_ = 0;
   FailureLog accept_failure_log_;
@@ -493,6 +592,13 @@ bool Replicator::promote(TimePoint deadline) {
         std::min(deadline, make_deadline(state.options_.heartbeat_interval / 2)));
   } while (!is_finished() && get_monotonic_time() < deadline);
   return state.status_.leadership.is_primary;
+}
+
+void Replicator::force_election() {
+  implementation_->run_on_loop([this] {
+    implementation_->consensus_.force_election(get_monotonic_time());
+    implementation_->publish_changes();
+  });
 }
 
 void Replicator::send_backup(std::function<void(std::string_view frame)> write_frame) {

@@ -59,6 +59,10 @@ class Replicator {
   // primary. Blocks the calling task; returns false if `deadline` passes first.
   bool promote(TimePoint deadline);
 
+  // Makes this node the primary without votes, which can lose commits. Blocks the calling task.
+  // Throws 55000 if a primary works or this node does not reach an election quorum.
+  void force_election();
+
   // Passes a seed (reseed.h) to `write_frame`. Blocks the calling task.
   void send_backup(std::function<void(std::string_view frame)> write_frame);
 

@@ -10,6 +10,8 @@
 
 #include "common/check.h"
 #include "common/checksum.h"
+#include "consensus/validation.h"
+#include "replication/wal_stream.h"
 #include "runtime/background_job.h"
 
 namespace walshift::replication {
@@ -49,6 +51,7 @@ Manifest decode_manifest(std::string_view bytes) {
   ByteReader reader(bytes, sql_state::kProtocolViolation);
   Manifest manifest{reader.read_fixed<Lsn>(), wal::TermHistory::decode(reader),
                     reader.read_varint()};
+  consensus::validate_term_history(manifest.history);
   while (!reader.is_at_end()) {
     const Path path = reader.read_string();
     check_seed_path(path);
@@ -157,6 +160,11 @@ uint64_t receive_file(const SeedTransport& transport, const Path& path, uint64_t
   for (uint64_t offset = 0; offset < size; offset += kChunkSize) {
     runtime::check_interrupts();
     const std::string_view chunk = transport.read_frame();
+    if (!chunk.empty() && chunk.size() != std::min<uint64_t>(kChunkSize, size - offset)) {
+      throw Error(sql_state::kProtocolViolation,
+                  "seed file \"{}\" of {} bytes has a chunk of {} bytes at offset {}",
+                  path.native(), size, chunk.size(), offset);
+    }
     run_blocking([&] {
       file->write_at(offset, chunk);
       file->start_writeback(offset, kChunkSize);
@@ -171,8 +179,8 @@ uint64_t receive_file(const SeedTransport& transport, const Path& path, uint64_t
 }
 
 // Returns the end of the received WAL.
-Lsn receive_wal(const SeedTransport& transport, const Path& wal_directory,
-                const Manifest& manifest) {
+Lsn receive_wal(const SeedTransport& transport, const Path& wal_directory, const Manifest& manifest,
+                const std::function<void(const wal::Wal&)>& accept_seed) {
   std::optional<wal::Wal> wal;
   const absl::Cleanup wal_closer = [&] { run_blocking([&] { wal.reset(); }); };
   run_file_operation([&] {
@@ -186,9 +194,13 @@ Lsn receive_wal(const SeedTransport& transport, const Path& wal_directory,
     const std::string_view records = transport.read_frame();
     wal->get_flush_watermark().wait_for(end.lsn);
     if (records.empty()) {
+      accept_seed(*wal);
       return end.lsn;
     }
-    const bool is_appended = wal->append_replicated(end, records);
+    const bool is_appended = wal->append_replicated(end, records, [&] {
+      validate_records(end, records);
+      return true;
+    });
     WALSHIFT_CHECK(is_appended);
   }
 }
@@ -268,7 +280,7 @@ void send_seed(const SeedTransport& transport, NodeId recipient_id, const Option
 }
 
 ReceivedSeed receive_seed(const SeedTransport& transport, const Path& directory,
-                          const std::function<void(Lsn end_lsn)>& accept_seed) {
+                          const std::function<void(const wal::Wal& seed_wal)>& accept_seed) {
   const Manifest manifest = decode_manifest(transport.read_frame());
   const Path seed_directory = directory / kPartialSeedDirectory;
   run_file_operation([&] {
@@ -283,8 +295,7 @@ ReceivedSeed receive_seed(const SeedTransport& transport, const Path& directory,
   for (const auto& [path, size] : manifest.file_sizes) {
     reused_size += receive_file(transport, seed_directory / path, size);
   }
-  const Lsn end_lsn = receive_wal(transport, seed_directory / "wal", manifest);
-  accept_seed(end_lsn);
+  const Lsn end_lsn = receive_wal(transport, seed_directory / "wal", manifest, accept_seed);
   run_file_operation([&] {
     fs::rename(seed_directory, directory / kCompleteSeedDirectory);
     sync_directory(directory);

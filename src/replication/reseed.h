@@ -34,7 +34,7 @@ struct ReceivedSeed {
 // Returns when the seed is durable. `accept_seed` runs just before the seed becomes installable,
 // and refuses it by throwing.
 ReceivedSeed receive_seed(const SeedTransport& transport, const Path& directory,
-                          const std::function<void(Lsn end_lsn)>& accept_seed);
+                          const std::function<void(const wal::Wal& seed_wal)>& accept_seed);
 
 // Returns the size of the seed that begins with `first_frame`, without the WAL written meanwhile.
 uint64_t estimate_seed_size(std::string_view first_frame);

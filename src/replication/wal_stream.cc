@@ -1,6 +1,7 @@
 #include "replication/wal_stream.h"
 
 #include "common/log.h"
+#include "consensus/validation.h"
 
 namespace walshift::replication {
 namespace {
@@ -12,16 +13,18 @@ constexpr size_t kMaxBatchSize = size_t{256} << 10;
 // Bounds the memory of a receiver whose disk is slower than the network.
 constexpr size_t kMaxUnflushedSize = size_t{16} << 20;
 
-enum class FrameKind : uint8_t { kBatch, kWalUnavailable };
+enum class FrameKind : uint8_t {
+  kBatch,
+  kWalUnavailable,
+  // The receiver's log ends inside a record. A receiver of version 1 rejects this frame and
+  // retries.
+  kLogMismatch,
+};
 
-wal::LogPosition get_end_position(wal::LogPosition previous, const wal::Batch& batch) {
-  wal::LogPosition end{previous.term, batch.get_end_lsn()};
-  for (auto records = batch.iterate_records(); const auto record = records.read_record();) {
-    if (record->type == wal::RecordType::kTermStart) {
-      end.term = wal::decode_term_start(record->payload);
-    }
-  }
-  return end;
+Error make_mismatch_error(const Channel& channel, wal::LogPosition position) {
+  return {sql_state::kObjectNotInPrerequisiteState,
+          "this node and node id {} have different records of term {} before {}",
+          channel.get_peer_id(), position.term, format_lsn(position.lsn)};
 }
 
 class Sender {
@@ -33,18 +36,28 @@ class Sender {
         commit_watermark_(commit_watermark),
         idle_timeout_(idle_timeout) {}
 
-  [[noreturn]] void run(wal::LogPosition start) {
+  // Returns only if `start` is inside a record.
+  void run(wal::LogPosition start) {
     position_ = start;
+    bool is_start_verified = false;
     runtime::Task& task = runtime::Task::get_current();
     while (true) {
       task.check_interrupts();
       // Read first: after a truncation it could describe other records than those of the batch.
       const Lsn commit_lsn = commit_watermark_.get_lsn();
       const Lsn insert_lsn = wal_.get_insert_watermark().get_lsn();
+      if (!is_start_verified && wal_.contains(start)) {
+        runtime::run_blocking([&] { is_start_verified = !wal_.is_inside_record(start.lsn); });
+        if (!is_start_verified && wal_.contains(start)) {
+          return;
+        }
+      }
       // There is no batch while this node, a standby, is behind the receiver or diverges from it.
-      const auto batch = wal_.read_batch_after(position_, kMaxLsn, kMaxBatchSize);
+      const auto batch = is_start_verified
+                             ? wal_.read_batch_after(position_, kMaxLsn, kMaxBatchSize)
+                             : std::nullopt;
       if (batch && !batch->bytes.empty()) {
-        position_ = get_end_position(position_, *batch);
+        position_ = validate_records(position_, batch->bytes);
         send_batch(batch->bytes, std::min(commit_lsn, position_.lsn));
         task.yield();
         continue;
@@ -83,19 +96,43 @@ class Sender {
 
 }  // namespace
 
+wal::LogPosition validate_records(wal::LogPosition previous, std::string_view records) {
+  wal::LogPosition end{previous.term, previous.lsn + records.size()};
+  for (wal::RecordIterator iterator(records, previous.lsn);
+       const auto record = iterator.read_record();) {
+    if (record->type == wal::RecordType::kTermStart) {
+      const Term term = wal::decode_term_start(record->payload);
+      if (term <= end.term) {
+        throw Error(sql_state::kProtocolViolation, "WAL of term {} at {} follows term {}", term,
+                    format_lsn(record->start_lsn), end.term);
+      }
+      end.term = term;
+    } else if (record->type == wal::RecordType::kMembership) {
+      consensus::validate_membership(consensus::decode_membership(record->payload));
+    }
+  }
+  return end;
+}
+
 void send_wal_stream(Channel& channel, const wal::Wal& wal, const Watermark& commit_watermark,
                      Duration idle_timeout) {
   ByteReader request(channel.read_frame(idle_timeout), sql_state::kProtocolViolation);
   const wal::LogPosition start{request.read_fixed<Term>(), request.read_fixed<Lsn>()};
+  FrameKind kind = FrameKind::kLogMismatch;
   try {
     Sender(channel, wal, commit_watermark, idle_timeout).run(start);
   } catch (const Error& error) {
-    if (error.is_fatal()) {
+    // The receiver reseeds, which a transient failure must not cause.
+    if (error.get_state() != sql_state::kUndefinedFile &&
+        error.get_state() != sql_state::kDataCorrupted) {
       throw;
     }
     log_warning("cannot send WAL to node id {}: {}", channel.get_peer_id(), error.what());
-    channel.write_frame(std::string(1, static_cast<char>(FrameKind::kWalUnavailable)), {},
-                        idle_timeout);
+    kind = FrameKind::kWalUnavailable;
+  }
+  channel.write_frame(std::string(1, static_cast<char>(kind)), {}, idle_timeout);
+  if (kind == FrameKind::kLogMismatch) {
+    throw make_mismatch_error(channel, start);
   }
 }
 
@@ -110,14 +147,29 @@ void receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& c
   while (true) {
     ByteReader frame(channel.read_frame(idle_timeout), sql_state::kProtocolViolation);
     runtime::check_interrupts();
-    if (frame.read_fixed<FrameKind>() == FrameKind::kWalUnavailable) {
-      return;
+    switch (const auto kind = frame.read_fixed<FrameKind>()) {
+      case FrameKind::kBatch:
+        break;
+      case FrameKind::kWalUnavailable:
+        return;
+      case FrameKind::kLogMismatch:
+        if (channel.get_peer_id() != consensus.get_primary_id()) {
+          return;  // The primary decides which of the two standbys has diverged.
+        }
+        consensus.report_log_mismatch();
+        throw make_mismatch_error(channel, position);
+      default:
+        throw Error(sql_state::kProtocolViolation, "WAL stream has unknown frame kind {}",
+                    static_cast<int>(kind));
     }
     const auto commit_lsn = frame.read_fixed<Lsn>();
     const auto end_term = frame.read_fixed<Term>();
     const std::string_view records = frame.get_remaining();
     const wal::LogPosition end{end_term, position.lsn + records.size()};
-    if (!wal.append_replicated(position, records, [&] { return consensus.can_replicate(end); })) {
+    const auto can_append = [&] {
+      return validate_records(position, records) == end && consensus.can_replicate(end);
+    };
+    if (!wal.append_replicated(position, records, std::ref(can_append))) {
       throw Error(sql_state::kObjectNotInPrerequisiteState,
                   "WAL of term {} at {} does not continue the current primary's log", end_term,
                   format_lsn(position.lsn));

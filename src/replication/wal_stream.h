@@ -8,6 +8,10 @@
 // records, flushed or not, with the commit LSN. Both functions run in a coroutine.
 namespace walshift::replication {
 
+// Returns the end of `records`, which follow `previous` and have valid checksums. Throws 08P01 if
+// their terms do not ascend or a membership is invalid.
+wal::LogPosition validate_records(wal::LogPosition previous, std::string_view records);
+
 // Throws when the channel fails, and returns if it cannot read the WAL that the receiver needs.
 void send_wal_stream(Channel& channel, const wal::Wal& wal,
                      const runtime::Watermark& commit_watermark, Duration idle_timeout);

@@ -113,6 +113,15 @@ void SegmentStore::remove_unretained_segments(RetentionRegistry& retention) {
   }
 }
 
+void SegmentStore::scan_segment(Lsn lsn, const std::function<void(const Record&)>& visit) const {
+  std::unique_lock lock(mutex_);
+  if (const auto next = start_lsns_.upper_bound(lsn); next != start_lsns_.begin()) {
+    const Lsn segment_lsn = *std::prev(next);
+    lock.unlock();
+    Segment(directory_, segment_lsn, File::Mode::kRead).scan_records(visit);
+  }
+}
+
 Lsn SegmentStore::get_oldest_lsn() const {
   const std::lock_guard lock(mutex_);
   return *start_lsns_.begin();

@@ -29,6 +29,9 @@ class SegmentStore {
 
   void remove_unretained_segments(RetentionRegistry& retention);
 
+  // Calls `visit` for the valid records of the segment that has `lsn`, unless it was removed.
+  void scan_segment(Lsn lsn, const std::function<void(const Record&)>& visit) const;
+
   Lsn get_oldest_lsn() const;
   Lsn get_end_lsn() const { return end_lsn_; }
 

@@ -23,15 +23,22 @@ void TailCache::add_block(std::shared_ptr<char[]> bytes, size_t size) {
   end_lsn_ += size;
 }
 
-std::optional<Batch> TailCache::find_batch(Lsn start_lsn, Lsn limit_lsn) const {
-  const auto next = std::ranges::upper_bound(blocks_, start_lsn, {}, &Block::start_lsn);
+std::optional<Batch> TailCache::find_block(Lsn lsn) const {
+  const auto next = std::ranges::upper_bound(blocks_, lsn, {}, &Block::start_lsn);
   if (next == blocks_.begin()) {
     return std::nullopt;
   }
   const Block& block = *std::prev(next);
-  const std::string_view bytes(block.bytes.get(), block.size);
-  return Batch{start_lsn, bytes.substr(start_lsn - block.start_lsn, limit_lsn - start_lsn),
-               block.bytes};
+  return Batch{block.start_lsn, {block.bytes.get(), block.size}, block.bytes};
+}
+
+std::optional<Batch> TailCache::find_batch(Lsn start_lsn, Lsn limit_lsn) const {
+  std::optional<Batch> batch = find_block(start_lsn);
+  if (batch) {
+    batch->bytes = batch->bytes.substr(start_lsn - batch->start_lsn, limit_lsn - start_lsn);
+    batch->start_lsn = start_lsn;
+  }
+  return batch;
 }
 
 void TailCache::truncate(Lsn end_lsn) {

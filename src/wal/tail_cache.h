@@ -25,6 +25,9 @@ class TailCache {
   // `limit_lsn`, or nullopt if they have been evicted.
   std::optional<Batch> find_batch(Lsn start_lsn, Lsn limit_lsn) const;
 
+  // Returns the whole block that has `lsn`, or nullopt if it was evicted.
+  std::optional<Batch> find_block(Lsn lsn) const;
+
   void truncate(Lsn end_lsn);
 
   // Removes and returns the oldest blocks before `flush_lsn` while the cache exceeds its capacity.

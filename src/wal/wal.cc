@@ -327,6 +327,31 @@ std::optional<Batch> Wal::read_batch_after(LogPosition previous, Lsn limit_lsn,
   return std::nullopt;
 }
 
+bool Wal::is_inside_record(Lsn lsn) const {
+  std::unique_lock lock(mutex_);
+  if (lsn >= tail_->get_end_lsn()) {
+    return false;
+  }
+  const std::optional<Batch> block = tail_->find_block(lsn);
+  lock.unlock();
+  bool is_inside = false;
+  const auto check_record = [&](const Record& record) {
+    is_inside |= record.start_lsn < lsn && lsn < record.end_lsn;
+  };
+  if (block) {
+    for (auto records = block->iterate_records(); const auto record = records.read_record();) {
+      check_record(*record);
+    }
+    return is_inside;
+  }
+  try {
+    segments_->scan_segment(lsn, check_record);
+  } catch (const Error&) {
+    return false;  // The caller's own access to the segment reports the failure.
+  }
+  return is_inside;
+}
+
 void Wal::remove_unretained_segments() { segments_->remove_unretained_segments(retention_); }
 
 void Wal::run_flusher() {

@@ -113,6 +113,10 @@ class Wal {
   // `previous`, or was truncated during the call.
   std::optional<Batch> read_batch_after(LogPosition previous, Lsn limit_lsn, size_t max_size) const;
 
+  // Returns whether a readable record starts before `lsn` and ends after it. A read from there
+  // would look like corruption, so check an LSN that a peer has sent. May block on the disk.
+  bool is_inside_record(Lsn lsn) const;
+
   RetentionRegistry& get_retention() { return retention_; }
 
   // Deletes the segments that no holder needs. Blocks on the disk.

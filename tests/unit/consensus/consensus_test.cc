@@ -44,8 +44,7 @@ class ScenarioTest : public testing::TestWithParam<int> {
 
   void replace_disk(NodeId id, SimulatedDisk disk) {
     cluster.crash_node(id);
-    disk.truncate_records(disk.flushed_count);
-    cluster.get_node(id).disk = std::move(disk);
+    cluster.replace_disk(id, std::move(disk));
     cluster.start_node(id);
   }
 

@@ -7,12 +7,19 @@
 namespace walshift::consensus {
 namespace {
 
+struct FaultMix {
+  bool changes_membership = false;
+  bool has_disk_faults = false;
+  bool forces_elections = false;
+};
+
 // The parameter is the initial number of members.
 class RandomFaultTest : public testing::TestWithParam<NodeId> {
  protected:
   static bool are_all_disks_current(SimulatedCluster& cluster) {
     for (NodeId id = 1; id <= cluster.get_node_count(); ++id) {
-      if (cluster.get_node(id).disk.state.is_recovering &&
+      const SimulatedCluster::Node& node = cluster.get_node(id);
+      if ((node.disk.state.is_recovering || node.has_replaced_disk) &&
           cluster.get_committed_membership().find_member(id) != nullptr) {
         return false;
       }
@@ -54,7 +61,56 @@ class RandomFaultTest : public testing::TestWithParam<NodeId> {
     }
   }
 
-  static void run_seeds(bool changes_membership);
+  static void run_seeds(FaultMix mix);
+
+  // `copies` has an earlier state of some nodes' disks.
+  static void inject_disk_fault(SimulatedCluster& cluster, std::mt19937& random,
+                                std::map<NodeId, SimulatedDisk>& copies) {
+    const NodeId id = pick_member(cluster, random);
+    SimulatedDisk disk = cluster.get_node(id).disk;
+    const unsigned kind = random() % 6;
+    if (kind == 0 || !copies.contains(id)) {
+      copies[id] = disk;
+      return;
+    }
+    if (kind == 1) {
+      // A write fails, but some of its records have reached the disk.
+      cluster.get_node(id).disk.flushed_count +=
+          random() % (disk.record_terms.size() - disk.flushed_count + 1);
+    }
+    // Peers that restart too forget what the node has reported.
+    const bool restarts_all = random() % 2 == 0;
+    for (NodeId other_id = 1; other_id <= cluster.get_node_count(); ++other_id) {
+      if (other_id == id || restarts_all) {
+        random() % 2 == 0 ? cluster.power_off_node(other_id) : cluster.crash_node(other_id);
+      }
+    }
+    if (kind >= 2 && GetParam() > 2 && are_all_disks_current(cluster)) {
+      // Recovery cuts a corrupt WAL, and knows that it has.
+      disk.truncate_records(random() % (disk.flushed_count + 1));
+      disk.state.is_recovering = true;
+      cluster.replace_disk(id, kind == 2 ? disk : copies[id]);
+    }
+    const NodeId absent_id = pick_member(cluster, random);
+    for (NodeId other_id = 1; other_id <= cluster.get_node_count(); ++other_id) {
+      if (other_id != absent_id && !cluster.get_node(other_id).consensus) {
+        cluster.start_node(other_id);
+      }
+    }
+    if (random() % 2 == 0) {
+      cluster.blocked_links.clear();
+    }
+  }
+
+  static void try_force_election(SimulatedCluster& cluster, NodeId id) {
+    try {
+      if (std::optional<Consensus>& consensus = cluster.get_node(id).consensus) {
+        consensus->force_election(cluster.get_time());
+      }
+    } catch (const Error& error) {
+      EXPECT_EQ(error.get_state(), sql_state::kObjectNotInPrerequisiteState);
+    }
+  }
 
   static void inject_fault(SimulatedCluster& cluster, std::mt19937& random) {
     const auto pick_node = [&] { return pick_member(cluster, random); };
@@ -107,11 +163,25 @@ class RandomFaultTest : public testing::TestWithParam<NodeId> {
 
 INSTANTIATE_TEST_SUITE_P(MemberCounts, RandomFaultTest, testing::Range<NodeId>(1, 7));
 
-TEST_P(RandomFaultTest, KeepsCommitsAndRecovers) { run_seeds(false); }
+TEST_P(RandomFaultTest, KeepsCommitsAndRecovers) { run_seeds({}); }
 
-TEST_P(RandomFaultTest, KeepsCommitsAndRecoversDuringMembershipChanges) { run_seeds(true); }
+TEST_P(RandomFaultTest, KeepsCommitsAndRecoversDuringMembershipChanges) {
+  run_seeds({.changes_membership = true});
+}
 
-void RandomFaultTest::run_seeds(bool changes_membership) {
+TEST_P(RandomFaultTest, KeepsCommitsAndRecoversAfterDiskFaults) {
+  run_seeds({.has_disk_faults = true});
+}
+
+TEST_P(RandomFaultTest, KeepsCommitsAndRecoversAfterDiskFaultsDuringMembershipChanges) {
+  run_seeds({.changes_membership = true, .has_disk_faults = true});
+}
+
+TEST_P(RandomFaultTest, ForcedElectionsEraseNoKnownCommit) {
+  run_seeds({.has_disk_faults = true, .forces_elections = true});
+}
+
+void RandomFaultTest::run_seeds(FaultMix mix) {
   const char* seed_count_text = std::getenv("WALSHIFT_SEED_COUNT");
   const int seed_count = seed_count_text ? std::stoi(seed_count_text) : 30;
   size_t record_count = 0;
@@ -119,10 +189,12 @@ void RandomFaultTest::run_seeds(bool changes_membership) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     std::mt19937 random(seed);
     SimulatedCluster cluster(GetParam(), seed);
+    cluster.allows_history_loss = mix.forces_elections;
+    std::map<NodeId, SimulatedDisk> copies;
     for (int fault_index = 0; fault_index < 60; ++fault_index) {
       // Half of the intervals end at a change of primary or membership, to aim faults at them.
       const bool stops_at_change = random() % 2 == 0;
-      if (changes_membership && random() % 2 == 0) {
+      if (mix.changes_membership && random() % 2 == 0) {
         std::ignore = cluster.run_until_commit(1s);
         change_membership(cluster, random);
       }
@@ -132,10 +204,21 @@ void RandomFaultTest::run_seeds(bool changes_membership) {
       const auto state = get_state();
       std::ignore = cluster.run_until([&] { return stops_at_change && get_state() != state; },
                                       1ms * (8 << (random() % 10)));
-      cluster.run_for(1ms * static_cast<int>(changes_membership ? random() % 20 : 0));
-      inject_fault(cluster, random);
+      cluster.run_for(1ms * static_cast<int>(mix.changes_membership ? random() % 20 : 0));
+      if (mix.forces_elections && random() % 8 == 0) {
+        try_force_election(cluster, pick_member(cluster, random));
+      }
+      if (mix.has_disk_faults && random() % 3 == 0) {
+        inject_disk_fault(cluster, random, copies);
+      } else {
+        inject_fault(cluster, random);
+      }
     }
     heal_faults(cluster);
+    if (mix.forces_elections) {
+      cluster.run_for(3s);
+      continue;  // A conflict can last until an operator resolves it.
+    }
     EXPECT_TRUE(cluster.run_until([&] { return are_all_disks_current(cluster); }, 10s));
     EXPECT_TRUE(cluster.run_until_commit(5s));
     const auto are_all_voters = [&] {

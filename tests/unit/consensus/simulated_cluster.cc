@@ -68,7 +68,8 @@ void SimulatedCluster::Node::begin_term(Term term) {
   EXPECT_TRUE(cluster_.started_terms_.insert(term).second) << "two primaries in term " << term;
   EXPECT_EQ(disk.state.term, term);
   for (const Node& other : cluster_.nodes_) {
-    EXPECT_FALSE(other.lease_expiry > cluster_.now_ && other.disk.state.term < term)
+    EXPECT_FALSE(!cluster_.allows_history_loss && other.lease_expiry > cluster_.now_ &&
+                 other.disk.state.term < term)
         << "node " << id << " was elected during the lease of node " << other.id;
   }
   open_term = term;
@@ -76,6 +77,8 @@ void SimulatedCluster::Node::begin_term(Term term) {
 }
 
 void SimulatedCluster::Node::truncate_log(Lsn end_lsn) {
+  EXPECT_GE(end_lsn - SimulatedDisk::kFirstLsn, disk.known_commit_count)
+      << "node " << id << " erased committed records";
   disk.truncate_records(end_lsn - SimulatedDisk::kFirstLsn);
 }
 
@@ -101,8 +104,13 @@ void SimulatedCluster::Node::send_message(NodeId recipient_id, Message message) 
 
 void SimulatedCluster::Node::publish_commit_lsn(Lsn commit_lsn) {
   ASSERT_LE(commit_lsn, get_insert_position().lsn);
+  const size_t record_count = commit_lsn - SimulatedDisk::kFirstLsn;
+  disk.known_commit_count = std::max(disk.known_commit_count, record_count);
+  if (cluster_.allows_history_loss) {
+    committed_count = record_count;
+  }
   std::vector<Term>& committed_terms = cluster_.committed_terms_;
-  for (; SimulatedDisk::kFirstLsn + committed_count < commit_lsn; ++committed_count) {
+  for (; committed_count < record_count; ++committed_count) {
     if (committed_count == committed_terms.size()) {
       committed_terms.push_back(disk.record_terms[committed_count]);
       if (disk.memberships.contains(committed_count)) {
@@ -120,11 +128,13 @@ void SimulatedCluster::check_electable_nodes() const {
   const size_t index = committed_terms_.size() - 1;
   for (const Node& candidate : nodes_) {
     const std::vector<Term>& terms = candidate.disk.record_terms;
-    if (index >= terms.size() || terms[index] != committed_terms_[index]) {
+    if (!candidate.has_replaced_disk &&
+        (index >= terms.size() || terms[index] != committed_terms_[index])) {
       EXPECT_FALSE(is_electable(candidate.get_logged_membership(),
                                 [&](NodeId id) {
                                   const Node& voter = nodes_[id - 1];
                                   return !voter.disk.state.is_recovering &&
+                                         !voter.has_replaced_disk &&
                                          voter.get_flush_position() <=
                                              candidate.get_insert_position();
                                 }))
@@ -194,8 +204,9 @@ void SimulatedCluster::start_node(NodeId id) {
   const Configuration configuration{
       .node_id = id, .initial_members = make_initial_members(id), .random_seed = random_()};
   Node& node = get_node(id);
-  node.committed_count = 0;
-  node.consensus.emplace(configuration, node, node.disk.state, kInvalidLsn, now_);
+  node.committed_count = node.disk.saved_commit_count;
+  node.consensus.emplace(configuration, node, node.witness, node.disk.state,
+                         SimulatedDisk::kFirstLsn + node.committed_count, now_);
   restore_connections(id);
 }
 
@@ -222,6 +233,17 @@ void SimulatedCluster::crash_node(NodeId id) {
   node.disk.truncate_records(node.disk.flushed_count);
   std::erase_if(deliveries_, [&](const auto& entry) { return entry.second.recipient_id == id; });
   reset_connections(id);
+}
+
+void SimulatedCluster::power_off_node(NodeId id) {
+  crash_node(id);
+  get_node(id).witness = {};
+}
+
+void SimulatedCluster::replace_disk(NodeId id, SimulatedDisk disk) {
+  disk.truncate_records(disk.flushed_count);
+  get_node(id).disk = std::move(disk);
+  get_node(id).has_replaced_disk = true;
 }
 
 void SimulatedCluster::reset_connections(NodeId id) {
@@ -308,7 +330,11 @@ void SimulatedCluster::run_step() {
           SimulatedDisk::kFirstLsn + std::min(node.committed_count, node.disk.flushed_count);
     }
     node.consensus->handle_timer(now_);
+    node.has_replaced_disk &= !node.consensus->is_voter();
     SimulatedDisk& disk = node.disk;
+    if (now_.time_since_epoch() % 1s == 0s) {
+      disk.saved_commit_count = std::min(node.committed_count, disk.flushed_count);
+    }
     const uint64_t action = random_() % 8;
     if (action == 0 && node.open_term != 0) {
       disk.record_terms.push_back(node.open_term);

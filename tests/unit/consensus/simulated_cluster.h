@@ -18,12 +18,16 @@ struct SimulatedDisk {
   std::map<size_t, std::string> memberships;  // The payloads of membership records, by index.
   std::map<size_t, FormatVersion> cluster_versions;
   size_t flushed_count = 0;
+  size_t saved_commit_count = 0;  // Models replication/commit_file.h.
+  size_t known_commit_count = 0;  // What the node has ever known of these records. Only for checks.
 
   void truncate_records(size_t record_count) {
     record_terms.resize(record_count);
     memberships.erase(memberships.lower_bound(record_count), memberships.end());
     cluster_versions.erase(cluster_versions.lower_bound(record_count), cluster_versions.end());
     flushed_count = std::min(flushed_count, record_count);
+    saved_commit_count = std::min(saved_commit_count, record_count);
+    known_commit_count = std::min(known_commit_count, record_count);
   }
 
   wal::LogPosition get_position(size_t record_count) const {
@@ -43,6 +47,7 @@ class SimulatedCluster {
     wal::LogPosition get_insert_position() const override;
     wal::LogPosition get_flush_position() const override;
     wal::TermHistory get_term_history() const override;
+    bool is_inside_record(Lsn) const override { return false; }
     TimePoint get_disk_wait_start() const override { return disk_progress_at; }
     ReplayProgress get_replay_progress() const override { return replay_progress; }
     void begin_term(Term term) override;
@@ -60,6 +65,8 @@ class SimulatedCluster {
 
     const NodeId id;
     SimulatedDisk disk;
+    Witness witness;
+    bool has_replaced_disk = false;                // Until the node is a voter again.
     std::optional<Consensus> consensus;            // nullopt while the node is down.
     FormatVersion version = kNewestFormatVersion;  // What its connections offer.
     bool has_connections = false;
@@ -96,6 +103,10 @@ class SimulatedCluster {
   void start_node(NodeId id);
   // Loses the unflushed records and closes the node's connections.
   void crash_node(NodeId id);
+  // Also loses the node's Witness.
+  void power_off_node(NodeId id);
+  // The node must be down.
+  void replace_disk(NodeId id, SimulatedDisk disk);
   void isolate_node(NodeId id);
   // Tells the peers that their connections to the node have closed.
   void reset_connections(NodeId id);
@@ -114,6 +125,8 @@ class SimulatedCluster {
   std::set<std::pair<NodeId, NodeId>> blocked_links;  // (sender, recipient)
   unsigned loss_percent = 0;                          // Also the share of duplicated messages.
   unsigned max_delay_ms = 1;
+  // For forced elections: commits can be lost, but no node may erase those that it knows of.
+  bool allows_history_loss = false;
 
  private:
   struct Delivery {

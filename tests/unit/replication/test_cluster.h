@@ -7,6 +7,7 @@
 
 #include "replication/replicator.h"
 #include "replication/reseed.h"
+#include "replication/witness_file.h"
 #include "tests/unit/common/test_support.h"
 #include "wal/reader.h"
 
@@ -30,7 +31,10 @@ template <typename Condition>
 class TestNode final : public Listener {
  public:
   explicit TestNode(Options node_options) : options(std::move(node_options)) {}
-  ~TestNode() override { stop(); }
+  ~TestNode() override {
+    stop();
+    WitnessFile::remove_file(options);
+  }
 
   void start() {
     std::filesystem::create_directories(options.directory);
@@ -86,7 +90,7 @@ class TestNode final : public Listener {
 
  private:
   void on_leadership_changed(const Leadership&) override {}
-  void on_seed_received() override { has_received_seed = true; }
+  void on_reopen_required() override { has_received_seed = true; }
   void export_seed(const Path& output_directory, NodeId) override {
     std::filesystem::copy(options.directory / "store", output_directory / "store");
   }

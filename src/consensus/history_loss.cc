@@ -1,0 +1,143 @@
+// Primaries that may lack commits because an operator has forced them, and the nodes that still
+// have those commits.
+
+#include "common/history_epoch.h"
+#include "consensus/consensus.h"
+
+namespace walshift::consensus {
+
+void Consensus::force_election(TimePoint now) {
+  if (is_primary() ? now < lease_expiry_ : primary_id_ != kNoNode) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "cannot force an election: node id {} is the primary", primary_id_);
+  }
+  if (is_removed_ || !can_be_elected_ || state_.has_unrelated_log ||
+      environment_.get_insert_position().term == 0) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "cannot force an election: this node has no usable data");
+  }
+  load_membership();
+  // The absent members could otherwise be a commit quorum, with a primary of their own.
+  if (!has_quorum(announced_membership_, get_election_quorum, &MemberState::is_connected)) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "cannot force an election: this node does not reach a majority of the members");
+  }
+  observe_term(get_next_epoch_term(state_.term), now);
+  become_forced_primary(now);
+}
+
+// A restored directory can be copied to its host again after the cluster has run. Its peers then
+// reply with a later term, which cancels the forced start (observe_term).
+void Consensus::continue_forced_start(TimePoint now) {
+  const bool is_restored =
+      get_history_epoch(state_.term) == get_history_epoch(environment_.get_insert_position().term);
+  if (is_restored) {
+    if (!has_quorum(membership_, get_commit_quorum, &MemberState::has_replied)) {
+      return;
+    }
+    forced_start_deadline_ =
+        std::min(forced_start_deadline_, now + configuration_.election_timeout);
+    if (now < forced_start_deadline_ &&
+        !has_quorum(membership_, get_unanimous_quorum, &MemberState::has_replied)) {
+      return;
+    }
+    state_.term = get_next_epoch_term(state_.term);
+  }
+  become_forced_primary(now);
+}
+
+// Until an election quorum has recovered, a forced primary never steps down for lack of peers, and
+// members that start accept its term alone. Commits need the usual quorum.
+void Consensus::become_forced_primary(TimePoint now) {
+  state_.is_primary_forced = false;
+  // No election makes this term unique, and log matching fails if two primaries share one.
+  observe_term(state_.term + 1 + random_() % (kTermsPerHistoryEpoch / 10), now);
+  state_ = {.term = state_.term, .voted_for = configuration_.node_id, .is_recovering = false};
+  save_state();
+  is_forced_primary_ = true;
+  election_cause_ = "forced by an operator";
+  forget_lost_commits(environment_.get_insert_position().lsn);
+  become_primary(now);
+}
+
+// Only a forced primary can lack WAL that was committed.
+void Consensus::forget_lost_commits(Lsn primary_end_lsn) {
+  for (auto& [id, member] : members_) {
+    member.durable_lsn = std::min(member.durable_lsn, primary_end_lsn);
+    member.highest_durable_lsn = std::min(member.highest_durable_lsn, primary_end_lsn);
+  }
+}
+
+std::optional<HistoryConflict> Consensus::find_conflict(const wal::TermHistory& history,
+                                                        Lsn common_end_lsn) const {
+  using enum HistoryConflict::Kind;
+  const wal::LogPosition end = environment_.get_insert_position();
+  if (history.get_entries().back().term == mismatched_term_) {
+    return HistoryConflict{kUnrelated, kInvalidLsn, end.lsn};
+  }
+  if (common_end_lsn == end.lsn) {
+    return std::nullopt;
+  }
+  if (common_end_lsn < commit_lsn_) {
+    return HistoryConflict{kCommitted, common_end_lsn, commit_lsn_};
+  }
+  // An elected primary has every commit, but a forced one proves nothing about the tail, and after
+  // a reboot commit_lsn_ can be lower than it was.
+  const auto next_entry =
+      std::ranges::upper_bound(history.get_entries(), end.term, {}, &wal::TermHistory::Entry::term);
+  if (common_end_lsn < witness_.inherited_end_lsn && next_entry != history.get_entries().end() &&
+      get_history_epoch(next_entry->term) >
+          get_history_epoch(history.get_term_at(common_end_lsn))) {
+    return HistoryConflict{kPossiblyCommitted, common_end_lsn, witness_.inherited_end_lsn};
+  }
+  if (environment_.is_inside_record(common_end_lsn)) {
+    return HistoryConflict{kUnrelated, kInvalidLsn, end.lsn};
+  }
+  return std::nullopt;
+}
+
+// The conflict is not durable, and the node keeps its vote: if an election quorum is in conflict
+// with one primary, that primary has committed nothing, and the quorum replaces it.
+void Consensus::enter_conflict(const HistoryConflict& conflict) {
+  conflict_ = conflict;
+  catch_up_lsn_ = kInvalidLsn;
+  recovery_target_lsn_.reset();
+}
+
+void Consensus::report_log_mismatch() {
+  mismatched_term_ = state_.term;
+  primary_id_ = kNoNode;
+}
+
+bool Consensus::is_in_conflicting_history(wal::LogPosition position) const {
+  return conflict_ && position.term > environment_.get_insert_position().term &&
+         primary_history_.get_term_at(position.lsn) == position.term;
+}
+
+// The only voter elects itself without asking anybody. If it has started from an empty or older
+// directory of a cluster that has grown, its terms are those of other records, and a comparison of
+// term histories would miss that. This state is durable for the same reason.
+bool Consensus::detect_unrelated_log(const Membership& peer_membership, TimePoint now) {
+  const auto is_unknown_voter = [&](const Member& member) {
+    return member.id > membership_.highest_id && member.state != VotingState::kLearner;
+  };
+  if (state_.is_recovering || !is_only_voter() || peer_membership.version == 0 ||
+      std::ranges::none_of(peer_membership.members, is_unknown_voter)) {
+    return false;
+  }
+  step_down(now);
+  mark_disk_outdated("its WAL is not that of the cluster");
+  state_.has_unrelated_log = true;
+  save_state();
+  stop_for_unrelated_log();
+  return true;
+}
+
+void Consensus::stop_for_unrelated_log() {
+  enter_conflict(
+      {HistoryConflict::Kind::kUnrelated, kInvalidLsn, environment_.get_insert_position().lsn});
+  primary_id_ = kNoNode;
+  timer_deadline_ = kNoDeadline;
+}
+
+}  // namespace walshift::consensus

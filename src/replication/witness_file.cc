@@ -1,0 +1,73 @@
+#include "replication/witness_file.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "common/checksum.h"
+#include "common/log.h"
+
+namespace walshift::replication {
+namespace {
+
+constexpr uint64_t kLayoutVersion = 1;
+
+// The peer address separates a node from a copy of it on the same machine.
+std::string format_name(const Options& options) {
+  return fmt::format("/walshift-{}-{}-{}-{:x}", ::geteuid(), options.system_identifier,
+                     options.node_id,
+                     compute_checksum(get_member(options, options.node_id).peer_address));
+}
+
+void* map_shared_memory(const std::string& name, size_t size) {
+  const auto make_error = [&](int code) {
+    return Error(sql_state::kIoError, "cannot map \"/dev/shm{}\": {}", name,
+                 std::generic_category().message(code));
+  };
+  const int descriptor = ::shm_open(name.c_str(), O_RDWR | O_CREAT, S_IRUSR | S_IWUSR);
+  if (descriptor < 0) {
+    throw make_error(errno);
+  }
+  const absl::Cleanup closer = [descriptor] { ::close(descriptor); };
+  // Every user can create files in that directory.
+  if (struct stat status{}; ::fstat(descriptor, &status) != 0 || status.st_uid != ::geteuid()) {
+    throw make_error(EACCES);
+  }
+  // A store to an unallocated page of a full file system would raise SIGBUS.
+  if (const int code = ::posix_fallocate(descriptor, 0, static_cast<off_t>(size)); code != 0) {
+    throw make_error(code);
+  }
+  void* address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  if (address == MAP_FAILED) {
+    throw make_error(errno);
+  }
+  return address;
+}
+
+}  // namespace
+
+WitnessFile::WitnessFile(const Options& options) {
+  try {
+    contents_ = static_cast<Contents*>(map_shared_memory(format_name(options), sizeof(Contents)));
+  } catch (const Error& error) {
+    log_warning("{}; each restart of this node will count as a reboot", error.what());
+  }
+  const uint64_t checksum = compute_checksum(options.directory.native(), kLayoutVersion);
+  if (contents_->directory_checksum != checksum) {
+    *contents_ = {.directory_checksum = checksum};
+  }
+}
+
+WitnessFile::~WitnessFile() {
+  if (contents_ != &private_contents_) {
+    ::munmap(contents_, sizeof(Contents));
+  }
+}
+
+void WitnessFile::remove_file(const Options& options) {
+  ::shm_unlink(format_name(options).c_str());
+}
+
+}  // namespace walshift::replication

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "consensus/witness.h"
+#include "replication/options.h"
+
+namespace walshift::replication {
+
+// Keeps a node's Witness in POSIX shared memory, so that an update is a store and a reboot erases
+// it. Open it after binding the peer address, which excludes a second process of the same node.
+class WitnessFile {
+ public:
+  // If the file is unusable, it logs the cause, and the Witness lasts only as long as this object.
+  explicit WitnessFile(const Options& options);
+  WitnessFile(const WitnessFile&) = delete;
+  WitnessFile& operator=(const WitnessFile&) = delete;
+  ~WitnessFile();
+
+  consensus::Witness& get_witness() { return contents_->witness; }
+
+  // Has the effect of a reboot on the node's next start.
+  static void remove_file(const Options& options);
+
+ private:
+  struct Contents {
+    uint64_t directory_checksum = 0;  // Of the path of the data directory, and of this layout.
+    consensus::Witness witness;
+  };
+
+  Contents private_contents_;
+  Contents* contents_ = &private_contents_;
+};
+
+}  // namespace walshift::replication
