@@ -8,7 +8,7 @@ from pathlib import Path
 from bench.cluster import RELEASE_BINARY
 from bench.postgres import DEBIAN_BINARY_DIRECTORY
 from bench.program import add_count_option, add_subcommand, run_program
-from tests.fault import maintenance, scenarios, soak
+from tests.fault import maintenance, scenarios, soak, upgrade
 from tests.fault.faults import EXPLICIT_FAULT_NAMES, FAULT_NAMES
 from tests.fault.network import enter_private_namespaces
 
@@ -56,6 +56,10 @@ def parse_options():
         add_local_command("maintenance", maintenance.run_maintenance, 3, session_count=256,
                           rate=10000),
         "--max-write-gap", 200, "the limit in milliseconds, or 0 for none", 0)
+    upgrade_command = add_local_command("upgrade", upgrade.run_upgrade, session_count=16)
+    upgrade_command.set_defaults(extended=True)
+    upgrade_command.add_argument("--old-binary", type=Path, required=True,
+                                 help="the walshift program of the previous release")
     record = add_command("record", scenarios.record_history)
     record.add_argument("dsn", nargs="+", help="a connection string with host and port per node")
     for name, meaning in [("replaced", "loses its disk and local slots"),
