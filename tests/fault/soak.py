@@ -24,6 +24,8 @@ SETTINGS = {"max_wal_size": "32MB", "memory_budget": "256MB"}
 # By round. With 0, short-lived consumers switch the mode.
 CONSUMER_COUNTS = [0, 0, 4]
 ARCHIVE_ROWS_PER_ROUND = 100
+# A thread of a node's I/O pool ends after 10 s without a job.
+IDLE_SECONDS = 11
 
 
 class Soak:
@@ -110,6 +112,7 @@ def run_soak(options):
         soak, monitor = Soak(options, nodes, directory), ResourceMonitor(nodes)
         for _ in repeat_for(options.seconds):
             soak.run_round(inject_random_faults)
+            time.sleep(IDLE_SECONDS)
             for line in monitor.sample_nodes(IDLE):
                 print_progress(line)
         soak.run_round(soak.restart_all_nodes)

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import itertools
 import os
 import statistics
 from pathlib import Path
@@ -13,7 +14,7 @@ from tests.fault.testbed import MIB
 
 # By how much the median may grow from the second third of the samples to the last third.
 PROCESS_TOLERANCES = {"memory, MiB": 8, "mappings": 64, "descriptors": 4, "open table files": 8,
-                      "threads": 3, "I/O threads": 8}
+                      "threads": 2}
 DISK_TOLERANCES = {"WAL, MiB": 32, "other files, MiB": 64}
 MIN_SAMPLE_COUNT = 9
 IDLE, UNDER_LOAD = "idle", "under load"
@@ -47,23 +48,19 @@ def measure_resources(node):
     targets = list(map_existing_files(os.readlink, (process / "fd").iterdir()))
     # The target of a deleted table file has another suffix, so it counts as a descriptor.
     table_file_count = sum(target.endswith(".sst") for target in targets)
-    thread_names = list(map_existing_files(Path.read_text, (
-        task / "comm" for task in (process / "task").iterdir())))
-    # The I/O pool starts threads on demand, and ends them only after 10 s without a job.
-    io_thread_count = thread_names.count("io\n")
     wal_size = measure_directory_size(node.directory / "wal")
     return {"memory, MiB": read_anonymous_memory_kib(node.process.pid) // 1024,
             "mappings": len((process / "maps").read_text().splitlines()),
             "descriptors": len(targets) - table_file_count,
             "open table files": table_file_count,
-            "threads": len(thread_names) - io_thread_count,
-            "I/O threads": io_thread_count,
+            "threads": len(os.listdir(process / "task")),
             "WAL, MiB": wal_size // MIB,
             "other files, MiB": (measure_directory_size(node.directory) - wal_size) // MIB}
 
 
 class ResourceMonitor:
-    def __init__(self, nodes):
+    def __init__(self, nodes, phases=(IDLE, UNDER_LOAD)):
+        self._phases = phases
         self._nodes = list(nodes)
         self._series = collections.defaultdict(list)
 
@@ -82,22 +79,24 @@ class ResourceMonitor:
     def check_growth(self, long_lived_nodes):
         """Checks the disks of all nodes, and the idle processes of `long_lived_nodes`.
 
-        What a process uses under load depends on its role at the time.
+        What a process uses under load depends on its role at the time. Raises Violation also for
+        a series that is too short to be checked.
         """
         failures = []
-        for (node, phase, resource), values in self._series.items():
+        for node, phase in itertools.product(self._nodes, self._phases):
             is_comparable = node in long_lived_nodes and phase == IDLE
             tolerances = DISK_TOLERANCES | (PROCESS_TOLERANCES if is_comparable else {})
-            if resource not in tolerances:
-                continue
-            subject = f"{node.name} {phase}: {resource}"
-            if len(values) < MIN_SAMPLE_COUNT:
-                print_progress(f"{subject}: not checked, with only {len(values)} samples")
-                continue
-            summary = (f"{subject}: median by third {compute_medians(values)}, maximum "
-                       f"{max(values)}, tolerance {tolerances[resource]}")
-            print_progress(summary)
-            if not is_flat(values, tolerances[resource]):
-                failures.append(summary)
+            for resource, tolerance in tolerances.items():
+                values = self._series[node, phase, resource]
+                subject = f"{node.name} {phase}: {resource}"
+                if len(values) < MIN_SAMPLE_COUNT:
+                    failures.append(f"{subject}: not checked, with only {len(values)} of "
+                                    f"{MIN_SAMPLE_COUNT} samples")
+                    continue
+                summary = (f"{subject}: median by third {compute_medians(values)}, maximum "
+                           f"{max(values)}, tolerance {tolerance}")
+                print_progress(summary)
+                if not is_flat(values, tolerance):
+                    failures.append(summary)
         if failures:
-            raise Violation("\n".join(["resource usage has grown:", *failures]))
+            raise Violation("\n".join(["resource usage is not shown to be flat:", *failures]))

@@ -1,5 +1,8 @@
 """The fixed set of faults that CI runs. Time limits are left to the long runs."""
 
+import os
+import re
+import shutil
 import subprocess
 import sys
 
@@ -19,9 +22,10 @@ FAULT_GROUPS = {
 }
 
 
-def run_scenario(binary, *arguments):
+def run_scenario(binary, *arguments, **options):
     subprocess.run([sys.executable, "-m", "tests.fault", *arguments, f"--binary={binary}",
-                    "--sessions=0", "--recovery-timeout=120"], cwd=REPOSITORY, check=True)
+                    "--sessions=0", "--recovery-timeout=120"], cwd=REPOSITORY, check=True,
+                   **options)
 
 
 @pytest.mark.parametrize("group", FAULT_GROUPS)
@@ -36,8 +40,14 @@ def test_ddl_large_transactions_and_foreign_keys_survive_faults(walshift_binary)
                  *(f"--fault={name}" for name in names.split()))
 
 
-def test_soak_reuses_its_cluster(walshift_binary):
-    run_scenario(walshift_binary, "soak", "--seconds=0", "--round-seconds=0", "--max-seconds=1")
+def test_short_soak_reuses_its_cluster_and_fails_only_for_lack_of_samples(walshift_binary):
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        run_scenario(walshift_binary, "soak", "--seconds=0", "--round-seconds=0", "--max-seconds=1",
+                     stderr=subprocess.PIPE, text=True)
+    # This check comes last, so all others have passed.
+    lines = failure.value.stderr.partition("usage is not shown to be flat:\n")[2].splitlines()
+    assert lines and all("not checked" in line for line in lines), failure.value.stderr
+    shutil.rmtree(re.search(r"Keeping (\S+) for diagnosis", failure.value.stderr)[1])
 
 
 def test_drills_keep_slots_and_connections(walshift_binary):
@@ -50,3 +60,9 @@ def test_stuck_consumers_block_nothing(walshift_binary):
 
 def test_maintenance_keeps_the_guarantees(walshift_binary):
     run_scenario(walshift_binary, "maintenance", "--count=1", "--warmup=1", "--max-write-gap=0")
+
+
+def test_upgrade_keeps_the_guarantees(walshift_binary):
+    old_binary = os.environ.get("WALSHIFT_OLD_BINARY", walshift_binary)
+    run_scenario(walshift_binary, "upgrade", f"--old-binary={old_binary}", "--warmup=1",
+                 "--no-extended")

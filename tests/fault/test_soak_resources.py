@@ -42,22 +42,32 @@ class FakeNode:
             cwd=directory, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
 
 
+def check_fake_node(node, sample_count):
+    monitor = ResourceMonitor([node], [IDLE])
+    with node.process:
+        for _ in range(sample_count):
+            node.process.stdin.write(b"\n")
+            node.process.stdout.readline()
+            monitor.sample_nodes(IDLE)
+    monitor.check_growth([node])
+
+
 @pytest.mark.parametrize("resource, expression", [
     (None, "None"),
     ("memory", "b'x' * 2**22"),
     ("mappings", "[mmap.mmap(-1, 1) for _ in range(30)]"),
     ("descriptors", "[open('/dev/null') for _ in range(2)]"),
     ("open table files", "[open('1.sst', 'w') for _ in range(3)]"),
-    ("threads", "[_thread.start_new_thread(time.sleep, (600,)) for _ in range(2)]"),
+    ("threads", "_thread.start_new_thread(time.sleep, (600,))"),
     ("WAL", "open(f'wal/{i}.wal', 'w').truncate(2**24)"),
     ("other files", "open(f'{i}.spill', 'w').truncate(2**25)")])
 def test_monitor_finds_each_kind_of_leak(tmp_path, resource, expression):
-    node = FakeNode(tmp_path, expression)
-    monitor = ResourceMonitor([node])
-    with node.process:
-        for _ in range(MIN_SAMPLE_COUNT):
-            node.process.stdin.write(b"\n")
-            node.process.stdout.readline()
-            monitor.sample_nodes(IDLE)
-    with pytest.raises(Violation, match=resource) if resource else contextlib.nullcontext():
-        monitor.check_growth([node])
+    expectation = pytest.raises(Violation, match=f"{resource}.*: median by third")
+    with expectation if resource else contextlib.nullcontext():
+        check_fake_node(FakeNode(tmp_path, expression), MIN_SAMPLE_COUNT)
+
+
+@pytest.mark.parametrize("sample_count", [0, MIN_SAMPLE_COUNT - 1])
+def test_unchecked_series_fails_the_run(tmp_path, sample_count):
+    with pytest.raises(Violation, match="threads: not checked"):
+        check_fake_node(FakeNode(tmp_path, "None"), sample_count)
