@@ -13,7 +13,7 @@ from dataclasses import replace
 from bench.ceiling import measure_ceiling
 from bench.cluster import start_walshift
 from bench.comparison import SPARE_CONNECTION_COUNT, add_comparison_options, start_peer
-from bench.criteria import CEILING, POSTGRES, WALSHIFT, Results, evaluate_criteria
+from bench.criteria import CEILING, POSTGRES, WALSHIFT, Results, report_criteria
 from bench.experiment import Experiment
 from bench.hardware import describe_machine, describe_round_trip
 from bench.load import Load, add_load_options, create_load
@@ -162,7 +162,7 @@ def main() -> None:
                 benchmark.measure_target(target, repetition)
     print_table(benchmark.results, postgres_name)
     print(f"\n{machine}, {benchmark.round_trip}, steal {format_samples(benchmark.steal_percents)}%")
-    print(*evaluate_criteria(benchmark.results), sep="\n")
+    report_criteria(benchmark.results)
 
 
 if __name__ == "__main__":

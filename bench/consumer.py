@@ -4,11 +4,11 @@ import os
 import re
 import signal
 import subprocess
-import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from bench.clock import read_clock
 from bench.server import Server, parse_lsn
 from bench.system import CommandError, wait_until
 
@@ -35,6 +35,8 @@ class Stream:
     markers: list[str] = field(default_factory=list)
     # One file for each connection.
     paths: list[Path] = field(default_factory=list)
+    # How far the wall clock, from which now() comes, has been from read_clock.
+    max_wall_offset: float = 0
 
 
 def wait_for_release(server: Server, slot_name: str) -> None:
@@ -58,10 +60,10 @@ class Consumer:
         self._log_path = output_directory / f"{slot_name}.log"
         self._process: subprocess.Popen[bytes] | None = None
         with server.connect(replication="database") as connection:
-            request_time = time.time()
+            request_time = read_clock()
             cursor = connection.execute(f"CREATE_REPLICATION_SLOT {slot_name} LOGICAL {plugin} "
                                         f"(SNAPSHOT '{'export' if read_snapshot else 'nothing'}')")
-            creation_interval = request_time, time.time()
+            creation_interval = request_time, read_clock()
             [(_, start_lsn, snapshot_name, _)] = cursor.fetchall()
             if read_snapshot:
                 read_snapshot(snapshot_name)

@@ -5,6 +5,7 @@ import statistics
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from bench.program import MissedTarget
 from bench.report import format_figures, format_number
 
 WALSHIFT, POSTGRES, CEILING = "Walshift", "PostgreSQL", "ceiling"
@@ -12,6 +13,7 @@ COMPARISONS = {"<=": operator.le, ">=": operator.ge}
 # pgbench schedules transactions at random, so that a short run's rate varies.
 MIN_RATE_SHARE = 0.98
 MAX_CATCH_UP_SECONDS = 1
+MISSED = "MISSED"
 
 # The value of each repetition, by server, measurement and label.
 Results = dict[tuple[str, str, str], list[float]]
@@ -66,7 +68,7 @@ def evaluate_criterion(criterion: Criterion, measurement: str, results: Results)
         values = list(map(operator.truediv, values, references))
         text += f" = {format_number(statistics.median(values))}x {reference.split(',')[0]}"
     miss_count = sum(not COMPARISONS[comparison](value, limit) for value in values)
-    verdict = {0: "met", len(values): "MISSED"}.get(miss_count, f"MISSED in {miss_count}")
+    verdict = {0: "met", len(values): MISSED}.get(miss_count, f"{MISSED} in {miss_count}")
     return f"{text} ({comparison}{format_number(limit)}) {verdict}"
 
 
@@ -82,3 +84,11 @@ def evaluate_criteria(results: Results) -> Iterator[str]:
                   for (server_name, measurement, label), values in results.items()
                   if measurement == "COST rich"}:
         yield f"Rich over lean: {format_figures(ratios)}"
+
+
+def report_criteria(results: Results) -> None:
+    """Prints the verdicts. Raises MissedTarget."""
+    lines = list(evaluate_criteria(results))
+    print(*lines, sep="\n", flush=True)
+    if misses := [line.strip() for line in lines if MISSED in line]:
+        raise MissedTarget("; ".join(misses))

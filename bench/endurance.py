@@ -16,9 +16,10 @@ from pathlib import Path
 
 from bench.ceiling import measure_ceiling
 from bench.checker.history import Interval
+from bench.clock import read_clock
 from bench.cluster import start_walshift
 from bench.consumer import Consumer
-from bench.criteria import CEILING, WALSHIFT, evaluate_criteria
+from bench.criteria import CEILING, WALSHIFT, report_criteria
 from bench.experiment import Experiment
 from bench.hardware import describe_machine, describe_round_trip
 from bench.load import Load, add_load_options, create_load
@@ -36,7 +37,7 @@ def drain_backlog(consumer: Consumer, marker: str, commit_interval: Interval) ->
     consumer.start()
     consumer.stop_at_marker(marker, commit_interval)
     consumer.drop_slot()
-    return commit_interval[1], time.time()
+    return commit_interval[1], read_clock()
 
 
 def measure_rich_latency(experiment: Experiment, load: Load, cycle_count: int) -> Figures:
@@ -47,12 +48,12 @@ def measure_rich_latency(experiment: Experiment, load: Load, cycle_count: int) -
     with ThreadPoolExecutor(1) as executor:
         for cycle_index in range(cycle_count):
             cycle_time = traffic.start_time + (cycle_index + 0.5) * load.seconds / cycle_count
-            time.sleep(max(0, cycle_time - time.time()))
+            time.sleep(max(0, cycle_time - read_clock()))
             previous_consumer, consumer = consumer, experiment.create_consumer(primary)
             drain = executor.submit(drain_backlog, previous_consumer, *experiment.commit_marker())
-            start_time = time.time()
+            start_time = read_clock()
             experiment.take_snapshot(primary)
-            snapshots.append((start_time, time.time()))
+            snapshots.append((start_time, read_clock()))
             drains.append(drain.result())
     traffic.wait_for_process()
     drain_backlog(consumer, *experiment.commit_marker())
@@ -109,8 +110,8 @@ def main() -> None:
         for number, resources in enumerate(summarize_resources(resource_path), 1):
             print_progress(f"node{number}: {format_figures(resources)}")
         print_progress(f"checked {experiment.check_results_in_bulk()}")
-    print(*evaluate_criteria({(server_name, f"T1 {name}", label): [value] for server_name in figures
-                              for label, value in figures[server_name].items()}), sep="\n")
+    report_criteria({(server_name, f"T1 {name}", label): [value] for server_name in figures
+                     for label, value in figures[server_name].items()})
 
 
 if __name__ == "__main__":

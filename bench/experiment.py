@@ -1,15 +1,17 @@
 """Traffic and consumers on one cluster, recorded so that the outcome can be checked."""
 
 import contextlib
+import dataclasses
 import itertools
+import json
 import secrets
 import shutil
 import signal
-import time
 from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import Any
 
+import numpy as np
 import psycopg
 
 from bench.checker import Violation
@@ -19,7 +21,8 @@ from bench.checker.history import History, Interval, convert_requests, replay_ru
 from bench.checker.streams import check_streams
 from bench.checker.tables import (AFTER_ALL_REQUESTS, WRITTEN_ROWS, Tables, check_tables,
                                   fetch_tables)
-from bench.consumer import Consumer
+from bench.clock import monitor_wall_offset, read_clock
+from bench.consumer import Consumer, Stream
 from bench.server import BaseCluster, Connection, Server
 from bench.system import create_directory, wait_until
 from bench.workload import MIX_WEIGHTS, ClientOptions, Entries, PgbenchRun, load_schema
@@ -68,6 +71,8 @@ class Experiment:
         self._output_directory = self._stack.enter_context(
             create_directory("walshift-clients-", self._clients.directory))
         self._stack.callback(self._kill_clients)
+        self._wall_offsets = self._stack.enter_context(monitor_wall_offset())
+        self._stack.push(self._save_evidence)
         return self
 
     def __exit__(self, *exception: Any) -> None:
@@ -129,8 +134,8 @@ class Experiment:
 
     def commit_marker(self) -> tuple[str, Interval]:
         with self.cluster.get_primary().connect() as connection:
-            request_time = time.time()
-            return insert_marker(connection), (request_time, time.time())
+            request_time = read_clock()
+            return insert_marker(connection), (request_time, read_clock())
 
     def drain_consumers(self, *consumers: Consumer) -> None:
         """Stops `consumers` once they have received everything committed so far."""
@@ -161,8 +166,7 @@ class Experiment:
         """Checks tables and streams once traffic has ended and all consumers are drained."""
         history, tables = self.build_history(), self.fetch_tables()
         check_tables(tables, history)
-        return self._describe_check(
-            check_streams([each.stream for each in self.consumers], history, tables))
+        return self._describe_check(check_streams(self._list_streams(), history, tables))
 
     def check_results_in_bulk(self) -> str:
         """Like `check_results`, for millions of transactions. Also checks the snapshots.
@@ -181,13 +185,31 @@ class Experiment:
         tables = check_dump(dump, requests, self.parcel_count)
         relations = first_node.execute("SELECT oid, relname FROM pg_class WHERE relkind = 'r'")
         return self._describe_check(check_streams_in_bulk(
-            [each.stream for each in self.consumers], requests, tables,
-            [(oid, name) for oid, name in relations]))
+            self._list_streams(), requests, tables, [(oid, name) for oid, name in relations]))
+
+    def _list_streams(self) -> list[Stream]:
+        max_offset = max(abs(offset) for offset in list(self._wall_offsets.values()))
+        return [dataclasses.replace(each.stream, max_wall_offset=max_offset)
+                for each in self.consumers]
+
+    def _save_evidence(self, _type: object, error: BaseException | None, _stack: object) -> None:
+        """Adds the checker's inputs that exist only in memory to the files that are kept."""
+        if not isinstance(error, Violation):
+            return
+        (self._output_directory / "evidence.json").write_text(json.dumps({
+            "error": str(error), "wall_offsets": dict(self._wall_offsets),
+            "streams": [dataclasses.asdict(stream) for stream in self._list_streams()],
+            "snapshots": self._snapshots,
+            "runs": [{"seed": run.seed, "start_time": run.start_time,
+                      "wall_offset": run.wall_offset} for run in self.runs],
+        }, indent=1, default=str))
+        np.save(self._output_directory / "requests.npy", replay_runs(self.runs))
 
     def _describe_check(self, checked_count: int) -> str:
         commit_count = sum(len(run.entries) for run in self.runs)
         return (f"acknowledged commits: {commit_count:,}; nodes: {len(self.cluster.nodes)}; "
-                f"streams: {len(self.consumers)}; streamed transactions: {checked_count:,}")
+                f"streams: {len(self.consumers)}; streamed transactions: {checked_count:,}; "
+                f"wall clock steps: {len(self._wall_offsets) - 1}")
 
     def _kill_clients(self) -> None:
         for run in self.runs:

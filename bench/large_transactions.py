@@ -22,6 +22,7 @@ from pathlib import Path
 import psycopg
 
 from bench.checker import Violation
+from bench.clock import read_clock
 from bench.cluster import start_walshift
 from bench.program import add_count_option, create_parser, print_progress, run_program
 from bench.server import Connection, Server, parse_lsn
@@ -68,10 +69,10 @@ def copy_rows(connection: Connection, row_count: int, row_size: int) -> None:
 
 @contextlib.contextmanager
 def report_duration(description: str) -> Iterator[None]:
-    start_time = time.time()
+    start_time = read_clock()
     yield
-    phases.append((description, start_time, time.time()))
-    print_progress(f"{description}: {time.time() - start_time:.2f} s")
+    phases.append((description, start_time, read_clock()))
+    print_progress(f"{description}: {read_clock() - start_time:.2f} s")
 
 
 @contextlib.contextmanager
@@ -104,7 +105,7 @@ def run_traffic(primary: Server, options: argparse.Namespace, output_directory: 
             is_stopping.set()
             orders.process.send_signal(signal.SIGALRM)  # Ends pgbench as its --time does.
     entries = exclude_warmup(orders.wait_for_exit(allow_disconnect=True, allow_errors=True))
-    for description, start_time, end_time in [*phases, ("all", 0, time.time())]:
+    for description, start_time, end_time in [*phases, ("all", 0, read_clock())]:
         selected = entries[(start_time <= entries["end_time"]) & (entries["end_time"] <= end_time)]
         if selected.size:
             print_progress(f"{len(selected)} orders during {description}: " + ", ".join(

@@ -15,6 +15,11 @@ from bench.cluster import RELEASE_BINARY
 from bench.system import CommandError
 
 START_TIME = time.monotonic()
+MISSED_TARGET_STATUS = 3
+
+
+class MissedTarget(Exception):
+    """The results are correct, but a figure is outside its limit."""
 
 
 def print_progress(message: str) -> None:
@@ -64,5 +69,8 @@ def run_program(main: Callable[[], None]) -> None:
         main()
     except Violation as error:
         sys.exit(f"CHECK FAILED: {error}")
+    except MissedTarget as error:
+        print(f"TARGET MISSED: {error}", file=sys.stderr)
+        sys.exit(MISSED_TARGET_STATUS)
     except (CommandError, OSError, subprocess.TimeoutExpired) as error:
         sys.exit(f"error: {error}")

@@ -5,7 +5,6 @@ import csv
 import re
 import ssl
 import threading
-import time
 import urllib.request
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from bench.checker.arrays import Array
+from bench.clock import read_clock
 from bench.cluster import make_token_headers
 from bench.report import Figures
 
@@ -54,7 +54,7 @@ def record_resources(urls: Sequence[str], ca_file: Path | None, token_file: Path
                 samples = list(map(fetch_metrics, urls))
                 for number, metrics in enumerate(samples, 1):
                     flush_lag = max(0, samples[0][FLUSH_LSN_METRIC] - metrics[FLUSH_LSN_METRIC])
-                    writer.writerow([time.time(), number, *map(metrics.get, METRICS.values()),
+                    writer.writerow([read_clock(), number, *map(metrics.get, METRICS.values()),
                                      flush_lag + metrics["walshift_replay_lag_bytes"]])
 
     list(map(fetch_metrics, urls))  # Reports a wrong URL before the run instead of after it.

@@ -12,6 +12,7 @@ from typing import NamedTuple
 from bench.checker import Violation
 from bench.checker.history import Interval
 from bench.checker.streams import read_transactions
+from bench.clock import read_clock
 from bench.cluster import Cluster
 from bench.consumer import Consumer
 from bench.counting_consumer import CountingConsumer
@@ -42,19 +43,19 @@ def switch_modes(experiment: Experiment, traffic: PgbenchRun) -> list[Interval]:
     cluster = experiment.cluster
     intervals: list[Interval] = []
     nodes = itertools.cycle(cluster.nodes)
-    switch_times = itertools.count(time.time() + SWITCH_INTERVAL_SECONDS, SWITCH_INTERVAL_SECONDS)
+    switch_times = itertools.count(read_clock() + SWITCH_INTERVAL_SECONDS, SWITCH_INTERVAL_SECONDS)
     with cluster.get_primary().connect() as connection:
         while not intervals or traffic.process.poll() is None:
-            time.sleep(max(0, next(switch_times) - time.time()))
+            time.sleep(max(0, next(switch_times) - read_clock()))
             consumer = experiment.attach_consumer(next(nodes))
-            time.sleep(max(0, next(switch_times) - time.time()))
+            time.sleep(max(0, next(switch_times) - read_clock()))
             experiment.drain_consumers(consumer)
-            request_time = time.time()
+            request_time = read_clock()
             consumer.drop_slot()
             wait_until(
                 lambda: connection.execute("SHOW effective_wal_level").fetchone() == ("replica",),
                 "lean mode")
-            intervals += [consumer.stream.creation_interval, (request_time, time.time())]
+            intervals += [consumer.stream.creation_interval, (request_time, read_clock())]
     return intervals
 
 
@@ -186,7 +187,7 @@ def measure_mode_cost(is_rich: bool, experiment: Experiment, load: Load) -> Figu
         CountingConsumer(cluster.get_primary())
     start_lsn = cluster.get_wal_lsn()
     traffic = experiment.start_traffic(load.session_count, load.seconds)
-    start_time, initial_cpu_seconds = time.time(), cluster.measure_cpu_seconds()
+    start_time, initial_cpu_seconds = read_clock(), cluster.measure_cpu_seconds()
     traffic.wait_for_process()
     cluster.wait_for_replay(timeout=600)
     cpu_seconds = cluster.measure_cpu_seconds() - initial_cpu_seconds

@@ -3,7 +3,6 @@
 import math
 import secrets
 import subprocess
-import time
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -12,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from bench.clock import MIN_STEP_SECONDS, measure_wall_offset, read_clock
 from bench.report import Figures
 from bench.server import Server
 from bench.system import CommandError, read_cpu_ticks, run_command, wait_until
@@ -41,7 +41,7 @@ INSERT_PARCELS = """
         || md5('e' || i) || md5('f' || i)
     FROM generate_series({}, {}) AS i"""
 
-# A finished transaction. Times are in seconds since the epoch.
+# A finished transaction. Times are those of read_clock.
 LOG_ENTRY = np.dtype([
     ("client_index", "i4"),
     ("script", "u1"),  # An index into SCRIPTS.
@@ -121,7 +121,9 @@ class PgbenchRun:
         self.session_count = session_count
         self.scripts = list(weights)
         self.seed = secrets.randbits(63)
-        self.start_time = time.time()
+        self.start_time = read_clock()
+        # pgbench adds to the monotonic clock the difference that it measures once, as it starts.
+        self.wall_offset = measure_wall_offset()
         self.was_interrupted = False
         # Of the whole machine. Steal is time for which a hypervisor ran something else.
         self.cpu_usage: Figures = {}
@@ -144,9 +146,11 @@ class PgbenchRun:
 
     def wait_for_commits(self) -> None:
         """Waits until all sessions are connected and transactions are being acknowledged."""
-        wait_until(lambda: self.process.poll() is not None or any(
-            path.stat().st_size for path in self._output_directory.glob("log.*")),
-            "pgbench's first commits")
+        self._wait_for_output("output", "pgbench to connect")
+        if abs(step := measure_wall_offset() - self.wall_offset) >= MIN_STEP_SECONDS:
+            raise CommandError(f"the wall clock stepped by {step:.4f} s while pgbench started, so "
+                               "the origin of its timestamps is unknown; repeat the run")
+        self._wait_for_output("log.*", "pgbench's first commits")
         self._initial_ticks = read_cpu_ticks()
 
     def wait_for_process(self) -> int:
@@ -175,6 +179,10 @@ class PgbenchRun:
             raise CommandError(f"pgbench failed with status {status}:\n{output[:2000]}")
         return self.entries
 
+    def _wait_for_output(self, pattern: str, description: str) -> None:
+        wait_until(lambda: self.process.poll() is not None or any(
+            path.stat().st_size for path in self._output_directory.glob(pattern)), description)
+
     def _read_log(self, path: Path) -> Iterator[Entries]:
         script_indexes = np.array([SCRIPTS.index(name) for name in self.scripts])
         previous_end = self.start_time * 1e6
@@ -182,7 +190,7 @@ class PgbenchRun:
             while text := log.read(LOG_CHUNK_SIZE) + log.readline():
                 client_index, _, latency, script, seconds, microseconds, *lag = np.loadtxt(
                     text.replace("failed", "-1").splitlines(), np.int64, ndmin=2, unpack=True)
-                end = seconds * 1_000_000 + microseconds
+                end = seconds * 1_000_000 + microseconds - round(self.wall_offset * 1e6)
                 start = np.append(previous_end, end[:-1]) - latency + sum(lag)
                 previous_end = end[-1]
                 yield np.asarray(np.rec.fromarrays(

@@ -34,6 +34,32 @@ machine it had lost up to 4 ms in between. A fixed tolerance would be both unsou
 now the later of two provable bounds: the client's previous log line, and the computed start minus the
 time since its thread's previous line.
 
+## Two T1 runs that failed
+
+Two consecutive runs, of different binaries on one VM, failed because the first slot delivered an order that
+lay outside its lifetime. pgbench logs the monotonic clock plus a difference to the wall clock that it
+measures once (`epoch_shift` in its source). The harness timed slot creations with the wall clock itself.
+Any step during a run therefore separated the two scales.
+
+I stepped the clock of the harness, the clients and the nodes by +1 s with the preloaded library, on the
+harness and binary of ea2ed8c, one run each:
+
+| Step | Old harness | Now |
+|---|---|---|
+| After pgbench started, before the first slot | `slot consumer1: no client sent these values while the slot existed`, for an order: the symptom of the two runs | Passes, and counts one step |
+| While the first slot existed | `now() is outside the transaction's duration` | Passes, and counts one step |
+
+That shows a step to be sufficient. It cannot show that one occurred: those runs' seeds and slot times
+existed only in memory.
+
+| Option | Outcome |
+|---|---|
+| Discard a run with a step | Not chosen: it loses a run of 30 minutes, and could excuse a real violation. |
+| Preload a library that gives pgbench a fixed origin | Not built: every client machine would need it. |
+| Use pgbench's method in the harness, and convert its log | Chosen. Only a step between pgbench's launch and its first output leaves its origin unknown, and that is reported as such. |
+
+A violation now also saves the replayed requests, the seeds, the slot times and the steps.
+
 ## Tens of millions of commits
 
 The checker above keeps Python objects for every request and runs on one core. A 30-minute run has 36

@@ -73,8 +73,9 @@ def check_order(stream: Stream, deliveries: Records, candidates: Records) -> Non
     indexes, end_indexes = sent.searchsorted(received), sent.searchsorted(received, "right")
     require_all(indexes < end_indexes, deliveries,
                 "no client sent these values while the slot existed")
-    require_all(~((deliveries["now"] < starts[indexes] - CLOCK_TOLERANCE_SECONDS)
-                  | (deliveries["now"] > ends[end_indexes - 1] + CLOCK_TOLERANCE_SECONDS)),
+    tolerance = CLOCK_TOLERANCE_SECONDS + stream.max_wall_offset
+    require_all(~((deliveries["now"] < starts[indexes] - tolerance)
+                  | (deliveries["now"] > ends[end_indexes - 1] + tolerance)),
                 deliveries, "now() is outside the transaction's duration")
     stream_starts = np.empty(len(deliveries))
     while True:

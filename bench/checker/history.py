@@ -20,7 +20,7 @@ from bench.workload import HOLD, ORDER, RELEASE, SCAN, SCRIPTS, Entries, Pgbench
 SKU_COUNT = 100_000
 HELD_PARCEL_COUNT = 50_000
 
-# Start and acknowledgment, in seconds since the epoch. The end is UNACKNOWLEDGED if the connection
+# Start and acknowledgment, as times of bench.clock. The end is UNACKNOWLEDGED if the connection
 # was lost: such a transaction may or may not have committed.
 Interval = tuple[float, float]
 UNACKNOWLEDGED = math.inf

@@ -16,7 +16,7 @@ from bench.consumer import Stream
 from bench.server import format_lsn
 from bench.workload import HOLD, ORDER, RELEASE, SCAN
 
-# pgbench derives wall-clock times from the monotonic clock, and the server's now() does not.
+# The server's now() may come from another machine's clock.
 CLOCK_TOLERANCE_SECONDS = 0.1
 
 
@@ -133,9 +133,9 @@ class StreamChecker:
         self._commit_time = max(self._commit_time, intervals[rank][0])
         self._next_ranks[signature] = rank + 1
         self._delivery_counts[signature] += 1
-        if timestamp is not None and not any(
-                start - CLOCK_TOLERANCE_SECONDS <= timestamp <= end + CLOCK_TOLERANCE_SECONDS
-                for start, end in intervals):
+        tolerance = CLOCK_TOLERANCE_SECONDS + self._stream.max_wall_offset
+        if timestamp is not None and not any(start - tolerance <= timestamp <= end + tolerance
+                                             for start, end in intervals):
             raise Violation(f"now() = {timestamp} is outside the transaction's duration")
 
     def _get_counter_bounds(self, script: str, key: int) -> tuple[int, int]:

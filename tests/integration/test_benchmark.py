@@ -7,15 +7,27 @@ import pytest
 
 from bench.cluster import REPOSITORY, start_walshift
 from bench.criteria import CRITERIA, POSTGRES, WALSHIFT, evaluate_criteria
+from bench.program import MISSED_TARGET_STATUS
 from bench.system import run_command
 
 
 @pytest.fixture
 def run_benchmark(walshift_binary, tmp_path):
-    return lambda module, *arguments: run_command(
-        sys.executable, "-m", module, "--binary", walshift_binary, "--output-directory", tmp_path,
-        "--parcels=2000", "--sessions=4", "--seconds=1", "--rate=500", *arguments,
-        cwd=REPOSITORY).stdout
+    def run_module(module, *arguments):
+        result = run_command(
+            sys.executable, "-m", module, "--binary", walshift_binary, "--output-directory",
+            tmp_path, "--parcels=2000", "--sessions=4", "--seconds=1", "--rate=500", *arguments,
+            cwd=REPOSITORY, check=False)
+        expected_status = MISSED_TARGET_STATUS if "MISSED" in result.stdout else 0
+        assert result.returncode == expected_status, result.stdout + result.stderr
+        return result.stdout
+
+    return run_module
+
+
+def test_missed_target_fails_the_run(run_benchmark):
+    output = run_benchmark("bench", "--no-postgres", "--targets=T1", "--rate=10000000")
+    assert re.search("share of rate .* MISSED", output)
 
 
 @pytest.mark.parametrize("target", [f"T{number}" for number in range(1, 10)])

@@ -10,6 +10,7 @@ import sys
 import pytest
 
 from bench.cluster import REPOSITORY
+from bench.program import MISSED_TARGET_STATUS
 from bench.system import PORT_BLOCK_SIZE, is_process_running, reserve_ports, run_command
 
 
@@ -54,7 +55,9 @@ def test_acceptance_run_passes(run_module):
 def test_benchmark_compares_with_postgres(run_module, postgres_binary_directory):
     result = run_module("bench", "--targets=T2", "--seconds=3", "--sessions=8",
                         "--pooled-sessions=8", "--postgres-binary-directory",
-                        postgres_binary_directory)
+                        postgres_binary_directory, check=False)
+    expected_status = MISSED_TARGET_STATUS if "MISSED" in result.stdout else 0
+    assert result.returncode == expected_status, result.stderr
     summary = re.search(r"^T2 peak mix: commits/s(.*)", result.stdout, re.MULTILINE)[1]
     walshift_rate, postgres_rate, ratio = map(float, summary.replace(",", "").split())
     assert ratio == pytest.approx(walshift_rate / postgres_rate, rel=0.02)
