@@ -1,4 +1,5 @@
 # Prometheus alert rules for Walshift. They expect the scrape job to be named "walshift".
+# Clusters can have equal names, so every aggregation also groups by system_identifier.
 groups:
   - name: walshift
     rules:
@@ -10,20 +11,35 @@ groups:
           summary: "{{ $labels.instance }} does not answer. Start the node and read its log."
 
       - alert: WalshiftNoPrimary
-        expr: max by (cluster_name) (walshift_role{role="primary"}) == 0
+        expr: max by (cluster_name, system_identifier) (walshift_role{role="primary"}) == 0
         for: 15s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.cluster_name }} accepts no writes. Restore a majority of its nodes."
 
+      # It lasts longer than a scrape interval, during which both nodes of a switchover can report 1.
+      - alert: WalshiftSeveralPrimaries
+        expr: sum by (cluster_name, system_identifier) (walshift_role{role="primary"}) > 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.cluster_name }} has several primaries. Stop all but one side."
+
+      - alert: WalshiftProblem
+        expr: walshift_problem > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node_name }} has the problem {{ $labels.code }}. See cluster status."
+
       - alert: WalshiftFrequentElections
-        expr: sum by (cluster_name) (increase(walshift_elections_won_total[15m])) > 4
+        expr: sum by (cluster_name, system_identifier) (increase(walshift_elections_won_total[15m])) > 4
         labels: {severity: warning}
         annotations:
           summary: "The primary of {{ $labels.cluster_name }} keeps changing. Check network and CPU."
 
       - alert: WalshiftStandbyUnreachable
-        expr: min by (cluster_name, standby) (walshift_standby_reachable) == 0
+        expr: min by (cluster_name, system_identifier, standby) (walshift_standby_reachable) == 0
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -31,7 +47,7 @@ groups:
 
       - alert: WalshiftReplicationLagging
         expr: |
-          max by (cluster_name, standby) (
+          max by (cluster_name, system_identifier, standby) (
             walshift_replication_lag_bytes
             or label_replace(walshift_replay_lag_bytes, "standby", "$1", "node_name", "(.*)")
           ) > 256 * 2^20
@@ -43,14 +59,15 @@ groups:
       - alert: WalshiftSlowCommits
         expr: |
           histogram_quantile(0.999,
-            sum by (cluster_name, le) (rate(walshift_commit_duration_seconds_bucket[5m]))) > 0.2
+            sum by (cluster_name, system_identifier, le) (
+              rate(walshift_commit_duration_seconds_bucket[5m]))) > 0.2
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Commit p99.9 of {{ $labels.cluster_name }} exceeds 200 ms."
 
       - alert: WalshiftSlotInactive
-        expr: max by (cluster_name, slot) (walshift_slot_inactive_seconds) > 15 * 60
+        expr: max by (cluster_name, system_identifier, slot) (walshift_slot_inactive_seconds) > 15 * 60
         labels: {severity: warning}
         annotations:
           summary: "Slot {{ $labels.slot }} keeps rich mode on with no consumer. Resume or drop it."
@@ -58,7 +75,7 @@ groups:
       # Fires halfway to whichever limit comes first: WAL size, disk space or idle time.
       - alert: WalshiftSlotNearInvalidation
         expr: |
-          count by (cluster_name, slot) (
+          count by (cluster_name, system_identifier, slot) (
             walshift_slot_retained_wal_bytes > walshift_slot_safe_wal_bytes
             or walshift_slot_inactive_seconds
               > ignoring (slot, scope) group_left () (walshift_idle_slot_timeout_seconds > 0) / 2)
@@ -67,7 +84,7 @@ groups:
           summary: "Slot {{ $labels.slot }} is halfway to invalidation. Consume it or raise the limit."
 
       - alert: WalshiftSlotInvalidated
-        expr: max by (cluster_name, slot, reason) (walshift_slot_invalidated)
+        expr: max by (cluster_name, system_identifier, slot, reason) (walshift_slot_invalidated)
         labels: {severity: critical}
         annotations:
           summary: "Slot {{ $labels.slot }} is invalid. Drop it and resynchronize its consumer."
@@ -78,6 +95,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.node_name }} will be nearly full within four hours."
+
+      - alert: WalshiftCertificateExpiring
+        expr: walshift_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.usage }} certificate of {{ $labels.node_name }} expires in 14 days or less."
 
       - alert: WalshiftSessionsNearLimit
         expr: walshift_sessions > 0.9 * walshift_max_connections

@@ -2,9 +2,12 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <array>
 #include <filesystem>
+#include <optional>
 #include <system_error>
 
 #include "common/check.h"
@@ -48,6 +51,12 @@ void append_pending_output(SSL& ssl, std::string& ciphertext) {
     ciphertext.resize(offset + size);
     WALSHIFT_CHECK(BIO_read_ex(output, &ciphertext[offset], size, &size) == 1);
   }
+}
+
+int64_t get_not_after_seconds(const X509* certificate) {
+  std::tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
+  return ::timegm(&time);
 }
 
 }  // namespace
@@ -166,6 +175,28 @@ void TlsContext::load_authorities(const std::string& path) {
   ERR_clear_error();
   check_file_loaded(SSL_CTX_load_verify_file(context_.get(), path.c_str()), "certificate authority",
                     path);
+}
+
+int64_t TlsContext::get_expiry_seconds() const {
+  X509* certificate = SSL_CTX_get0_certificate(context_.get());
+  int64_t expiry = get_not_after_seconds(certificate);
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context_.get(), &chain);
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    certificate = sk_X509_value(chain, index);
+    expiry = std::min(expiry, get_not_after_seconds(certificate));
+  }
+  // A renewed authority can be trusted beside its predecessor.
+  std::optional<int64_t> issuer_expiry;
+  STACK_OF(X509)* authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(context_.get()));
+  for (int index = 0; index < sk_X509_num(authorities); ++index) {
+    if (X509* authority = sk_X509_value(authorities, index);
+        X509_check_issued(authority, certificate) == X509_V_OK) {
+      issuer_expiry = std::max(issuer_expiry.value_or(0), get_not_after_seconds(authority));
+    }
+  }
+  sk_X509_pop_free(authorities, X509_free);
+  return std::min(expiry, issuer_expiry.value_or(expiry));
 }
 
 std::unique_ptr<TlsSession> TlsContext::create_session(TlsRole role) const {

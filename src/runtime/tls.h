@@ -64,6 +64,10 @@ class TlsContext {
   // Trusts the certificates in a PEM file. Throws F0000.
   void load_authorities(const std::string& path);
 
+  // Returns the Unix time at which the first certificate expires, of the chain and its trusted
+  // issuer.
+  int64_t get_expiry_seconds() const;
+
   std::unique_ptr<TlsSession> create_session(TlsRole role) const;
 
  private:

@@ -65,3 +65,24 @@ tests:
           - {labels: '{alertname="WalshiftSlotNearInvalidation", slot="idle"}', value: 1}
           - {labels: '{alertname="WalshiftSlotNearInvalidation", slot="lagging"}', value: 1}
           - {labels: '{alertname="WalshiftSlotInvalidated", slot="invalid"}', value: 1}
+
+  - name: clusters with equal names, of which the first has a switchover
+    interval: 1m
+    input_series:
+      - {series: 'walshift_role{cluster_name="c", system_identifier="1", node_name="a", role="primary"}', values: 1x5}
+      - {series: 'walshift_role{cluster_name="c", system_identifier="1", node_name="b", role="primary"}', values: 0x4 1}
+      - {series: 'walshift_role{cluster_name="c", system_identifier="2", node_name="a", role="primary"}', values: 0x5}
+      - {series: 'walshift_role{cluster_name="c", system_identifier="3", node_name="a", role="primary"}', values: 1x5}
+      - {series: 'walshift_role{cluster_name="c", system_identifier="3", node_name="b", role="primary"}', values: 1x5}
+      - {series: 'walshift_problem{system_identifier="1"}', values: 0x5}
+      - {series: 'walshift_problem{system_identifier="2", code="no_data"}', values: 1x5}
+      - {series: 'walshift_certificate_expiry_timestamp_seconds{system_identifier="1"}', values: 1300000x5}
+      - {series: 'walshift_certificate_expiry_timestamp_seconds{system_identifier="3"}', values: 1200000x5}
+    promql_expr_test:
+      - expr: count by (alertname, system_identifier) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="WalshiftNoPrimary", system_identifier="2"}', value: 1}
+          - {labels: '{alertname="WalshiftProblem", system_identifier="2"}', value: 1}
+          - {labels: '{alertname="WalshiftSeveralPrimaries", system_identifier="3"}', value: 1}
+          - {labels: '{alertname="WalshiftCertificateExpiring", system_identifier="3"}', value: 1}

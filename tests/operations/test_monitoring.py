@@ -5,6 +5,7 @@ import http.client
 import json
 import re
 import socket
+import ssl
 import subprocess
 import urllib.parse
 from pathlib import Path
@@ -99,9 +100,11 @@ def test_abandoned_slot_in_alerts_and_dashboard(cluster, query_prometheus):
     wait_for_alert("WalshiftSlotInvalidated")
     primary.execute(CREATE_SLOT, ["valid"])
 
+    identifier = primary.get_status()["system_identifier"]
     for panel in json.loads((MONITORING_DIRECTORY / "dashboard.json").read_text())["panels"]:
         for target in panel["targets"]:
-            query = target["expr"].replace("$cluster", "cluster1").replace("$__rate_interval", "5m")
+            query = target["expr"].replace("$system_identifier", identifier).replace(
+                "$__rate_interval", "5m")
             wait_until(lambda: any(series["value"][1] != "NaN"
                                    for series in query_prometheus(query)), query)
 
@@ -211,6 +214,26 @@ def test_directory_without_a_token_gets_the_same_one_on_every_node(start_cluster
         tokens.add(node.token_path.read_text())
         assert "walshift_role" in node.fetch_text("/metrics")
     assert len(tokens) == 1 and node.directory.with_name("peer_secret").read_text() not in tokens
+
+
+def test_expiry_is_that_of_the_loaded_certificate(start_cluster, tmp_path):
+    def generate_certificate(day_count):
+        """Returns the expiry."""
+        run_command("openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj", "/CN=db",
+                    "-days", day_count, "-keyout", tmp_path / "key", "-out", tmp_path / "crt")
+        text = run_command("openssl", "x509", "-in", tmp_path / "crt", "-noout", "-enddate").stdout
+        return ssl.cert_time_to_seconds(text.strip().removeprefix("notAfter="))
+
+    name = "walshift_certificate_expiry_timestamp_seconds"
+    first_expiry = generate_certificate(3)
+    [node] = start_cluster(1, {"ssl_cert_file": tmp_path / "crt",
+                               "ssl_key_file": tmp_path / "key"}, hosts=["127.0.0.1"]).nodes
+    second_expiry = generate_certificate(90)
+    assert read_metric(node, name, "client") == [first_expiry]
+    node.execute("SELECT pg_reload_conf()")
+    assert read_metric(node, name, "client") == [second_expiry]
+    assert read_metric(node, name, "member") == [
+        ssl.cert_time_to_seconds("Dec 31 23:59:59 9999 GMT")]
 
 
 def test_oversized_chunk_header_is_refused(node):

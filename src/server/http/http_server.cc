@@ -122,7 +122,7 @@ HttpResponse HttpServer::read_resource(const HttpRequest& request) const {
     return report_status();
   }
   HttpResponse response{.content_type = "text/plain; version=0.0.4; charset=utf-8"};
-  runtime::run_blocking([&] { response.body = format_metrics(server_); });
+  runtime::run_blocking([&] { response.body = format_metrics(server_, tls_.get()); });
   return response;
 }
 

@@ -194,14 +194,25 @@ void collect_resource_metrics(const node::DiskSpace& space, const SampleWriter& 
                    "Available space below which the node invalidates slots.");
 }
 
+void collect_certificate_metrics(const runtime::TlsContext* tls, std::string usage,
+                                 const SampleWriter& writer) {
+  if (tls != nullptr) {
+    writer.extend_labels({{"usage", std::move(usage)}})
+        .add_gauge("walshift_certificate_expiry_timestamp_seconds", tls->get_expiry_seconds(),
+                   "When the loaded certificate, or one that it depends on, expires.");
+  }
+}
+
 }  // namespace
 
-std::string format_metrics(const ServerContext& server) {
+std::string format_metrics(const ServerContext& server, const runtime::TlsContext* member_tls) {
   const std::shared_ptr<const SettingSnapshot> settings = server.settings.get_snapshot();
   const node::DiskSpace space = node::get_disk_space(server.configuration.data_directory);
   Families families;
-  const SampleWriter writer(families, {{"cluster_name", server.configuration.cluster_name},
-                                       {"node_name", server.configuration.node_name}});
+  const SampleWriter writer(
+      families, {{"cluster_name", server.configuration.cluster_name},
+                 {"node_name", server.configuration.node_name},
+                 {"system_identifier", std::to_string(server.configuration.system_identifier)}});
   writer.add_histogram("walshift_commit_duration_seconds", server.commit_durations,
                        "Commits with writes, until they were durable on a quorum and visible.");
   writer.add_gauge("walshift_sessions", server.sessions.get_session_count(), "Open sessions.");
@@ -213,6 +224,8 @@ std::string format_metrics(const ServerContext& server) {
   collect_slot_metrics(server.node, settings->values, space, writer);
   collect_problem_metrics(server.node, writer);
   collect_resource_metrics(space, writer);
+  collect_certificate_metrics(settings->tls ? &*settings->tls : nullptr, "client", writer);
+  collect_certificate_metrics(member_tls, "member", writer);
 
   std::vector<prometheus::MetricFamily> family_list;
   std::ranges::transform(families, std::back_inserter(family_list),
