@@ -41,9 +41,9 @@ std::unique_ptr<runtime::TlsContext> make_tls_context(const NodeLayout& node) {
 // Returns the node's GET /status, or an object with only the key "error".
 Json fetch_report(runtime::EventLoop& loop, const server::Configuration& configuration,
                   const runtime::TlsContext* tls) {
-  const server::HttpRequest request{"GET", "/status",
-                                    server::make_monitoring_authorization(configuration)};
   try {
+    const server::HttpRequest request{"GET", "/status",
+                                      server::make_monitoring_authorization(configuration)};
     const server::HttpResponse response = server::send_http_request(
         loop, configuration.http_address, tls, request, make_deadline(kStatusTimeout));
     if (response.status_code == 401) {
