@@ -236,22 +236,14 @@ void start_cluster(const Path& data_directory, const ClusterOptions& options,
   print_startup_summary(status);
 }
 
-void switch_primary(const Path& data_directory, std::string_view node_name) {
-  const NodeLayout node = select_one_node(data_directory, node_name);
+void request_leadership(const NodeLayout& node, const std::string& target, Term term) {
   const auto make_error = [&](std::string_view cause) {
-    return Error(sql_state::kObjectNotInPrerequisiteState, "cannot switch over to {}: {}",
+    return Error(sql_state::kObjectNotInPrerequisiteState, "cannot make {} the primary: {}",
                  node.get_qualified_name(), cause);
   };
-  const Json status = fetch_node_status(node);
-  if (status["role"] == "down") {
-    throw make_error("the node is down").with_hint("Start it with walshift cluster up.");
-  }
-
   const TimePoint deadline = make_deadline(server::kHttpPromotionTimeout + 5s);
   const server::HttpResponse response = send_node_request(
-      node,
-      {"POST", "/promote", server::sign_request(node.configuration, "/promote", status["term"])},
-      deadline);
+      node, {"POST", target, server::sign_request(node.configuration, target, term)}, deadline);
   if (response.status_code != 200) {
     throw make_error(response.body);
   }
@@ -260,6 +252,18 @@ void switch_primary(const Path& data_directory, std::string_view node_name) {
     throw make_error("it was elected but does not accept writes");
   }
   fmt::print("{} is the primary.\n", node.get_qualified_name());
+}
+
+void switch_primary(const Path& data_directory, std::string_view node_name) {
+  const NodeLayout node = select_one_node(data_directory, node_name);
+  const Json status = fetch_node_status(node);
+  if (status["role"] == "down") {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "cannot switch over to {}: the node is down", node.get_qualified_name())
+        .with_detail(status["error"])
+        .with_hint("Start it with walshift cluster up.");
+  }
+  request_leadership(node, "/promote", status["term"]);
 }
 
 void stop_cluster(const Path& data_directory, std::string_view node_name, std::string_view host) {

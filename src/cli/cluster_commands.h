@@ -11,6 +11,10 @@ void initialize_fleet(const Path& data_directory, const ClusterOptions& options)
 
 void start_cluster(const Path& data_directory, const ClusterOptions& options,
                    std::string_view node_name, std::string_view host = {});
+
+// Sends `node`, which is in `term`, a signed POST to `target`, and returns when it accepts writes.
+void request_leadership(const NodeLayout& node, const std::string& target, Term term);
+
 void switch_primary(const Path& data_directory, std::string_view node_name);
 
 // Throws if a node that `node_name` or `host` selects may still run. Without either, it stops the

@@ -5,7 +5,6 @@
 #include "cli/node_process.h"
 #include "cli/polling.h"
 #include "cli/status_report.h"
-#include "node/directory.h"
 #include "replication/vote_file.h"
 
 namespace walshift::cli {
@@ -149,6 +148,21 @@ void force_primary(const Path& data_directory, std::string_view node_name, bool 
   start_cluster(data_directory, {}, node.get_qualified_name(), node.get_host());
   fmt::print("\n{} is forced. Start the members that are down only with empty data directories.\n",
              node.get_qualified_name());
+}
+
+void force_election(const Path& data_directory, std::string_view cluster_name,
+                    bool accepts_data_loss) {
+  constexpr std::string_view kAction = "force an election";
+  const std::vector<NodeLayout> cluster =
+      select_one_cluster(load_nodes(data_directory), cluster_name);
+  const Json nodes = fetch_survivors(cluster, kAction);
+  const Json& target = get_newest_node(nodes);
+  if (get_flush_position(target).term == 0) {
+    throw Error(kObjectNotInPrerequisiteState, "cannot {}: no running node has data", kAction);
+  }
+  confirm_data_loss(target, accepts_data_loss);
+  request_leadership(select_nodes(cluster, target["name"].get<std::string>()).front(),
+                     "/force-election", target["term"]);
 }
 
 }  // namespace walshift::cli

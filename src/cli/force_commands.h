@@ -9,4 +9,9 @@ namespace walshift::cli {
 // Recovers from the permanent loss of an election quorum.
 void force_primary(const Path& data_directory, std::string_view node_name, bool accepts_data_loss);
 
+// Ends the wait of a running majority for absent members, by making its node with the newest WAL
+// the primary. `cluster_name` is as for select_one_cluster.
+void force_election(const Path& data_directory, std::string_view cluster_name,
+                    bool accepts_data_loss);
+
 }  // namespace walshift::cli

@@ -22,6 +22,7 @@ constexpr int kUnhealthyExitCode = 3;
 
 struct Arguments {
   std::string path;
+  std::string cluster_name;
   std::string node_name;
   std::string host;
   std::string dsn;
@@ -86,6 +87,16 @@ void add_selection_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--host", "Only the nodes of this machine, named as in the hosts file")
       ->type_name("HOST")
       ->each([&](const std::string& host) { arguments.host = parse_host(host); });
+}
+
+void add_cluster_option(CLI::App& command, std::string& cluster_name) {
+  command.add_option("--cluster", cluster_name, "The cluster, if there are several")
+      ->type_name("NAME");
+}
+
+void add_data_loss_flag(CLI::App& command, Arguments& arguments) {
+  command.add_flag("--accept-data-loss", arguments.accepts_data_loss,
+                   "Proceed; without it, only print what may be lost");
 }
 
 CLI::App* add_cluster_command(CLI::App& cluster, Arguments& arguments, const char* name,
@@ -155,18 +166,24 @@ void add_leadership_commands(CLI::App& cluster, Arguments& arguments) {
   force->add_option("--to", arguments.node_name, "The surviving node with the newest WAL")
       ->required()
       ->type_name("[CLUSTER/]NAME");
-  force->add_flag("--accept-data-loss", arguments.accepts_data_loss,
-                  "Proceed; without it, only print what may be lost");
+  add_data_loss_flag(*force, arguments);
   force->callback(
       [&] { force_primary(arguments.path, arguments.node_name, arguments.accepts_data_loss); });
+
+  CLI::App* election =
+      add_cluster_command(cluster, arguments, "force-election",
+                          "Elect a primary without the absent nodes that it waits for");
+  add_cluster_option(*election, arguments.cluster_name);
+  add_data_loss_flag(*election, arguments);
+  election->callback(
+      [&] { force_election(arguments.path, arguments.cluster_name, arguments.accepts_data_loss); });
 }
 
 void add_membership_commands(CLI::App& cluster, Arguments& arguments) {
   NodeAddition& addition = arguments.addition;
   CLI::App* add =
       add_cluster_command(cluster, arguments, "add-node", "Add a node to a running cluster");
-  add->add_option("--cluster", addition.cluster_name, "The cluster, if there are several")
-      ->type_name("NAME");
+  add_cluster_option(*add, addition.cluster_name);
   add->add_option("--host", "The node's machine; without it, the node is started on this one")
       ->type_name("HOST")
       ->each([&](const std::string& host) { addition.host = parse_host(host); });

@@ -187,6 +187,10 @@ HttpResponse HttpServer::run_command(const HttpRequest& request) {
   if (request.target == "/promote") {
     return promote_node();
   }
+  if (request.target == "/force-election") {
+    node_.get_replicator().force_election();
+    return {200, "forced"};
+  }
   return {404, "no such endpoint"};
 }
 
