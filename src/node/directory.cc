@@ -78,6 +78,7 @@ Directory::Directory(Path path, uint64_t system_identifier, NodeId node_id)
       lock_file_(lock_directory(path_)) {
   if (replication::install_seed(path_)) {
     log_info("installed the seed");
+    is_seeded_ = true;
   }
   const std::optional<Control> control = read_control(path_);
   if (!control) {

@@ -45,12 +45,14 @@ class Directory {
   void save_checkpoint(Checkpoint checkpoint) const;
 
   const Path& get_path() const { return path_; }
+  bool is_seeded() const { return is_seeded_; }  // Whether the constructor installed a seed.
 
  private:
   const Path path_;
   const uint64_t system_identifier_;
   const NodeId node_id_;
   File lock_file_;
+  bool is_seeded_ = false;
 };
 
 }  // namespace walshift::node

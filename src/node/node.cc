@@ -58,7 +58,9 @@ Node::Node(NodeOptions options)
                      .directory = options_.directory,
                      .limits = options_.slot_limits,
                      .checkpoint_state = initial_checkpoint_.slot_state,
-                     .on_writable = [this](Term term) { set_writable_term(term); }},
+                     .is_seeded = directory_.is_seeded(),
+                     .on_writable = [this](Term term) { set_writable_term(term); },
+                     .on_session_signal = options_.on_session_signal},
                     wal_, database_, replicator_) {}
 
 transaction::SpillOptions Node::make_spill_options() const {
@@ -125,7 +127,7 @@ Role Node::get_role() const {
   if (get_writable_term() != 0) {
     return Role::kPrimary;
   }
-  if (has_checksum_failure()) {
+  if (has_checksum_failure() || slot_service_.lacks_slot_wal()) {
     return Role::kRecovering;
   }
   const Lsn required_lsn =

@@ -35,6 +35,8 @@ struct NodeOptions {
   // Called when replay has applied a higher cluster version, also during redo. Must not block.
   std::function<void()> on_cluster_version_applied = [] {};
 
+  SessionSignalHandler on_session_signal = [](int32_t, slot::Operation) {};
+
   // Asks the owner to destroy the node and call open_node, which replaces its files. Must not
   // block.
   std::function<void()> on_reopen_required = [] {};
@@ -61,6 +63,8 @@ class Node final : private replication::Listener {
     return wal_.get_cluster_version_at(
         std::max(redo_end_lsn_, database_.get_applied_watermark().get_lsn()));
   }
+
+  NodeId get_node_id() const { return options_.replication.node_id; }
   uint64_t get_system_identifier() const { return options_.replication.system_identifier; }
 
   // Returns the states that need an operator. Does not block.

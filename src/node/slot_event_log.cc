@@ -10,13 +10,18 @@ constexpr slot::Scope kScopes[] = {slot::Scope::kCluster, slot::Scope::kLocal};
 std::string_view describe_invalidation(slot::Invalidation invalidation) {
   switch (invalidation) {
     case slot::Invalidation::kWalRemoved:
-      return "its WAL exceeded max_slot_wal_keep_size or the disk space of a node";
+      return "its WAL exceeded max_slot_wal_keep_size or the disk space of a node, or is "
+             "unreadable";
     case slot::Invalidation::kIdleTimeout:
       return "it was inactive for longer than idle_replication_slot_timeout";
     case slot::Invalidation::kWalLevelInsufficient:
       return "the primary ended rich mode, which a standby's local slot does not keep on";
     case slot::Invalidation::kRestored:
       return "the cluster was restored from a backup";
+    case slot::Invalidation::kHistoryLost:
+      return "an operator accepted a possible loss of committed WAL";
+    case slot::Invalidation::kStateCorrupted:
+      return "the file local_slots was corrupt or missing";
     case slot::Invalidation::kNone:
       break;
   }

@@ -1,7 +1,9 @@
 #include <algorithm>
 
+#include "common/corruption.h"
 #include "node/slot_service.h"
 #include "transaction/database.h"
+#include "wal/wal.h"
 
 // The sessions' side of SlotService.
 namespace walshift::node {
@@ -12,14 +14,18 @@ using slot::Operation;
 using slot::Outcome;
 using slot::Scope;
 
-// How long a session waits for a command that cannot be undone, before it reports 08007.
+// How long a session waits for a quorum, before it reports 08007.
 constexpr Duration kCommitTimeout = 10s;
+constexpr Duration kQuorumProbeInterval = 1s;
 
 // How long a session waits for a release, which takes effect later if there is no quorum now.
 constexpr Duration kReleaseTimeout = 5s;
 constexpr Duration kReleaseTimeoutAfterError = 1s;
 
-constexpr Duration kRevocationWaitTimeout = 5s;
+// How long a session waits for another session's pending release or revocation.
+constexpr Duration kPendingReleaseTimeout = 5s;
+// Cluster version 1 cannot log that a release is pending.
+constexpr Duration kUnannouncedReleaseTimeout = 500ms;
 
 // How long a consumer that has lost its slot may take to finish a chunked transaction.
 constexpr Duration kReaderHoldTimeout = 30s;
@@ -51,6 +57,9 @@ std::shared_ptr<SlotService::PendingResult> SlotService::submit_command(Scope sc
                                                                         slot::Command command) {
   auto pending = std::make_shared<PendingResult>();
   const std::lock_guard lock(mutex_);
+  if (command.is_release_pending) {
+    release_announcement_time_ = get_monotonic_time();
+  }
   event_snapshot_ = database_.get_snapshot();
   state_machine_.submit_command(
       scope, std::move(command),
@@ -70,21 +79,49 @@ std::shared_ptr<SlotService::PendingResult> SlotService::submit_command(Scope sc
   return pending;
 }
 
+void SlotService::throw_quorum_timeout() {
+  has_timed_out_ = true;
+  throw Error(sql_state::kTransactionResolutionUnknown,
+              "no quorum confirmed the replication slot operation within {} s", kCommitTimeout / 1s)
+      .with_hint("Reconnect and query pg_replication_slots.")
+      .mark_fatal();
+}
+
+slot::Result SlotService::execute_command(Scope scope, const slot::Command& command,
+                                          Interrupts interrupts) {
+  const auto pending = submit_command(scope, command);
+  if (!pending->wait_for_completion(make_deadline(kCommitTimeout), interrupts)) {
+    throw_quorum_timeout();
+  }
+  return pending->result;
+}
+
 // Executes a command that cannot be undone, so a cancellation no longer applies.
 slot::Result SlotService::commit_command(Scope scope, const slot::Command& command) {
-  const auto pending = submit_command(scope, command);
   try {
-    if (pending->wait_for_completion(make_deadline(kCommitTimeout), Interrupts::kFatalOnly)) {
-      if (scope == Scope::kLocal) {
-        save_local_slots();
-      }
-      return pending->result;
+    slot::Result result = execute_command(scope, command, Interrupts::kFatalOnly);
+    if (scope == Scope::kLocal) {
+      save_local_slots();
     }
+    return result;
   } catch (const Error& error) {
     throw make_unknown_outcome_error(command.name, error.get_message());
   }
-  throw make_unknown_outcome_error(
-      command.name, fmt::format("No quorum confirmed it within {} s.", kCommitTimeout / 1s));
+}
+
+// A lean chunked commit can delay the on record for any time, so the timeout applies to probes.
+void SlotService::wait_for_start_position(PendingResult& creation) {
+  TimePoint deadline = make_deadline(kCommitTimeout);
+  TimePoint next_deadline = deadline;
+  std::shared_ptr<PendingResult> probe;
+  while (!creation.wait_for_completion(std::min(deadline, make_deadline(kQuorumProbeInterval)))) {
+    if (probe == nullptr || probe->is_complete) {
+      deadline = std::exchange(next_deadline, make_deadline(kCommitTimeout));
+      probe = submit_command(Scope::kCluster, {.operation = Operation::kSync});
+    } else if (get_monotonic_time() >= deadline) {
+      throw_quorum_timeout();
+    }
+  }
 }
 
 void SlotService::release_slot(Scope scope, slot::SessionId session, const std::string& name,
@@ -92,7 +129,8 @@ void SlotService::release_slot(Scope scope, slot::SessionId session, const std::
   const auto pending =
       submit_command(scope, {.operation = Operation::kRelease, .session = session, .name = name});
   try {
-    pending->wait_for_completion(make_deadline(timeout), Interrupts::kFatalOnly);
+    pending->wait_for_completion(make_deadline(has_timed_out_ ? 0s : timeout),
+                                 Interrupts::kFatalOnly);
   } catch (const Error&) {
     // The session is ending, and its fatal interrupt stays pending.
   }
@@ -113,14 +151,14 @@ Scope SlotService::resolve_scope(const std::string& name) const {
   return Scope::kLocal;
 }
 
-slot::Slot SlotService::create_slot(int32_t process_id, const SlotCreation& creation) {
+slot::Slot SlotService::create_slot(SlotUser user, const SlotCreation& creation) {
   slot::validate_slot_name(creation.name);
   const Scope scope =
       creation.source_name.empty() ? creation.scope : resolve_scope(creation.source_name);
-  const slot::SessionId session{options_.node_id, process_id};
+  const slot::SessionId session{options_.node_id, user.process_id};
   if (creation.is_temporary) {
     const std::lock_guard lock(mutex_);
-    temporary_slot_owners_.insert(process_id);
+    temporary_slot_owners_.insert(user.process_id);
   }
   try {
     const auto pending = submit_command(scope, {.operation = Operation::kCreate,
@@ -128,9 +166,10 @@ slot::Slot SlotService::create_slot(int32_t process_id, const SlotCreation& crea
                                                 .name = creation.name,
                                                 .plugin = creation.plugin,
                                                 .source_name = creation.source_name,
-                                                .is_temporary = creation.is_temporary});
+                                                .is_temporary = creation.is_temporary,
+                                                .role_oid = user.role_oid});
     runtime::pause_at_injection_point("creation_after_request");
-    pending->wait_for_completion();
+    wait_for_start_position(*pending);
     slot::unwrap_result(pending->result);
     runtime::pause_at_injection_point("creation_before_persist");
     if (creation.before_persist) {
@@ -166,16 +205,22 @@ void SlotService::drop_slot(int32_t process_id, const std::string& name, bool wa
 }
 
 // Returns true if `result` is a refusal because the slot was in use, and it no longer is. Unless
-// `is_unlimited`, waits only for a session on an unreachable node, which is about to be revoked,
-// so that a consumer can resume on another node without retrying.
+// `is_unlimited`, waits only for a pending release or for a session on an unreachable node, which
+// is about to be revoked, so that a consumer can continue in another session without retrying.
 bool SlotService::wait_for_release(const slot::Result& result, bool is_unlimited) {
   const auto is_unreachable_holder = [&](const replication::PeerStatus& peer) {
     return peer.id == result.slot.get_active_session().node_id && !peer.is_reachable;
   };
-  if (result.outcome != Outcome::kInUse ||
-      (!is_unlimited &&
-       std::ranges::none_of(replicator_.get_status().peers, is_unreachable_holder))) {
+  if (result.outcome != Outcome::kInUse) {
     return false;
+  }
+  Duration timeout = kPendingReleaseTimeout;
+  if (!is_unlimited && !result.slot.is_release_pending &&
+      std::ranges::none_of(replicator_.get_status().peers, is_unreachable_holder)) {
+    if (wal_.get_cluster_version() != kFormatVersion1) {
+      return false;
+    }
+    timeout = kUnannouncedReleaseTimeout;
   }
   const auto is_released = [&] {
     const slot::Slot* slot =
@@ -183,8 +228,48 @@ bool SlotService::wait_for_release(const slot::Result& result, bool is_unlimited
     return slot == nullptr || !slot->is_active();
   };
   std::unique_lock lock(mutex_);
-  return state_changed_.wait_until(
-      lock, is_released, is_unlimited ? kNoDeadline : make_deadline(kRevocationWaitTimeout));
+  return state_changed_.wait_until(lock, is_released,
+                                   is_unlimited ? kNoDeadline : make_deadline(timeout));
+}
+
+// A consumer can have its response before its advance is applied.
+void SlotService::wait_for_pending_releases() {
+  std::unique_lock lock(mutex_);
+  const TimePoint deadline = release_announcement_time_ + kPendingReleaseTimeout;
+  for (const Scope scope : {Scope::kLocal, Scope::kCluster}) {
+    const slot::SlotSet& slots = state_machine_.get_slot_set(scope);
+    std::vector<std::string> names;
+    for (const auto& [name, slot] : slots.get_slots()) {
+      if (slot.is_release_pending) {
+        names.push_back(name);
+      }
+    }
+    const auto are_released = [&] {
+      std::erase_if(names, [&](const std::string& name) {
+        const slot::Slot* slot = slots.find_slot(name);
+        return slot == nullptr || !slot->is_release_pending;
+      });
+      return names.empty();
+    };
+    state_changed_.wait_until(lock, are_released, deadline);
+  }
+}
+
+bool SlotService::signal_active_session(int32_t process_id, const slot::Slot& slot,
+                                        Operation signal) {
+  const slot::SessionId target = slot.get_active_session();
+  if (const std::lock_guard lock(mutex_);
+      !is_defined(signal, state_machine_.get_cluster_version())) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "cannot signal PID {} on node {} until all members are upgraded", target.process_id,
+                target.node_id)
+        .with_hint("Run the function on that node.");
+  }
+  return execute_command(Scope::kCluster, {.operation = signal,
+                                           .session = {options_.node_id, process_id},
+                                           .name = slot.name,
+                                           .target = target})
+             .outcome == Outcome::kSuccess;
 }
 
 bool SlotService::wait_for_primary(TimePoint deadline) {
@@ -192,7 +277,9 @@ bool SlotService::wait_for_primary(TimePoint deadline) {
       ->wait_for_completion(deadline);
 }
 
-void SlotService::synchronize_slots() { wait_for_primary(kNoDeadline); }
+void SlotService::synchronize_slots() {
+  execute_command(Scope::kCluster, {.operation = Operation::kSync});
+}
 
 void SlotService::end_session(int32_t process_id) {
   std::unique_lock lock(mutex_);
@@ -208,6 +295,7 @@ void SlotService::end_session(int32_t process_id) {
 
 std::vector<slot::Slot> SlotService::list_slots() {
   wait_for_current_state();
+  wait_for_pending_releases();
   return list_applied_slots();
 }
 
@@ -230,6 +318,11 @@ slot::SlotPosition SlotService::get_applied_position() {
   return {applied_lsn, state_machine_.get_restart_lsn(applied_lsn)};
 }
 
+Lsn SlotService::get_lag_end_lsn() {
+  const std::lock_guard lock(mutex_);
+  return state_machine_.exclude_slot_records(get_applied_lsn());
+}
+
 SlotStatistics SlotService::get_statistics(const std::string& name) const {
   const std::lock_guard lock(mutex_);
   const auto entry = counters_.find(name);
@@ -243,6 +336,7 @@ slot::Slot SlotService::get_slot(const std::string& name) {
   if (scope == Scope::kCluster) {
     synchronize_slots();
   }
+  wait_for_pending_releases();
   const std::lock_guard lock(mutex_);
   const slot::Slot* slot = state_machine_.get_slot_set(scope).find_slot(name);
   return slot != nullptr && slot->state == slot::State::kReady
@@ -250,22 +344,23 @@ slot::Slot SlotService::get_slot(const std::string& name) {
              : slot::unwrap_result({Outcome::kNotFound, {.name = name}});
 }
 
-SlotService::Acquisition::Acquisition(SlotService& service, int32_t process_id,
-                                      const std::string& name)
+SlotService::Acquisition::Acquisition(SlotService& service, SlotUser user, const std::string& name)
     : service_(service),
-      session_{service.options_.node_id, process_id},
+      session_{service.options_.node_id, user.process_id},
       slot_{.name = name, .scope = service.resolve_scope(name)} {
-  std::shared_ptr<PendingResult> pending;
+  slot::Result result;
   do {
-    pending = service_.submit_command(slot_.scope, make_command(Operation::kAcquire));
     try {
-      pending->wait_for_completion();
+      result = service_.execute_command(slot_.scope, {.operation = Operation::kAcquire,
+                                                      .session = session_,
+                                                      .name = name,
+                                                      .role_oid = user.role_oid});
     } catch (const Error&) {
       service_.release_slot(slot_.scope, session_, name, kReleaseTimeoutAfterError);
       throw;
     }
-  } while (service_.wait_for_release(pending->result, false));
-  slot_ = slot::unwrap_result(pending->result);
+  } while (service_.wait_for_release(result, false));
+  slot_ = slot::unwrap_result(std::move(result));
   const std::lock_guard lock(service_.mutex_);
   counters_ = service_.counters_.try_emplace(name, std::make_shared<Counters>()).first->second;
 }
@@ -275,12 +370,13 @@ SlotService::Acquisition::~Acquisition() {
   service_.release_slot(slot_.scope, session_, slot_.name, kReleaseTimeout);
 }
 
-slot::Command SlotService::Acquisition::make_command(Operation operation) const {
-  return {.operation = operation,
+slot::Command SlotService::Acquisition::make_advance_command() const {
+  return {.operation = Operation::kAdvance,
           .session = session_,
           .name = slot_.name,
           .restart_lsn = slot_.restart_lsn,
-          .confirmed_lsn = slot_.confirmed_lsn};
+          .confirmed_lsn = slot_.confirmed_lsn,
+          .is_caught_up = is_caught_up_};
 }
 
 const slot::Slot* SlotService::Acquisition::find_held_slot_unlocked() const {
@@ -335,17 +431,50 @@ void SlotService::Acquisition::check_validity() {
   checked_version_ = service_.version_;
 }
 
-void SlotService::Acquisition::advance(Lsn restart_lsn, Lsn confirmed_lsn) {
-  slot_.restart_lsn = restart_lsn;
-  slot_.confirmed_lsn = confirmed_lsn;
-  service_.submit_command(slot_.scope, make_command(Operation::kAdvance));
+void SlotService::Acquisition::report_read_error(const Error& error) {
+  const bool is_unreadable =
+      error.get_state() == sql_state::kUndefinedFile ||
+      (error.get_state() == sql_state::kDataCorrupted && has_checksum_failure() &&
+       service_.replicator_.get_status().peers.empty());
+  if (is_unreadable) {
+    service_.commit_command(slot_.scope, {.operation = Operation::kInvalidate,
+                                          .session = session_,
+                                          .name = slot_.name,
+                                          .restart_lsn = slot_.restart_lsn + 1,
+                                          .invalidation = slot::Invalidation::kWalRemoved});
+    checked_version_ = 0;
+  }
 }
 
-void SlotService::Acquisition::advance_durably(Lsn restart_lsn, Lsn confirmed_lsn) {
-  slot_.restart_lsn = restart_lsn;
-  slot_.confirmed_lsn = confirmed_lsn;
-  const slot::Result result =
-      service_.commit_command(slot_.scope, make_command(Operation::kAdvance));
+void SlotService::Acquisition::set_position(Lsn restart_lsn, Lsn confirmed_lsn, bool is_caught_up) {
+  slot_.restart_lsn = std::max(slot_.restart_lsn, restart_lsn);
+  slot_.confirmed_lsn = std::max(slot_.confirmed_lsn, confirmed_lsn);
+  is_caught_up_ = is_caught_up;
+}
+
+void SlotService::Acquisition::request_advance() {
+  {
+    const std::lock_guard lock(service_.mutex_);
+    if (const slot::Slot* slot = find_held_slot_unlocked();
+        slot != nullptr && slot->confirmed_lsn >= slot_.confirmed_lsn &&
+        slot->restart_lsn >= slot_.restart_lsn) {
+      return;  // The slot has advanced with the slot records.
+    }
+  }
+  service_.submit_command(slot_.scope, make_advance_command());
+}
+
+void SlotService::Acquisition::announce_release() {
+  service_.execute_command(slot_.scope,
+                           {.operation = Operation::kAdvance,
+                            .session = session_,
+                            .name = slot_.name,
+                            .is_release_pending = true},
+                           Interrupts::kFatalOnly);
+}
+
+void SlotService::Acquisition::commit_advance() {
+  const slot::Result result = service_.commit_command(slot_.scope, make_advance_command());
   if (result.slot.holder != session_ || !result.slot.is_valid()) {
     checked_version_ = 0;
     check_validity();

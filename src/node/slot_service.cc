@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/arithmetic.h"
-#include "common/codec.h"
 #include "common/log.h"
 #include "node/disk_space.h"
 #include "transaction/database.h"
@@ -13,8 +12,6 @@
 namespace walshift::node {
 namespace {
 
-constexpr std::string_view kLocalSlotsFileName = "local_slots";
-
 constexpr Duration kMaintenanceInterval = 100ms;
 // In lean mode no slot retains WAL, and fewer wakeups keep an idle node cheap.
 constexpr Duration kLeanMaintenanceInterval = 500ms;
@@ -23,25 +20,18 @@ constexpr Duration kCheckpointWaitTimeout = 5s;
 // How long a peer may be unreachable before its sessions lose their slots.
 constexpr Duration kRevocationTimeout = 1s;
 
+// A longer time without a primary, or without running, restarts the idle timeout of each slot.
+constexpr Duration kMinimumOutageDuration = 2s;
+
+// A primary that lacks the WAL of a slot has invalidated the slot after this time.
+constexpr Duration kReseedDelay = 1s;
+
 // Invalidating a slot that lags less than this would free next to nothing.
 constexpr uint64_t kMinimumReclaimableSize = uint64_t{32} << 20;
 
 std::optional<Lsn> get_end_lsn(const wal::AppendResult& result) {
   return result.status == wal::AppendStatus::kAppended ? std::optional(result.end_lsn)
                                                        : std::nullopt;
-}
-
-// The loss of local slots gives their consumers a clear error, and must not keep the node down.
-std::optional<std::string> read_local_slots(const Path& path) {
-  try {
-    return read_state_file(path, kNewestFormatVersion);
-  } catch (const Error& error) {
-    if (error.get_state() != sql_state::kDataCorrupted) {
-      throw;
-    }
-    log_warning("starting without local replication slots: {}", error.what());
-    return std::nullopt;
-  }
 }
 
 }  // namespace
@@ -57,7 +47,7 @@ SlotService::SlotService(SlotServiceOptions options, wal::Wal& wal, transaction:
   if (!options_.checkpoint_state.empty()) {
     state_machine_.restore_replicated_state(options_.checkpoint_state);
   }
-  if (const auto bytes = read_local_slots(options_.directory / kLocalSlotsFileName)) {
+  if (const auto bytes = local_file_.load_slots()) {
     state_machine_.restore_local_slots(*bytes, retention_hold_->get_lsn());
   }
   is_rich_ = state_machine_.is_rich();
@@ -100,21 +90,35 @@ void SlotService::apply_record(const wal::Record& record) {
     state_machine_.apply_status_record(is_rich_, record.end_lsn);
     event_log_.log_invalidations();
   } else {
-    const slot::SlotSet::Map& slots =
-        state_machine_.get_slot_set(slot::Scope::kCluster).get_slots();
-    const size_t previous_slot_count = slots.size();
-    state_machine_.apply_slot_record(record.payload, record.end_lsn);
-    if (slots.size() < previous_slot_count) {
-      remove_unused_counters_unlocked();
-    }
-    if (slot::decode_command(record.payload).operation == slot::Operation::kInvalidate) {
-      event_log_.log_invalidations();
-    }
+    apply_slot_record_unlocked(record);
   }
+  has_timed_out_ = false;
   event_log_.track_valid_slot();
   event_snapshot_.reset();
   ++version_;
   state_changed_.notify_all();
+}
+
+void SlotService::apply_slot_record_unlocked(const wal::Record& record) {
+  using slot::Operation;
+  const slot::SlotSet& slots = state_machine_.get_slot_set(slot::Scope::kCluster);
+  const size_t previous_slot_count = slots.get_slots().size();
+  state_machine_.apply_slot_record(record.payload, record.start_lsn, record.end_lsn);
+  if (slots.get_slots().size() < previous_slot_count) {
+    remove_unused_counters_unlocked();
+  }
+  const slot::Command command = slot::decode_command(record.payload);
+  if (command.is_release_pending || command.operation == Operation::kTerminate) {
+    release_announcement_time_ = get_monotonic_time();
+  }
+  if (command.operation == Operation::kInvalidate) {
+    event_log_.log_invalidations();
+  } else if (command.target.node_id == options_.node_id && state_machine_.has_joined()) {
+    const slot::Slot* slot = slots.find_slot(command.name);
+    if (slot != nullptr && slot->get_active_session() == command.target) {
+      options_.on_session_signal(command.target.process_id, command.operation);
+    }
+  }
 }
 
 void SlotService::begin_chunked_transaction(Lsn begin_lsn) {
@@ -196,11 +200,16 @@ slot::Limits SlotService::compute_limits() {
     const std::lock_guard lock(mutex_);
     return limits_;
   }();
-  slot::Limits limits{.idle_timeout = configured.idle_timeout};
   const Lsn applied_lsn = database_.get_applied_watermark().get_lsn();
   // During redo and catch-up, the slots' positions and holders are outdated.
   if (applied_lsn < replicator_.get_catch_up_lsn().value_or(kMaxLsn)) {
     return {};
+  }
+  const replication::Status status = replicator_.get_status();
+  const Duration available_duration = update_available_duration(status.leadership);
+  slot::Limits limits;
+  if (available_duration >= configured.idle_timeout) {
+    limits.idle_timeout = configured.idle_timeout;
   }
   if (configured.max_wal_keep_size) {
     limits.minimum_restart_lsn = subtract_saturating(applied_lsn, *configured.max_wal_keep_size);
@@ -213,8 +222,13 @@ slot::Limits SlotService::compute_limits() {
         std::max(limits.minimum_restart_lsn,
                  std::min(required_lsn, subtract_saturating(applied_lsn, kMinimumReclaimableSize)));
   }
+  if (!lacks_slot_wal()) {
+    is_slot_wal_verified_ = true;
+  } else if (!try_restore_slot_wal(status.leadership, available_duration)) {
+    limits.minimum_restart_lsn =
+        std::max(limits.minimum_restart_lsn, wal_.get_retention().get_oldest_lsn());
+  }
 
-  const replication::Status status = replicator_.get_status();
   limits.lost_node_ids = status.membership.removed_ids;
   const TimePoint now = get_monotonic_time();
   const std::lock_guard lock(mutex_);
@@ -229,6 +243,43 @@ slot::Limits SlotService::compute_limits() {
   return limits;
 }
 
+// Returns for how long consumers have been able to use the slots.
+Duration SlotService::update_available_duration(const replication::Leadership& leadership) {
+  if (leadership.is_primary ? !replicator_.has_lease() : leadership.primary_id == kNoNode) {
+    return 0s;
+  }
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = get_monotonic_time();
+  if (now - std::exchange(last_available_time_, now) > kMinimumOutageDuration) {
+    available_since_ = now;
+  }
+  return now - available_since_;
+}
+
+bool SlotService::lacks_slot_wal() const {
+  if (is_slot_wal_verified_) {
+    return false;
+  }
+  const std::lock_guard lock(mutex_);
+  return state_machine_.get_slot_set(slot::Scope::kCluster).get_minimum_restart_lsn() <
+         wal_.get_retention().get_oldest_lsn();
+}
+
+// Returns false if the slots must be invalidated instead. A standby reseeds only once, and only for
+// a slot that the primary keeps, because a reseed of every standby would stop all commits.
+bool SlotService::try_restore_slot_wal(const replication::Leadership& leadership,
+                                       Duration available_duration) {
+  if (leadership.is_primary || options_.is_seeded) {
+    return false;
+  }
+  if (available_duration >= kReseedDelay && !has_requested_reseed_.exchange(true)) {
+    log_warning("a slot needs WAL before {}, which is missing; the node will copy it from a peer",
+                format_lsn(wal_.get_retention().get_oldest_lsn()));
+    replicator_.request_reseed();
+  }
+  return true;
+}
+
 void SlotService::save_local_slots() {
   runtime::run_blocking([this] {
     const std::lock_guard file_lock(file_mutex_);
@@ -239,9 +290,9 @@ void SlotService::save_local_slots() {
     // Also before the write, which fails on a full disk.
     update_retention();
     if (auto bytes = state_machine_.begin_local_save()) {
+      const std::string fallback_bytes = state_machine_.encode_local_fallback();
       lock.unlock();
-      write_state_file(options_.directory / kLocalSlotsFileName, codec::get_version(*bytes),
-                       *bytes);
+      local_file_.save_slots(*bytes, fallback_bytes);
       lock.lock();
       state_machine_.finish_local_save(std::move(*bytes));
       update_retention();

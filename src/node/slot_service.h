@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/file.h"
+#include "node/local_slot_file.h"
 #include "node/slot_event_log.h"
 #include "replication/replicator.h"
 #include "runtime/wait.h"
@@ -29,6 +30,10 @@ struct SlotLimits {
   Duration idle_timeout{};                    // Zero disables it.
 };
 
+// Cancels or terminates a session of this node for another node. `signal` is kCancel or kTerminate.
+// Must neither block nor call the service.
+using SessionSignalHandler = std::function<void(int32_t process_id, slot::Operation signal)>;
+
 struct SlotServiceOptions {
   NodeId node_id = kNoNode;
   Path directory;  // Holds the file "local_slots". Must exist.
@@ -37,9 +42,19 @@ struct SlotServiceOptions {
   // From capture_state at the redo LSN; empty if the log is replayed from its beginning.
   std::string checkpoint_state;
 
+  bool is_seeded = false;  // Whether a seed replaced the node's files when it was opened.
+
   // Called when this node, as the primary of the given term, may accept writes. Runs inside
   // apply_record or on_leadership_changed, and must neither block nor call the service.
   std::function<void(Term)> on_writable;
+
+  SessionSignalHandler on_session_signal;
+};
+
+// The session that uses a slot.
+struct SlotUser {
+  int32_t process_id = 0;
+  Oid role_oid = kInvalidOid;
 };
 
 struct SlotCreation {
@@ -77,15 +92,15 @@ class SlotService final : private slot::Environment {
   // The exclusive, cluster-wide right to consume a slot. Not thread-safe.
   class Acquisition {
    public:
-    // Blocks until the acquisition is committed. Throws 42704, 55000 or 55006.
-    Acquisition(SlotService& service, int32_t process_id, const std::string& name);
+    // Blocks until the acquisition is committed. Throws 42704, 55000, 55006 or a fatal 08007.
+    Acquisition(SlotService& service, SlotUser user, const std::string& name);
     Acquisition(const Acquisition&) = delete;
     Acquisition& operator=(const Acquisition&) = delete;
 
     // Releases the slot, and waits briefly so that other sessions find it released.
     ~Acquisition();
 
-    // The slot as acquired, with the positions given to `advance` since.
+    // The slot as acquired, with the positions given to set_position since.
     const slot::Slot& get_slot() const { return slot_; }
 
     // Throws 55000 if the slot was invalidated or the acquisition revoked. Usually lock-free.
@@ -96,11 +111,21 @@ class SlotService final : private slot::Environment {
     void retain_wal(Lsn lsn);
     void release_wal();
 
-    // Requests the new positions without waiting. `restart_lsn` is a record boundary.
-    void advance(Lsn restart_lsn, Lsn confirmed_lsn);
+    // Invalidates the slot if `error`, from a read of its WAL, means that no peer will restore it.
+    void report_read_error(const Error& error);
 
-    // Like `advance`, and returns once the positions are durable.
-    void advance_durably(Lsn restart_lsn, Lsn confirmed_lsn);
+    // Sets the positions of the next advance. `restart_lsn` is a record boundary. For
+    // `is_caught_up`, see slot::Command.
+    void set_position(Lsn restart_lsn, Lsn confirmed_lsn, bool is_caught_up);
+
+    // Requests the advance without waiting.
+    void request_advance();
+
+    // Returns once the advance is durable. Throws 55000 if it had no effect.
+    void commit_advance();
+
+    // Returns once the sessions of all nodes wait for the release. Does not advance the slot.
+    void announce_release();
 
     void count_transaction(size_t size) {
       ++counters_->transaction_count;
@@ -110,12 +135,13 @@ class SlotService final : private slot::Environment {
    private:
     friend class SlotService;
 
-    slot::Command make_command(slot::Operation operation) const;
+    slot::Command make_advance_command() const;
     const slot::Slot* find_held_slot_unlocked() const;
 
     SlotService& service_;
     const slot::SessionId session_;
     slot::Slot slot_;
+    bool is_caught_up_ = false;
     uint64_t checked_version_ = 0;
     std::shared_ptr<Counters> counters_;
   };
@@ -152,6 +178,9 @@ class SlotService final : private slot::Environment {
   // Stores the local slots and releases the WAL that no slot needs. Call it before WAL removal.
   void on_checkpoint_durable();
 
+  // Returns true while the node lacks WAL of a valid cluster slot. Usually lock-free.
+  bool lacks_slot_wal() const;
+
   // Returns true if effective_wal_level is logical. Lock-free.
   bool is_rich() const { return is_rich_; }
   std::string_view get_effective_wal_level() const { return is_rich_ ? "logical" : "replica"; }
@@ -160,12 +189,14 @@ class SlotService final : private slot::Environment {
   // that includes every change that any node has acknowledged.
   void wait_for_current_state();
 
-  // Both block, and omit slots whose creation has not finished.
+  // Both block, also for a pending release, and omit slots whose creation has not finished.
   std::vector<slot::Slot> list_slots();
   slot::Slot get_slot(const std::string& name);  // Throws 42704.
 
   // Returns the applied LSN, and the restart_lsn of a slot that is confirmed up to it.
   slot::SlotPosition get_applied_position();
+  // Returns the applied LSN without the slot records that end there.
+  Lsn get_lag_end_lsn();
   // Like list_slots, without wait_for_current_state.
   std::vector<slot::Slot> list_applied_slots() const;
 
@@ -180,8 +211,12 @@ class SlotService final : private slot::Environment {
 
   // The remaining methods block the calling task. `process_id` identifies its session. If the
   // outcome cannot be learned, they throw a fatal 08007; any other error means no effect.
-  slot::Slot create_slot(int32_t process_id, const SlotCreation& creation);
+  slot::Slot create_slot(SlotUser user, const SlotCreation& creation);
   void drop_slot(int32_t process_id, const std::string& name, bool wait_if_active);
+
+  // Sends `signal`, which is kCancel or kTerminate, to the active session of the cluster slot
+  // `slot`. Returns false if that session no longer uses the slot.
+  bool signal_active_session(int32_t process_id, const slot::Slot& slot, slot::Operation signal);
 
   // Waits until this node has applied every slot change that was committed before the call.
   void synchronize_slots();
@@ -204,6 +239,11 @@ class SlotService final : private slot::Environment {
   bool is_held(std::string_view injection_point) override;
 
   std::shared_ptr<PendingResult> submit_command(slot::Scope scope, slot::Command command);
+  slot::Result execute_command(slot::Scope scope, const slot::Command& command,
+                               runtime::Interrupts interrupts = runtime::Interrupts::kAll);
+  [[noreturn]] void throw_quorum_timeout();
+  void wait_for_start_position(PendingResult& creation);
+  void wait_for_pending_releases();
   slot::Result commit_command(slot::Scope scope, const slot::Command& command);
   void release_slot(slot::Scope scope, slot::SessionId session, const std::string& name,
                     Duration timeout);
@@ -211,7 +251,10 @@ class SlotService final : private slot::Environment {
   bool wait_for_release(const slot::Result& result, bool is_unlimited);
   bool wait_for_primary(TimePoint deadline);
   void run_maintenance();
+  void apply_slot_record_unlocked(const wal::Record& record);
   slot::Limits compute_limits();
+  Duration update_available_duration(const replication::Leadership& leadership);
+  bool try_restore_slot_wal(const replication::Leadership& leadership, Duration available_duration);
   void remove_unused_counters_unlocked();
   void expire_reader_holds_unlocked();
   void save_local_slots();
@@ -223,9 +266,13 @@ class SlotService final : private slot::Environment {
   const std::unique_ptr<wal::RetentionHold> retention_hold_;
 
   std::atomic<bool> is_rich_ = false;
-  std::atomic<uint64_t> version_ = 1;  // Changes with each event that can end an acquisition.
+  std::atomic<bool> is_slot_wal_verified_ = false;
+  std::atomic<bool> has_requested_reseed_ = false;
+  std::atomic<bool> has_timed_out_ = false;  // A command has, and no record was applied since.
+  std::atomic<uint64_t> version_ = 1;        // Changes with each event that can end an acquisition.
 
-  std::mutex file_mutex_;  // Serializes the writes of "local_slots". Taken before mutex_.
+  std::mutex file_mutex_;  // Guards local_file_. Taken before mutex_.
+  LocalSlotFile local_file_{options_.directory};
   // Guards the members up to held_injection_point_. The state machine calls the WAL, the database
   // and the replicator under it, so it precedes their mutexes.
   mutable std::mutex mutex_;
@@ -239,6 +286,9 @@ class SlotService final : private slot::Environment {
   runtime::WaitQueue state_changed_;
   std::set<int32_t> temporary_slot_owners_;
   std::map<NodeId, TimePoint> unreachable_since_;
+  TimePoint available_since_;  // The end of the last outage.
+  TimePoint last_available_time_;
+  TimePoint release_announcement_time_;  // The latest one, for any slot.
   std::string_view held_injection_point_;
 
   std::optional<runtime::Worker> maintenance_worker_;

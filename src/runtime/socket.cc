@@ -1,8 +1,10 @@
 #include "runtime/socket.h"
 
+#include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <boost/asio/ip/tcp.hpp>
 
@@ -19,6 +21,11 @@ constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 // With the kernel's defaults, an unreachable client keeps its session and locks for over two hours.
 constexpr int kKeepaliveIntervalSeconds = 15;
 constexpr int kKeepaliveProbeCount = 7;
+
+// The kernel reports no event when its send queue becomes empty.
+constexpr Duration kMinOutputPollInterval = 100us;
+constexpr Duration kMaxOutputPollInterval = 5ms;
+constexpr Duration kMaxAcknowledgmentDelay = 250ms;
 
 // Not inlined: a compiler may keep the address of errno across a wait, which can change threads.
 [[gnu::noinline]] int get_errno() { return errno; }
@@ -188,6 +195,38 @@ size_t Socket::try_write(std::string_view bytes) {
     descriptor_->set_ready(kWrite, true);
   }
   return size;
+}
+
+void Socket::wait_for_output(OutputState state) {
+  Task& task = Task::get_current();
+  const TimePoint interruptible_time = make_deadline(kMaxAcknowledgmentDelay);
+  for (Duration interval = kMinOutputPollInterval;;
+       interval = std::min(2 * interval, kMaxOutputPollInterval)) {
+    // The peer's next message carries the acknowledgment.
+    const PolledDescriptor::Alarm read_alarm(*descriptor_, kRead);
+    pollfd request{.fd = descriptor_->get_number()};
+    const bool has_failed = ::poll(&request, 1, 0) > 0;
+    int size = 0;
+    if (::ioctl(request.fd, state == OutputState::kTransmitted ? SIOCOUTQNSD : SIOCOUTQ, &size) <
+        0) {
+      throw_socket_error(get_errno(), "send to", peer_address_);
+    }
+    if (size == 0) {
+      return;
+    }
+    if (has_failed) {
+      throw_socket_error(ECONNRESET, "send to", peer_address_);
+    }
+    if (get_monotonic_time() >= interruptible_time) {
+      task.check_interrupts(Interrupts::kFatalOnly);
+    }
+    task.park(make_deadline(interval));
+  }
+}
+
+void Socket::set_output_timeout(Duration timeout) {
+  set_option(descriptor_->get_number(), IPPROTO_TCP, TCP_USER_TIMEOUT,
+             static_cast<int>(timeout / 1ms));
 }
 
 bool Socket::is_closed_by_peer() const {

@@ -48,6 +48,15 @@ class Socket {
   // Sends what the kernel accepts without waiting, and returns its size.
   size_t try_write(std::string_view bytes);
 
+  enum class OutputState { kTransmitted, kAcknowledged };
+
+  // Waits until the kernel has transmitted all output, or the peer's kernel has acknowledged it.
+  // A fatal interrupt ends the wait once a delayed acknowledgment would have arrived.
+  void wait_for_output(OutputState state);
+
+  // Fails the connection when the peer accepts no output for `timeout`. Zero disables it.
+  void set_output_timeout(Duration timeout);
+
   // Returns whether the peer has closed or reset the connection, without consuming input.
   bool is_closed_by_peer() const;
 

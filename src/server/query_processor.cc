@@ -160,6 +160,7 @@ class QueryProcessor {
     if (error.is_fatal()) {
       throw error;
     }
+    session_.discard_deferred_advances();
     protocol::write_error(connection_.get_output(), error);
     // A client that sent Flush instead of Sync waits for this message.
     connection_.flush();

@@ -168,6 +168,10 @@ int serve_until_signal(SettingService& settings, const Path& configuration_path,
       });
     }
   };
+  node_options.on_session_signal = [&](int32_t process_id, slot::Operation signal) {
+    sessions.visit_session(
+        process_id, signal == slot::Operation::kTerminate ? terminate_session : cancel_statement);
+  };
   node_options.on_reopen_required = [] { kill(getpid(), kReopenSignal); };
   node = node::open_node(node_options);
 

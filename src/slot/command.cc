@@ -9,18 +9,25 @@
 namespace walshift::slot {
 namespace {
 
-constexpr std::array kOperationNames = {"create",      "persist", "acquire",    "advance",
-                                        "release",     "drop",    "invalidate", "end_session",
-                                        "revoke_node", "join",    "sync",       "restore"};
-static_assert(kOperationNames.size() == static_cast<size_t>(Operation::kRestore) + 1);
+constexpr std::array kOperationNames = {
+    "create",      "persist",     "acquire", "advance", "release", "drop",   "invalidate",
+    "end_session", "revoke_node", "join",    "sync",    "restore", "cancel", "terminate"};
+static_assert(kOperationNames.size() == static_cast<size_t>(Operation::kTerminate) + 1);
+
+std::string_view get_prevention_hint(Invalidation invalidation) {
+  switch (invalidation) {
+    case Invalidation::kWalLevelInsufficient:
+      return " To prevent this, create it with logical_slot_scope = cluster.";
+    case Invalidation::kWalRemoved:
+      return " To prevent this, raise max_slot_wal_keep_size or add disk space.";
+    case Invalidation::kIdleTimeout:
+      return " To prevent this, raise idle_replication_slot_timeout.";
+    default:
+      return "";
+  }
+}
 
 Error make_invalidation_error(const Slot& slot) {
-  std::string_view prevention = "create it with logical_slot_scope = cluster";
-  if (slot.invalidation == Invalidation::kWalRemoved) {
-    prevention = "raise max_slot_wal_keep_size or add disk space";
-  } else if (slot.invalidation == Invalidation::kIdleTimeout) {
-    prevention = "raise idle_replication_slot_timeout";
-  }
   return Error(sql_state::kObjectNotInPrerequisiteState,
                "can no longer access replication slot \"{}\"", slot.name)
       .with_detail(
@@ -28,9 +35,7 @@ Error make_invalidation_error(const Slot& slot) {
                       get_invalidation_name(slot.invalidation), format_lsn(slot.invalidation_lsn)))
       .with_hint(fmt::format("Drop the slot, create it again and reload the consumer from a new "
                              "snapshot.{}",
-                             slot.invalidation == Invalidation::kRestored
-                                 ? ""
-                                 : fmt::format(" To prevent this, {}.", prevention)));
+                             get_prevention_hint(slot.invalidation)));
 }
 
 }  // namespace

@@ -21,10 +21,12 @@ enum class Operation : uint8_t {
   kJoin,        // The first command of an incarnation. Acts as kRevokeNode.
   kSync,     // No effect. Is logged after the primary has reacted to the log up to `confirmed_lsn`.
   kRestore,  // Begins a cluster restored from a backup: ends all sessions, invalidates all slots.
+  kCancel,   // Cancels the statement of `target` if that is the slot's active session.
+  kTerminate,  // Ends `target` if that is the slot's active session.
 };
 
-constexpr bool is_defined(Operation operation, FormatVersion) {
-  return operation <= Operation::kRestore;
+constexpr bool is_defined(Operation operation, FormatVersion version) {
+  return operation <= (version == kFormatVersion1 ? Operation::kRestore : Operation::kTerminate);
 }
 
 // A slot operation. It is the payload of a kSlot record and of a message to the primary.
@@ -46,10 +48,18 @@ struct Command {
   uint64_t incarnation = 0;
   uint64_t previous_incarnation = 0;  // kJoin only.
 
+  Oid role_oid = kInvalidOid;       // kCreate and kAcquire: the login role of `session`.
+  bool is_release_pending = false;  // kAdvance: sets Slot::is_release_pending.
+  // kAdvance: if only slot records follow `confirmed_lsn`, they count as confirmed too, until the
+  // next other record or the release. Otherwise each confirmation would leave a record to confirm.
+  bool is_caught_up = false;
+  SessionId target;
+
   auto get_fields() {
     return std::tie(codec::version_1::kVarints, operation, session, name, plugin, source_name,
                     is_temporary, restart_lsn, confirmed_lsn, invalidation, time, sequence_number,
-                    incarnation, previous_incarnation);
+                    incarnation, previous_incarnation, codec::kSinceVersion2, role_oid,
+                    is_release_pending, is_caught_up, target);
   }
 };
 

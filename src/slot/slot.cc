@@ -17,6 +17,10 @@ std::string_view get_invalidation_name(Invalidation invalidation) {
       return "idle_timeout";
     case Invalidation::kRestored:
       return "restored_from_backup";
+    case Invalidation::kHistoryLost:
+      return "history_lost";
+    case Invalidation::kStateCorrupted:
+      return "state_corrupted";
     case Invalidation::kNone:
       break;
   }

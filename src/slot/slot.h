@@ -27,13 +27,16 @@ enum class Invalidation : uint8_t {
   kWalLevelInsufficient,
   kWalRemoved,
   kIdleTimeout,
-  kRestored
+  kRestored,
+  kHistoryLost,
+  kStateCorrupted,
 };
 
 constexpr bool is_defined(Scope scope, FormatVersion) { return scope <= Scope::kLocal; }
 constexpr bool is_defined(State state, FormatVersion) { return state <= State::kReady; }
-constexpr bool is_defined(Invalidation invalidation, FormatVersion) {
-  return invalidation <= Invalidation::kRestored;
+constexpr bool is_defined(Invalidation invalidation, FormatVersion version) {
+  return invalidation <=
+         (version == kFormatVersion1 ? Invalidation::kRestored : Invalidation::kStateCorrupted);
 }
 
 // Returns the value of pg_replication_slots.invalidation_reason; empty for kNone.
@@ -68,6 +71,10 @@ struct Slot {
   Lsn invalidation_lsn = kInvalidLsn;
   WallTime inactive_since = 0;
 
+  Oid role_oid = kInvalidOid;  // The login role of the active session; kInvalidOid if unknown.
+  // The active session is about to release the slot, so other sessions wait instead of failing.
+  bool is_release_pending = false;
+
   bool is_valid() const { return invalidation == Invalidation::kNone; }
   SessionId get_active_session() const { return owner.is_set() ? owner : holder; }
   bool is_active() const { return get_active_session().is_set(); }
@@ -76,7 +83,8 @@ struct Slot {
   const std::string& get_key() const { return name; }
   auto get_fields() {
     return std::tie(name, plugin, scope, state, is_temporary, owner, holder, activation_lsn,
-                    restart_lsn, confirmed_lsn, invalidation, invalidation_lsn, inactive_since);
+                    restart_lsn, confirmed_lsn, invalidation, invalidation_lsn, inactive_since,
+                    codec::kSinceVersion2, role_oid, is_release_pending);
   }
 };
 

@@ -26,6 +26,12 @@ void invalidate_slot(Slot& slot, Invalidation invalidation, Lsn lsn) {
   slot.invalidation_lsn = lsn;
 }
 
+void release_slot(Slot& slot, WallTime time) {
+  slot.holder = {};
+  slot.is_release_pending = false;
+  slot.inactive_since = time;
+}
+
 Outcome persist_slot(Slot& slot, const Command& command) {
   if (slot.state != State::kCreating || slot.owner != command.session) {
     return Outcome::kAborted;
@@ -41,14 +47,15 @@ Outcome persist_slot(Slot& slot, const Command& command) {
   return Outcome::kSuccess;
 }
 
-Outcome acquire_slot(Slot& slot, SessionId session) {
+Outcome acquire_slot(Slot& slot, const Command& command) {
   if (!slot.is_valid()) {
     return Outcome::kInvalidated;
   }
-  if (!is_available(slot, session)) {
+  if (!is_available(slot, command.session)) {
     return Outcome::kInUse;
   }
-  slot.holder = session;
+  slot.holder = command.session;
+  slot.role_oid = command.role_oid;
   return Outcome::kSuccess;
 }
 
@@ -76,11 +83,7 @@ Result SlotSet::apply_command(const Command& command, SlotPosition position) {
       return {};
     case Operation::kRestore:
       end_sessions(command);
-      for (auto& [name, slot] : slots_) {
-        if (slot.is_valid()) {
-          invalidate_slot(slot, Invalidation::kRestored, position.lsn);
-        }
-      }
+      invalidate_slots(Invalidation::kRestored, position.lsn);
       return {};
     case Operation::kSync:
       return {};
@@ -104,19 +107,19 @@ Result SlotSet::update_slot(const Command& command, SlotPosition position) {
       outcome = persist_slot(slot, command);
       break;
     case Operation::kAcquire:
-      outcome = acquire_slot(slot, command.session);
+      outcome = acquire_slot(slot, command);
       break;
     case Operation::kAdvance:
       if (slot.holder == command.session && slot.is_valid()) {
         slot.restart_lsn = std::max(slot.restart_lsn, command.restart_lsn);
         slot.confirmed_lsn = std::max(slot.confirmed_lsn, command.confirmed_lsn);
+        slot.is_release_pending |= command.is_release_pending;
       }
       break;
     case Operation::kRelease:
       is_removed = is_being_created(slot, command.session);
       if (slot.holder == command.session) {
-        slot.holder = {};
-        slot.inactive_since = command.time;
+        release_slot(slot, command.time);
       }
       break;
     case Operation::kDrop:
@@ -126,6 +129,14 @@ Result SlotSet::update_slot(const Command& command, SlotPosition position) {
     case Operation::kInvalidate:
       if (is_invalidation_current(slot, command)) {
         invalidate_slot(slot, command.invalidation, position.lsn);
+      }
+      break;
+    case Operation::kCancel:
+    case Operation::kTerminate:
+      if (slot.state != State::kReady || slot.get_active_session() != command.target) {
+        outcome = Outcome::kNotFound;
+      } else if (command.operation == Operation::kTerminate) {
+        slot.is_release_pending = true;
       }
       break;
     default:
@@ -143,7 +154,8 @@ Result SlotSet::create_slot(const Command& command, SlotPosition position) {
             .plugin = command.plugin,
             .scope = scope_,
             .is_temporary = command.is_temporary,
-            .owner = command.session};
+            .owner = command.session,
+            .role_oid = command.role_oid};
   if (slots_.contains(command.name)) {
     return {Outcome::kDuplicateName, slot};
   }
@@ -177,8 +189,7 @@ void SlotSet::end_sessions(const Command& command) {
   std::erase_if(slots_, [&](const auto& entry) { return has_ended(entry.second.owner); });
   for (auto& [name, slot] : slots_) {
     if (has_ended(slot.holder)) {
-      slot.holder = {};
-      slot.inactive_since = command.time;
+      release_slot(slot, command.time);
     }
   }
 }
@@ -200,6 +211,41 @@ void SlotSet::apply_deactivation(Lsn lsn) {
       invalidate_slot(slot, Invalidation::kWalLevelInsufficient, lsn);
     }
   }
+}
+
+void SlotSet::invalidate_slots(Invalidation invalidation, Lsn lsn) {
+  for (auto& [name, slot] : slots_) {
+    if (slot.is_valid()) {
+      invalidate_slot(slot, invalidation, lsn);
+    }
+  }
+}
+
+bool SlotSet::skip_to_position(std::string_view name, SlotPosition position) {
+  const auto entry = slots_.find(name);
+  if (entry == slots_.end() || !entry->second.is_valid() || !entry->second.holder.is_set()) {
+    return false;
+  }
+  Slot& slot = entry->second;
+  if (slot.restart_lsn == slot.confirmed_lsn) {
+    slot.restart_lsn = position.restart_lsn;
+  }
+  slot.confirmed_lsn = position.lsn;
+  return true;
+}
+
+SlotSet SlotSet::make_invalidated_copy(Invalidation invalidation) const {
+  SlotSet copy(scope_);
+  for (const auto& [name, slot] : slots_) {
+    if (!slot.owner.is_set()) {
+      copy.slots_[name] = {.name = name,
+                           .plugin = slot.plugin,
+                           .scope = scope_,
+                           .state = State::kReady,
+                           .invalidation = invalidation};
+    }
+  }
+  return copy;
 }
 
 void SlotSet::remove_slots_in_state(State state) {

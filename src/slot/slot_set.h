@@ -32,6 +32,16 @@ class SlotSet {
   // the status record that ends at `lsn`.
   void apply_deactivation(Lsn lsn);
 
+  // Invalidates each valid slot, as of `lsn`.
+  void invalidate_slots(Invalidation invalidation, Lsn lsn);
+
+  // Confirms the slot `name` up to `position`, before which it has nothing to deliver. Returns
+  // false, with no effect, unless the slot is valid and has a holder.
+  bool skip_to_position(std::string_view name, SlotPosition position);
+
+  // Returns the permanent slots with only their names and plugins, invalidated with `invalidation`.
+  SlotSet make_invalidated_copy(Invalidation invalidation) const;
+
   void remove_slots_in_state(State state);
 
   // Pointers and references are valid until the next change.

@@ -5,6 +5,7 @@
 
 #include "common/check.h"
 #include "common/codec.h"
+#include "common/history_epoch.h"
 
 namespace walshift::slot {
 namespace {
@@ -43,16 +44,19 @@ std::vector<Command> make_maintenance_commands(const SlotSet& slots, const Limit
 auto StateMachine::get_replicated_fields(auto& self) {
   return std::tie(codec::version_1::kVarints, self.cluster_slots_, self.applied_lsn_,
                   self.applied_term_, self.is_rich_, self.status_lsn_, self.open_transaction_lsns_,
-                  codec::version_1::kUncounted, self.applied_channels_);
+                  codec::version_1::kUncounted, self.applied_channels_, codec::kSinceVersion2,
+                  self.slot_records_start_lsn_, self.slot_records_end_lsn_,
+                  self.caught_up_slot_names_);
 }
 
-auto StateMachine::get_local_fields(auto& self) {
-  return std::tie(codec::version_1::kVarints, self.local_slots_);
+auto StateMachine::get_local_fields(auto& self, auto& slots) {
+  return std::tie(codec::version_1::kVarints, slots, codec::kSinceVersion2,
+                  self.local_history_epoch_);
 }
 
 StateMachine::StateMachine(NodeId node_id, uint64_t incarnation, Environment& environment)
     : node_id_(node_id), incarnation_(incarnation), environment_(environment) {
-  saved_local_slots_ = encode_local_state();
+  saved_local_slots_ = encode_local_state(local_slots_);
   unapplied_requests_.push_back({Scope::kCluster,
                                  {.operation = Operation::kJoin,
                                   .session = {node_id},
@@ -159,8 +163,11 @@ void StateMachine::append_forwarded_command(const Command& command) {
                            ? command.previous_incarnation == channel.incarnation
                            : command.incarnation == channel.incarnation &&
                                  command.sequence_number == channel.sequence_number + 1;
-  const bool is_early = command.operation == Operation::kSync &&
-                        (applied_lsn_ < command.confirmed_lsn || !is_switch_complete());
+  // A sync that is early delays its node's later commands, so it never waits for an activation,
+  // which can last as long as a lean chunked commit.
+  const bool is_early =
+      command.operation == Operation::kSync &&
+      (applied_lsn_ < command.confirmed_lsn || (!is_switch_complete() && !is_rich_mode_needed()));
   if (!is_next || is_early) {
     return;
   }
@@ -196,11 +203,45 @@ void StateMachine::start_leading() {
   phase_ = is_rich_ ? Phase::kRich : Phase::kLean;
   environment_.set_log_logical_info(is_rich_);
   environment_.set_barrier(is_rich_);
+  if (get_cluster_version() == kFormatVersion1) {
+    repeat_history_invalidations();
+  }
+}
+
+// Members of format version 1 ignore history epochs. These records, which precede the other slot
+// records of the term, give them the same invalidations and have no effect on newer members.
+void StateMachine::repeat_history_invalidations() {
+  for (const auto& [name, slot] : cluster_slots_.get_slots()) {
+    if (slot.invalidation == get_storable_invalidation(Invalidation::kHistoryLost)) {
+      environment_.append_slot_record(primary_term_,
+                                      encode_command({.operation = Operation::kInvalidate,
+                                                      .name = name,
+                                                      .restart_lsn = kMaxLsn,
+                                                      .invalidation = slot.invalidation},
+                                                     kFormatVersion1));
+    }
+  }
+}
+
+Invalidation StateMachine::get_storable_invalidation(Invalidation invalidation) const {
+  return is_defined(invalidation, get_cluster_version()) ? invalidation : Invalidation::kRestored;
+}
+
+void StateMachine::apply_local_history_epoch() {
+  if (get_history_epoch(applied_term_) > local_history_epoch_) {
+    local_history_epoch_ = get_history_epoch(applied_term_);
+    local_slots_.invalidate_slots(get_storable_invalidation(Invalidation::kHistoryLost),
+                                  applied_lsn_);
+  }
 }
 
 void StateMachine::apply_term_start(Term term, Lsn end_lsn) {
   applied_lsn_ = end_lsn;
+  if (get_history_epoch(term) > get_history_epoch(applied_term_)) {
+    cluster_slots_.invalidate_slots(get_storable_invalidation(Invalidation::kHistoryLost), end_lsn);
+  }
   applied_term_ = term;
+  apply_local_history_epoch();
   open_transaction_lsns_.clear();
   for (SlotSet* slots : {&cluster_slots_, &local_slots_}) {
     slots->remove_slots_in_state(State::kRequested);
@@ -230,10 +271,29 @@ void StateMachine::apply_cluster_version(FormatVersion version) {
   finish_event();
 }
 
-void StateMachine::apply_slot_record(std::string_view payload, Lsn end_lsn) {
+Result StateMachine::apply_cluster_command(const Command& command, Lsn start_lsn, Lsn end_lsn) {
+  if (std::exchange(slot_records_end_lsn_, end_lsn) != start_lsn) {
+    slot_records_start_lsn_ = start_lsn;
+    caught_up_slot_names_.clear();
+  }
+  const SlotPosition position = make_position(end_lsn, is_rich_);
+  // Before the command, so that a slot also passes its own release record.
+  std::erase_if(caught_up_slot_names_, [&](const std::string& name) {
+    return !cluster_slots_.skip_to_position(name, position);
+  });
+  Result result = cluster_slots_.apply_command(command, position);
+  if (command.is_caught_up && result.slot.holder == command.session &&
+      result.slot.confirmed_lsn >= slot_records_start_lsn_ &&
+      cluster_slots_.skip_to_position(command.name, position)) {
+    caught_up_slot_names_.insert(command.name);
+  }
+  return result;
+}
+
+void StateMachine::apply_slot_record(std::string_view payload, Lsn start_lsn, Lsn end_lsn) {
   applied_lsn_ = end_lsn;
   const Command command = decode_command(payload);
-  const Result result = cluster_slots_.apply_command(command, make_position(end_lsn, is_rich_));
+  const Result result = apply_cluster_command(command, start_lsn, end_lsn);
   if (command.sequence_number != 0) {
     applied_channels_[command.session.node_id] = {command.incarnation, command.sequence_number};
   }
@@ -379,15 +439,16 @@ std::string StateMachine::encode_replicated_state() const {
 
 void StateMachine::restore_replicated_state(std::string_view bytes) {
   cluster_version_ = codec::decode_into(bytes, get_replicated_fields(*this), "the cluster slots");
+  apply_local_history_epoch();
 }
 
-std::string StateMachine::encode_local_state() const {
-  return codec::encode(get_local_fields(*this),
+std::string StateMachine::encode_local_state(const SlotSet& slots) const {
+  return codec::encode(get_local_fields(*this, slots),
                        std::max(cluster_version_, restored_local_version_));
 }
 
 std::optional<std::string> StateMachine::begin_local_save() {
-  std::string bytes = encode_local_state();
+  std::string bytes = encode_local_state(local_slots_);
   if (bytes == saved_local_slots_) {
     return std::nullopt;
   }
@@ -404,17 +465,30 @@ void StateMachine::finish_local_save(std::string bytes) {
 }
 
 void StateMachine::restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn) {
-  restored_local_version_ = codec::decode_into(bytes, get_local_fields(*this), "the local slots");
+  local_history_epoch_ = 0;  // Version 1 does not store it.
+  restored_local_version_ =
+      codec::decode_into(bytes, get_local_fields(*this, local_slots_), "the local slots");
   saved_local_slots_ = bytes;
   saved_restart_lsn_ = local_slots_.get_minimum_restart_lsn();
   apply_local_command({.operation = Operation::kRevokeNode,
                        .session = {node_id_},
                        .time = environment_.get_current_time()});
-  // Redo does not repeat an off record that precedes the checkpoint.
+  // Redo does not repeat a term-start or off record that precedes the checkpoint.
+  apply_local_history_epoch();
   local_slots_.apply_deactivation(status_lsn_);
   for (const Command& command : make_maintenance_commands(local_slots_, {oldest_wal_lsn}, 0)) {
     apply_local_command(command);
   }
+}
+
+std::string StateMachine::encode_local_fallback() const {
+  return encode_local_state(
+      local_slots_.make_invalidated_copy(get_storable_invalidation(Invalidation::kStateCorrupted)));
+}
+
+bool StateMachine::has_joined() const {
+  return unapplied_requests_.empty() ||
+         unapplied_requests_.front().command.operation != Operation::kJoin;
 }
 
 Lsn StateMachine::get_retained_lsn() const {
@@ -423,7 +497,7 @@ Lsn StateMachine::get_retained_lsn() const {
 }
 
 std::string StateMachine::encode_state_for_tests() const {
-  std::string bytes = encode_local_state() + encode_replicated_state();
+  std::string bytes = encode_local_state(local_slots_) + encode_replicated_state();
   codec::encode(std::tuple(codec::version_1::kVarints, waiting_creations_.size(),
                            last_sequence_number_, primary_term_, writable_term_,
                            static_cast<int>(phase_), std::max(applied_lsn_, appended_status_lsn_),

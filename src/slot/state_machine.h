@@ -76,7 +76,7 @@ class StateMachine {
   // Committed records, in log order.
   void apply_term_start(Term term, Lsn end_lsn);
   void apply_status_record(bool is_on, Lsn end_lsn);
-  void apply_slot_record(std::string_view payload, Lsn end_lsn);
+  void apply_slot_record(std::string_view payload, Lsn start_lsn, Lsn end_lsn);
   void apply_cluster_version(FormatVersion version);
 
   // Returns the version of the applied log, in which commands and the state are encoded.
@@ -102,6 +102,18 @@ class StateMachine {
 
   // Call after restore_replicated_state. Invalidates the slots that start before `oldest_wal_lsn`.
   void restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn);
+
+  // Returns what restore_local_slots needs if the stored local slots are lost: the same slots,
+  // invalidated. The result changes only with a creation or a drop.
+  std::string encode_local_fallback() const;
+
+  // Returns true once no slot refers to a session of this node's earlier runs.
+  bool has_joined() const;
+
+  // Returns the start of the slot records that end at `applied_lsn`, or else `applied_lsn`.
+  Lsn exclude_slot_records(Lsn applied_lsn) const {
+    return applied_lsn == slot_records_end_lsn_ ? slot_records_start_lsn_ : applied_lsn;
+  }
 
   // Returns true if the last applied status record is an on record.
   bool is_rich() const { return is_rich_; }
@@ -155,10 +167,14 @@ class StateMachine {
 
   // The fields of a checkpoint and of the local slots' file (common/codec_fields.h).
   static auto get_replicated_fields(auto& self);
-  static auto get_local_fields(auto& self);
-  std::string encode_local_state() const;
+  static auto get_local_fields(auto& self, auto& slots);
+  std::string encode_local_state(const SlotSet& slots) const;
+  Invalidation get_storable_invalidation(Invalidation invalidation) const;
 
   void start_leading();
+  void repeat_history_invalidations();
+  void apply_local_history_epoch();
+  Result apply_cluster_command(const Command& command, Lsn start_lsn, Lsn end_lsn);
   void finish_event();
   bool advance_switch();
   void append_status_record(bool is_on, Phase next_phase);
@@ -183,10 +199,15 @@ class StateMachine {
   std::map<NodeId, Channel> applied_channels_;
   std::set<Lsn> open_transaction_lsns_;  // The begin_lsn of each open chunked transaction.
   SlotSet cluster_slots_{Scope::kCluster};
+  // The latest sequence of adjacent slot records, and the slots that advance with it.
+  Lsn slot_records_start_lsn_ = kInvalidLsn;
+  Lsn slot_records_end_lsn_ = kInvalidLsn;
+  std::set<std::string> caught_up_slot_names_;
 
   SlotSet local_slots_{Scope::kLocal};
   // The file can be newer than the checkpoint, and redo must not save it in an older version.
   FormatVersion restored_local_version_ = kFormatVersion1;
+  uint64_t local_history_epoch_ = 0;  // Of the valid local slots. Redo can be in an earlier one.
   std::string saved_local_slots_;
   Lsn saved_restart_lsn_ = kMaxLsn;
   Lsn saving_restart_lsn_ = kMaxLsn;

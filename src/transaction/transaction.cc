@@ -243,7 +243,11 @@ Lsn Transaction::emit_message(const LogicalMessage& message) {
   check_writable("pg_logical_emit_message()");
   if (message.is_transactional) {
     add_keyless_write(EntryType::kMessage, encode_message(message));
-  } else if (database_.wal_.get_log_logical_info()) {
+    // The message gets its LSN at commit. This is the lowest possible one, after each earlier
+    // commit.
+    return database_.wal_.get_insert_watermark().get_lsn() + 1;
+  }
+  if (database_.wal_.get_log_logical_info()) {
     std::string payload;
     encode_header({0, get_wall_time()}, payload);
     encode_entry({.type = EntryType::kMessage, .value = encode_message(message)}, payload);

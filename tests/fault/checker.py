@@ -26,7 +26,7 @@ def find_violations(history):
         checker.check_snapshots(), checker.check_primary_reads(), checker.check_deliveries(),
         checker.check_streams(), checker.check_slot_contents(), checker.check_stream_errors(),
         checker.check_listings(), checker.check_levels(), checker.check_sqlstates(),
-        check_datasets(history), check_member_lists(history)))
+        checker.check_polls(), check_datasets(history), check_member_lists(history)))
 
 
 def count_operations(history):
@@ -36,6 +36,7 @@ def count_operations(history):
     counts.update("DatasetDelivery" for stream in history.select(Stream)
                   for _ in stream.dataset_deliveries)
     counts["Delivery"] = sum(len(stream.deliveries) for stream in history.select(Stream))
+    counts["Poll"] = sum(stream.is_poll for stream in history.select(Stream))
     return counts
 
 
@@ -162,6 +163,21 @@ class Checker:
             for delivery in stream.deliveries:
                 if delivery[1:] != self.deliveries[delivery.end_lsn][1:]:
                     yield Violation("P1", f"{delivery} differs between streams")
+
+    def check_polls(self):
+        """Without a fault, a call repeats nothing, and the previous call does not block it."""
+        previous_polls, delivery_times = {}, {}
+        for poll in filter(lambda stream: stream.is_poll, self.streams):
+            previous = previous_polls.get(poll.slot)
+            if (poll.sqlstate == "55006" and previous and previous.outcome == SUCCESS
+                    and not self._find_faults(previous.start_time, poll.end_time)):
+                yield Violation("no repeats", f"{poll} found its slot in use without a fault")
+            previous_polls[poll.slot] = poll
+            for delivery in poll.deliveries:
+                earlier_time = delivery_times.get((poll.slot, delivery.end_lsn))
+                if earlier_time is not None and not self._find_faults(earlier_time, poll.end_time):
+                    yield Violation("no repeats", f"{poll} repeats {delivery} without a fault")
+                delivery_times[poll.slot, delivery.end_lsn] = poll.start_time
 
     def check_slot_contents(self):
         """Finds gaps that all streams share, from row versions and from the writers' times."""

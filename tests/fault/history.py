@@ -103,9 +103,11 @@ class Creation(Operation):
 
 @dataclass(kw_only=True)
 class Stream(Operation):
-    """One START_REPLICATION. Success means that the consumer ended it."""
+    """One START_REPLICATION, which succeeds if the consumer ends it, or one SQL function call."""
 
     slot: str
+    # A call of pg_logical_slot_get_binary_changes, which confirms all that it returns.
+    is_poll: bool = False
     requested_lsn: int = 0
     # The highest position that the consumer had confirmed or requested at start_time.
     confirmed_lsn: int = 0

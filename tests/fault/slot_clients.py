@@ -1,5 +1,6 @@
 """Clients that create, stream and drop slots on all nodes, and so switch the mode."""
 
+import contextlib
 import itertools
 import math
 import random
@@ -20,6 +21,7 @@ SLOT_PREFIX = "history_"
 MAX_CONSUMER_COUNT = 24
 LEAN_MODE_TIMEOUT = 30
 MAX_LEAN_SECONDS = 10
+POLLS_PER_CONNECTION = 5
 
 slot_names = map(str, itertools.count())
 
@@ -114,33 +116,43 @@ class Consumer:
                     stream.slot, start_lsn=requested_lsn, status_interval=1,
                     options={"proto_version": "1", "publication_names": self.publication_names})
                 self._receive_messages(session.cursor, stream, is_finished)
+        self._check_slot_error(stream)
+        time.sleep(RETRY_INTERVAL)
+
+    def _check_slot_error(self, stream):
         if stream.is_slot_invalidated() or (
                 stream.sqlstate == "42704" and (stream.is_on_primary or self._creation.is_local)):
             self._is_slot_usable = False
-        time.sleep(RETRY_INTERVAL)
 
     def _receive_messages(self, cursor, stream, is_finished):
+        def generate_payloads():
+            while not is_finished(stream):
+                if message := cursor.read_message():
+                    yield message.payload
+                else:
+                    select.select([cursor], [], [], 0.05)
+
+        self._parse_messages(cursor, stream, generate_payloads())
+
+    def _parse_messages(self, cursor, stream, payloads):
         tables, rows = {}, {}
-        while not is_finished(stream):
-            if not (message := cursor.read_message()):
-                select.select([cursor], [], [], 0.05)
+        for payload in payloads:
+            if stream.is_inside_transaction and self._consume_message(payload):
                 continue
-            if stream.is_inside_transaction and self._consume_message(message.payload):
-                continue
-            kind = chr(message.payload[0])
+            kind = chr(payload[0])
             if kind not in ("RIUC" if stream.is_inside_transaction else "B"):
-                raise Violation(f"unexpected message {message.payload!r} in {stream}")
+                raise Violation(f"unexpected message {payload!r} in {stream}")
             stream.is_inside_transaction = kind != "C"
             if kind == "B":
                 rows = {"accounts": [], "transfers": []}
             elif kind == "R":
-                oid, name, _ = parse_relation(message.payload, 0)
+                oid, name, _ = parse_relation(payload, 0)
                 tables[oid] = name
             elif kind == "C":
-                end_lsn = COMMIT_MESSAGE.unpack(message.payload)[1]
+                end_lsn = COMMIT_MESSAGE.unpack(payload)[1]
                 self._process_delivery(cursor, stream, Delivery(time.monotonic(), end_lsn, **rows))
             else:
-                (table, _, values), _ = parse_change(message.payload, 0, tables)
+                (table, _, values), _ = parse_change(payload, 0, tables)
                 rows[table].append(tuple(map(int, values)))
 
     def _consume_message(self, payload):
@@ -172,6 +184,34 @@ class Consumer:
             if drop.sqlstate == "42704" and (drop.is_on_primary or self._creation.is_local):
                 return
             time.sleep(RETRY_INTERVAL)
+
+
+class PollingConsumer(Consumer):
+    """Uses the SQL function. Successive calls alternate at random between two sessions."""
+
+    def _stream_changes(self, node, is_finished):
+        with ignore_database_errors(), contextlib.ExitStack() as stack:
+            sessions = [stack.enter_context(Session(self._workload, each))
+                        for each in (node, self._choose_node())]
+            for session in random.choices(sessions, k=POLLS_PER_CONNECTION):
+                self._poll_changes(session)
+        time.sleep(RETRY_INTERVAL)
+
+    def _poll_changes(self, session):
+        stream = Stream(slot=self._creation.slot, is_poll=True, confirmed_lsn=self._confirmed_lsn)
+        session.is_on_primary()
+        try:
+            with session.record(stream):
+                rows = session.execute(
+                    "SELECT data FROM pg_logical_slot_get_binary_changes(%s, NULL, %s,"
+                    " 'proto_version', '1', 'publication_names', 'history')",
+                    stream.slot, random.choice([None, None, 20]))
+                self._parse_messages(None, stream, (bytes(data) for data, in rows))
+        finally:
+            self._check_slot_error(stream)
+
+    def _advance_position(self, cursor, lsn, confirmation_probability):
+        self._confirmed_lsn = max(self._confirmed_lsn, lsn)
 
 
 def run_continuous_consumer(workload, node, name):
@@ -230,6 +270,9 @@ def switch_modes(workload, end_time=math.inf):
                 for node, is_local, is_cancelled in random.sample(variants, len(variants)):
                     consumer = random.choice(types)(workload, node, next(slot_names), is_local)
                     pending.add(executor.submit(consumer.run_briefly, is_cancelled))
+                consumer = PollingConsumer(workload, random.choice(workload.final_nodes),
+                                           next(slot_names), is_local=random.random() < 0.25)
+                pending.add(executor.submit(consumer.run_briefly, False))
             # A consumer that waits for a paused node must not end the switching.
             finished, pending = futures.wait(pending, timeout=2)
             for future in finished:

@@ -68,6 +68,10 @@ def test_correct_history_passes_after_a_round_trip(tmp_path):
 
 @pytest.mark.parametrize("guarantee, description, operations", [
     ("no lost commit", "not in the final state", [build_final_state([1, 2, 3])]),
+    ("no repeats", "without a fault", [build_stream([2], is_poll=True)] * 2),
+    ("no repeats", "in use", [
+        build_stream([2], is_poll=True),
+        build_stream([], is_poll=True, start_time=46, outcome=ERROR, sqlstate="55006")]),
     ("no phantom commit", "recorded None", [build_final_state([*IDS, 5])]),
     ("no phantom commit", "error",
      [build_final_state([*IDS, 5]), build_transfer(5, outcome=ERROR)]),

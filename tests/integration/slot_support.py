@@ -16,6 +16,7 @@ from bench.system import wait_until
 
 USE_FULL_COUNTS = "WALSHIFT_FULL_COUNTS" in os.environ
 SUCCESS = "00000"
+CREATE_TABLE = "CREATE TABLE items (id int PRIMARY KEY)"
 CREATE_SLOT = "SELECT lsn FROM pg_create_logical_replication_slot(%s, 'test_decoding')"
 DROP_SLOT = "SELECT pg_drop_replication_slot(%s)"
 PEEK_CHANGES = "SELECT data FROM pg_logical_slot_peek_changes(%s, NULL, NULL, 'include-xids', '0')"
@@ -30,6 +31,20 @@ def connect_with_scope(node, scope):
 def create_slot(node, name, scope="cluster"):
     with connect_with_scope(node, scope) as connection:
         connection.execute(CREATE_SLOT, [name])
+
+
+def insert_items(node, *ids):
+    for item_id in ids:
+        node.execute("INSERT INTO items VALUES (%s)", [item_id])
+
+
+def parse_item_ids(rows):
+    return [int(line.rpartition(":")[2]) for (line,) in rows
+            if line.startswith("table public.items")]
+
+
+def peek_item_ids(node, name):
+    return parse_item_ids(node.execute(PEEK_CHANGES, [name]))
 
 
 def capture_sql_state(target, statement, parameters=None):

@@ -4,22 +4,11 @@ import pytest
 
 from bench.server import format_lsn, parse_lsn
 from bench.system import wait_until
-from tests.integration.slot_support import (CREATE_SLOT, DROP_SLOT, PEEK_CHANGES, both_scopes,
-                                            capture_sql_state, check_lean_mode_and_wal_removal,
-                                            connect_with_scope, create_slot, get_slot_column,
-                                            hold_injection_point, list_slots)
-
-CREATE_TABLE = "CREATE TABLE items (id int PRIMARY KEY)"
-
-
-def insert_items(node, *ids):
-    for item_id in ids:
-        node.execute("INSERT INTO items VALUES (%s)", [item_id])
-
-
-def peek_item_ids(node, name):
-    return [int(line.rpartition(":")[2]) for (line,) in node.execute(PEEK_CHANGES, [name])
-            if line.startswith("table")]
+from tests.integration.slot_support import (CREATE_SLOT, CREATE_TABLE, DROP_SLOT, PEEK_CHANGES,
+                                            both_scopes, capture_sql_state,
+                                            check_lean_mode_and_wal_removal, connect_with_scope,
+                                            create_slot, get_slot_column, hold_injection_point,
+                                            insert_items, list_slots, peek_item_ids)
 
 
 def test_cluster_slot_is_usable_on_every_node(cluster):
@@ -115,6 +104,7 @@ def test_slots_and_positions_survive_a_crash_of_all_nodes(cluster):
     standby.execute("CHECKPOINT")
     for scope in ("cluster", "local"):
         standby.execute("SELECT * FROM pg_logical_slot_get_changes(%s, NULL, 1)", [scope])
+        assert not get_slot_column(standby, scope, "active")  # The advance follows the response.
     cluster.kill()
     cluster.start()
     insert_items(cluster.get_primary(), 3)
@@ -189,15 +179,6 @@ def test_thousand_slots_exist_at_once(node):
     node.execute("SELECT pg_create_logical_replication_slot('slot_' || number, 'pgoutput')"
                  " FROM generate_series(1, 1000) AS number")
     assert len(list_slots(node)) == 1000
-
-
-def test_corrupt_file_of_local_slots_does_not_prevent_a_start(node):
-    create_slot(node, "orders", "local")
-    node.stop()
-    path = node.directory / "local_slots"
-    path.write_bytes(path.read_bytes().replace(b"orders", b"ordert"))
-    node.start()
-    assert not list_slots(node)
 
 
 def test_large_backlog_is_retained_and_consumed_once(node):

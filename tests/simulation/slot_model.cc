@@ -26,6 +26,8 @@ void CommittedLog::add_record(Record record) {
     open_transaction_lsns_.push_back(get_end_lsn());
   }
   std::erase(open_transaction_lsns_, record.begin_lsn);
+  last_commit_lsns_.push_back(record.kind == RecordKind::kRich ? get_end_lsn() + 1
+                                                               : last_commit_lsns_.back());
   records_.push_back(std::move(record));
   restart_lsns_.push_back(open_transaction_lsns_.empty() ? get_end_lsn()
                                                          : open_transaction_lsns_.front());
@@ -45,7 +47,9 @@ void CommittedLog::apply_record(slot::StateMachine& machine, Lsn end_lsn) const 
                     "an off record follows a valid cluster slot");
     machine.apply_status_record(record.kind == RecordKind::kOn, end_lsn);
   } else if (record.kind == RecordKind::kSlot) {
-    machine.apply_slot_record(record.payload, end_lsn);
+    machine.apply_slot_record(record.payload, end_lsn - 1, end_lsn);
+  } else if (record.kind == RecordKind::kClusterVersion) {
+    machine.apply_cluster_version(kNewestFormatVersion);
   } else if (record.kind == RecordKind::kBegin) {
     machine.begin_chunked_transaction(end_lsn - 1);
   } else if (record.begin_lsn != kInvalidLsn) {

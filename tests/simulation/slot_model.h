@@ -23,7 +23,8 @@ enum class RecordKind : uint8_t {
   kOff,
   kSlot,
   kBegin,
-  kAbort
+  kAbort,
+  kClusterVersion,
 };
 
 struct Record {
@@ -45,6 +46,9 @@ class CommittedLog {
   // Returns the oldest LSN that the transactions that end after `lsn` can need.
   Lsn get_restart_lsn(Lsn lsn) const { return restart_lsns_[lsn]; }
 
+  // Returns the end of the last rich transaction at or before `lsn`, or 0.
+  Lsn get_last_commit_lsn(Lsn lsn) const { return last_commit_lsns_[lsn]; }
+
   // Dispatches a record as the replayer does, and checks its effect on the cluster slots.
   void apply_record(slot::StateMachine& machine, Lsn end_lsn) const;
 
@@ -56,6 +60,7 @@ class CommittedLog {
   std::vector<Lsn> status_lsns_;            // The on records are at the even indexes.
   std::vector<Lsn> open_transaction_lsns_;  // Ascending.
   std::vector<Lsn> restart_lsns_ = {0};
+  std::vector<Lsn> last_commit_lsns_ = {0};
 };
 
 }  // namespace walshift::simulation

@@ -192,6 +192,7 @@ void SlotSimulator::heal_faults() {
 }
 
 void SlotSimulator::crash_node(Node& node) {
+  last_revocation_time_ = time_;
   cluster_.crash_node(node.id);
   node.machine.reset();
   if (const auto bytes = std::exchange(node.unfinished_save, std::nullopt);
@@ -273,11 +274,18 @@ void SlotSimulator::apply_slot_record(Node& node) {
   const slot::Slot before =
       slots.find_slot(command.name) != nullptr ? *slots.find_slot(command.name) : slot::Slot();
   log_.apply_record(*node.machine, node.applied_lsn);
+  if (command.operation == Operation::kRevokeNode) {
+    last_revocation_time_ = time_;
+  }
   const slot::Slot* after = slots.find_slot(command.name);
   if (after == nullptr) {
     creations_[before.plugin].is_dropped |= command.operation == Operation::kDrop;
   } else if (before.state == slot::State::kReady && after->confirmed_lsn != before.confirmed_lsn) {
-    check_invariant(after->confirmed_lsn > before.confirmed_lsn && before.holder == command.session,
+    const bool skips_only_slot_records =
+        before.holder.is_set() && before.confirmed_lsn == node.applied_lsn - 1;
+    count_event("caught-up slot passes a slot record", after->confirmed_lsn == node.applied_lsn);
+    check_invariant(after->confirmed_lsn > before.confirmed_lsn &&
+                        (before.holder == command.session || skips_only_slot_records),
                     "a slot moved backward, or for a session that does not hold it");
   }
 }
@@ -308,8 +316,14 @@ void SlotSimulator::step_writer(Node& node) {
   if (node.writable_term == 0 || node.writable_term != node.member->open_term) {
     return;
   }
+  if (time_ >= upgrade_time_ && node.machine->get_cluster_version() == kFormatVersion1) {
+    append_record(node, {RecordKind::kClusterVersion, node.writable_term});
+  }
   if (!node.chunked_commits.empty() && draw_chance(10)) {
     return end_chunked_transaction(node);
+  }
+  if (!draw_chance(write_percent_)) {
+    return;
   }
   if (node.encoded_transactions.empty() || draw_chance(50)) {
     node.encoded_transactions.push_back(node.log_logical_info ? RecordKind::kRich
@@ -386,6 +400,7 @@ void SlotSimulator::start_operation(Node& node, Session& session) {
   const auto draw_name = [&] { return std::to_string(draw_number(2)); };
   session.scope = draw_chance(40) ? Scope::kLocal : Scope::kCluster;
   session.command = {.name = draw_name()};
+  session.start_time = time_;
   if (draw_chance(session.scope == Scope::kLocal ? 30 : 10)) {
     session.command.plugin = std::to_string(time_);
     session.command.is_temporary = draw_chance(20);
@@ -393,7 +408,8 @@ void SlotSimulator::start_operation(Node& node, Session& session) {
     creations_[session.command.plugin] = {};
     submit_command(node, session, Operation::kCreate, SessionState::kCreating);
   } else if (draw_chance(30)) {
-    submit_command(node, session, Operation::kAcquire, SessionState::kConsuming);
+    submit_command(node, session, Operation::kAcquire,
+                   draw_chance(50) ? SessionState::kConsuming : SessionState::kPollAcquiring);
   } else {
     submit_command(node, session, draw_chance(80) ? Operation::kDrop : Operation::kEndSession,
                    SessionState::kIdle);
@@ -412,6 +428,9 @@ void SlotSimulator::step_session(Node& node, Session& session) {
     }
     return;
   }
+  if (session.state >= SessionState::kPollAcquiring) {
+    return step_poll(node, session);
+  }
   const std::optional<slot::Result> result = *session.result;
   const bool is_success = result && result->outcome == Outcome::kSuccess;
   const bool is_cancelled = draw_chance(15);
@@ -421,6 +440,7 @@ void SlotSimulator::step_session(Node& node, Session& session) {
       count_event("cancellation before the persist command", is_success);
       abort_creation(node, session);
     } else if (result) {
+      creations_[session.command.plugin].processed_lsn = result->slot.confirmed_lsn;
       submit_command(node, session, Operation::kPersist, SessionState::kPersisting);
     }
   } else if (session.state == SessionState::kPersisting) {
@@ -447,8 +467,68 @@ void SlotSimulator::step_session(Node& node, Session& session) {
     count_event("advance after a revocation", result->slot.holder.node_id != node.id);
     session.command.confirmed_lsn = draw_number(node.applied_lsn + 1);
     session.command.restart_lsn = log_.get_restart_lsn(session.command.confirmed_lsn);
+    session.command.is_caught_up = draw_chance(50);
+    Lsn& processed_lsn = creations_[result->slot.plugin].processed_lsn;
+    processed_lsn = std::max(processed_lsn, session.command.confirmed_lsn);
     submit_command(node, session, Operation::kAdvance, SessionState::kConsuming);
   }
+}
+
+// Follows server::DeferredAdvances. `session.command.plugin` identifies the acquired slot.
+void SlotSimulator::step_poll(Node& node, Session& session) {
+  const std::optional<slot::Result> result = *session.result;
+  if (result && session.state == SessionState::kPollAcquiring) {
+    check_poll_start(session, *result);
+  }
+  if (session.state < SessionState::kPollDelivered && draw_chance(5)) {
+    count_event("poll loses its client", session.state == SessionState::kPollAnnouncing);
+    return submit_command(node, session, Operation::kRelease, SessionState::kIdle);
+  }
+  if (!result) {
+    return;
+  }
+  if (session.state == SessionState::kPollAcquiring && result->outcome == Outcome::kSuccess) {
+    session.decoded_lsn = node.applied_lsn;
+    session.command.plugin = result->slot.plugin;
+    session.command.is_release_pending = node.machine->get_cluster_version() != kFormatVersion1;
+    submit_command(node, session, Operation::kAdvance, SessionState::kPollAnnouncing);
+  } else if (session.state == SessionState::kPollAnnouncing) {
+    Creation& creation = creations_[session.command.plugin];
+    creation.processed_lsn = std::max(creation.processed_lsn, session.decoded_lsn);
+    creation.polled_lsn = session.decoded_lsn;
+    creation.poll_start_time = session.start_time;
+    creation.poll_end_time = time_;
+    creation.is_poll_announced = session.command.is_release_pending;
+    session.state = SessionState::kPollDelivered;
+  } else if (session.state == SessionState::kPollDelivered && draw_chance(10)) {
+    crash_node(node);
+    start_node(node);
+  } else if (session.state == SessionState::kPollDelivered) {
+    session.command.is_caught_up = true;
+    session.command.confirmed_lsn = session.decoded_lsn;
+    session.command.restart_lsn = log_.get_restart_lsn(session.decoded_lsn);
+    submit_command(node, session, Operation::kAdvance, SessionState::kPollAdvancing);
+  } else {
+    submit_command(node, session, Operation::kRelease, SessionState::kIdle);
+  }
+}
+
+// Without a fault, a poll that follows a response either finds the slot advanced or knows to wait.
+void SlotSimulator::check_poll_start(const Session& session, const slot::Result& result) {
+  if (result.outcome != Outcome::kSuccess && result.outcome != Outcome::kInUse) {
+    return;
+  }
+  const Creation& creation = creations_.at(result.slot.plugin);
+  if (session.start_time < creation.poll_end_time ||
+      log_.get_last_commit_lsn(creation.polled_lsn) <= result.slot.confirmed_lsn) {
+    return;
+  }
+  const bool waits = result.outcome == Outcome::kInUse &&
+                     (result.slot.is_release_pending || !creation.is_poll_announced);
+  count_event("poll waits for the previous poll's advance", waits);
+  count_event("poll repeats transactions after a fault", result.outcome == Outcome::kSuccess);
+  check_invariant(waits || last_revocation_time_ >= creation.poll_start_time,
+                  "a poll repeats transactions, or fails, without a fault");
 }
 
 void SlotSimulator::check_node(const Node& node) const {
@@ -456,6 +536,10 @@ void SlotSimulator::check_node(const Node& node) const {
     for (const auto& [name, slot] : node.machine->get_slot_set(scope).get_slots()) {
       check_invariant(slot.state != slot::State::kReady || !creations_.at(slot.plugin).has_failed,
                       "a creation that reported an error left a slot");
+      check_invariant(
+          slot.state != slot::State::kReady || log_.get_last_commit_lsn(slot.confirmed_lsn) <=
+                                                   creations_.at(slot.plugin).processed_lsn,
+          "a slot passed a transaction that no consumer has");
     }
   }
   log_.check_slots(*node.machine, node.applied_lsn, node.disk.oldest_wal_lsn);

@@ -26,7 +26,17 @@ class SlotSimulator {
   void run_simulation();
 
  private:
-  enum class SessionState { kIdle, kCreating, kPersisting, kConsuming };
+  enum class SessionState {
+    kIdle,
+    kCreating,
+    kPersisting,
+    kConsuming,
+    // The steps of pg_logical_slot_get_changes.
+    kPollAcquiring,
+    kPollAnnouncing,
+    kPollDelivered,
+    kPollAdvancing,
+  };
 
   // Follows the protocol of node::SlotService.
   struct Session {
@@ -34,6 +44,8 @@ class SlotSimulator {
     slot::Scope scope = slot::Scope::kCluster;
     slot::Command command;
     std::shared_ptr<std::optional<slot::Result>> result;
+    Lsn decoded_lsn = 0;
+    WallTime start_time = 0;
   };
 
   struct Disk {
@@ -106,6 +118,8 @@ class SlotSimulator {
   void submit_command(Node& node, Session& session, slot::Operation operation, SessionState state);
   void start_operation(Node& node, Session& session);
   void step_session(Node& node, Session& session);
+  void step_poll(Node& node, Session& session);
+  void check_poll_start(const Session& session, const slot::Result& result);
   void abort_creation(Node& node, Session& session);
 
   void run_until_quiescent();
@@ -117,9 +131,13 @@ class SlotSimulator {
   // Rates vary by seed: frequent faults and requests hide the races that need many steps.
   const uint64_t fault_percent_ = 100 >> draw_number(5);
   const uint64_t request_percent_ = 100 >> draw_number(3);
+  const uint64_t write_percent_ = draw_chance(75) ? 100 : 3;
   bool are_faults_enabled_ = true;
   WallTime time_ = 0;
+  WallTime last_revocation_time_ = -1;  // Of any event that can void an advance.
   const bool changes_membership_ = draw_chance(50);
+  // When the slot state machines leave cluster version 1.
+  const WallTime upgrade_time_ = draw_chance(70) ? 0 : static_cast<WallTime>(draw_number(8000));
   std::list<Node> nodes_;  // The members, and the removed nodes that have not yet noticed it.
   consensus::SimulatedCluster cluster_{4, random_()};
 
@@ -134,6 +152,12 @@ class SlotSimulator {
     bool has_failed = false;
     bool is_permanent_success = false;
     bool is_dropped = false;
+    Lsn processed_lsn = 0;  // The slot's consumers have the transactions up to this LSN.
+    // The last poll whose response has reached its client.
+    Lsn polled_lsn = 0;
+    WallTime poll_start_time = 0;
+    WallTime poll_end_time = 0;
+    bool is_poll_announced = false;  // Impossible at cluster version 1.
   };
   std::map<std::string, Creation> creations_;
 };

@@ -134,6 +134,7 @@ void collect_slot_metrics(node::Node& node, const Settings& settings, const node
       "walshift_idle_slot_timeout_seconds",
       Seconds(settings.get_duration(Setting::kIdleReplicationSlotTimeout)).count(),
       "The setting idle_replication_slot_timeout; 0 is off.");
+  const Lsn lag_end_lsn = node.get_slot_service().get_lag_end_lsn();
   for (const slot::Slot& slot : node.get_slot_service().list_applied_slots()) {
     const SampleWriter writer = node_writer.extend_labels(
         {{"slot", slot.name}, {"scope", slot.scope == slot::Scope::kLocal ? "local" : "cluster"}});
@@ -147,7 +148,7 @@ void collect_slot_metrics(node::Node& node, const Settings& settings, const node
         "walshift_slot_inactive_seconds",
         slot.is_active() ? 0 : Seconds((get_wall_time() - slot.inactive_since) * 1us).count(),
         "Time since a session last used the slot.");
-    writer.add_gauge("walshift_slot_lag_bytes", compute_distance(slot.confirmed_lsn, applied_lsn),
+    writer.add_gauge("walshift_slot_lag_bytes", compute_distance(slot.confirmed_lsn, lag_end_lsn),
                      "WAL that the consumer has not confirmed.");
     const int64_t retained_size = compute_distance(slot.restart_lsn, applied_lsn);
     writer.add_gauge("walshift_slot_retained_wal_bytes", retained_size, "WAL that the slot needs.");

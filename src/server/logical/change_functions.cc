@@ -2,6 +2,7 @@
 #include "node/node.h"
 #include "server/logical/registration.h"
 #include "server/logical/slot_reader.h"
+#include "server/session/deferred_advances.h"
 #include "server/session/session.h"
 #include "sql/functions/registry.h"
 #include "transaction/database.h"
@@ -12,9 +13,9 @@ namespace {
 
 using types::Value;
 
-// A result up to this size is decoded, and consumed, before its first row is returned, as in
-// PostgreSQL. A larger one is decoded in batches of this size and consumed with the last. A batch
-// also ends when work memory runs out.
+// A result up to this size is decoded before its first row is returned, and so is consumed whole
+// even under LIMIT, as in PostgreSQL. A larger one is decoded in batches of this size and consumed
+// with the last. A batch also ends when work memory runs out.
 constexpr size_t kMaxBufferedSize = size_t{16} << 20;
 
 struct Variant {
@@ -51,13 +52,14 @@ class ChangeGenerator final : private decoding::MessageSink {
       max_row_count_ = call[2].get_integer();
     }
     decoding::MessageSink& sink = *this;
-    reader_.emplace(session_, std::string(call[0].get_text()), kInvalidLsn, upto_lsn,
+    acquisition_ = session_.get_deferred_advances().acquire_slot(std::string(call[0].get_text()));
+    reader_.emplace(session_, *acquisition_, kInvalidLsn, upto_lsn,
                     make_plugin_options(call.arguments.subspan(3)), sink);
     if (reader_->has_binary_output() && !variant.is_binary) {
       throw Error(sql_state::kFeatureNotSupported,
                   "logical decoding output plugin \"{}\" produces binary output, but the function "
                   "expects textual data",
-                  reader_->get_acquisition().get_slot().plugin)
+                  acquisition_->get_slot().plugin)
           .with_hint(
               "Use pg_logical_slot_get_binary_changes or pg_logical_slot_peek_binary_changes.");
     }
@@ -90,11 +92,12 @@ class ChangeGenerator final : private decoding::MessageSink {
       if ((is_at_limit && !reader_->is_inside_transaction()) || !reader_->decode_step(limit_lsn_)) {
         if (is_consuming_) {
           runtime::check_interrupts();
-          reader_->get_acquisition().advance_durably(reader_->get_position().restart_lsn,
-                                                     reader_->get_lsn());
-          session_.disable_cancellation();
+          acquisition_->set_position(reader_->get_position().restart_lsn, reader_->get_lsn(),
+                                     /*is_caught_up=*/reader_->get_lsn() >= limit_lsn_);
+          session_.get_deferred_advances().advance_slot(acquisition_, /*has_rows=*/row_count_ != 0);
         }
         reader_.reset();
+        acquisition_.reset();
         return;
       }
     }
@@ -122,6 +125,7 @@ class ChangeGenerator final : private decoding::MessageSink {
   std::string batch_;  // The LSN, xid and data of each row.
   ByteReader unread_rows_{batch_};
   MemoryReservation reservation_;
+  DeferredAdvances::AcquisitionPtr acquisition_;
   std::optional<SlotReader> reader_;  // Empty after the last batch.
 };
 

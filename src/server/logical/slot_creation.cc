@@ -37,7 +37,7 @@ slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOption
     }
   };
   slot::Slot slot =
-      session.get_node().get_slot_service().create_slot(session.get_process_id(), creation);
+      session.get_node().get_slot_service().create_slot(session.get_slot_user(), creation);
   // The slot exists, so a late cancellation must not fail the statement.
   session.disable_cancellation();
   return slot;

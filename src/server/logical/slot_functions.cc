@@ -2,6 +2,7 @@
 #include "server/logical/registration.h"
 #include "server/logical/slot_creation.h"
 #include "server/logical/slot_reader.h"
+#include "server/session/deferred_advances.h"
 #include "server/session/session.h"
 #include "sql/functions/registry.h"
 
@@ -62,6 +63,7 @@ Row advance_logical_slot(const FunctionCall& call) {
 Row reject_physical_slot(const FunctionCall&) { throw_unsupported("a physical replication slot"); }
 
 Value drop_slot(const FunctionCall& call) {
+  get_session(call.session).get_deferred_advances().discard_advance(get_string(call, 0));
   get_slot_service(call).drop_slot(call.session.get_process_id(), get_string(call, 0), false);
   get_session(call.session).disable_cancellation();
   return Value::from_text("");

@@ -1,6 +1,7 @@
 #include "server/logical/slot_reader.h"
 
 #include "node/node.h"
+#include "server/session/deferred_advances.h"
 #include "server/session/session.h"
 #include "sql/executor/row_filter.h"
 #include "transaction/database.h"
@@ -16,6 +17,8 @@ auto read_slot_wal(node::SlotService::Acquisition& acquisition, const auto& read
     return read_wal();
   } catch (const Error& error) {
     if (!error.is_fatal()) {
+      acquisition.check_validity();
+      acquisition.report_read_error(error);
       acquisition.check_validity();
     }
     throw;
@@ -41,9 +44,10 @@ std::optional<wal::Record> SlotCursor::read_record(Lsn limit_lsn) {
   return record;
 }
 
-SlotReader::SlotReader(Session& session, const std::string& slot_name, Lsn start_lsn, Lsn end_lsn,
-                       const decoding::PluginOptions& options, decoding::MessageSink& sink)
-    : acquisition_(session.get_node().get_slot_service(), session.get_process_id(), slot_name),
+SlotReader::SlotReader(Session& session, node::SlotService::Acquisition& acquisition, Lsn start_lsn,
+                       Lsn end_lsn, const decoding::PluginOptions& options,
+                       decoding::MessageSink& sink)
+    : acquisition_(acquisition),
       start_lsn_(std::max(start_lsn, acquisition_.get_slot().confirmed_lsn)),
       end_lsn_(end_lsn),
       cursor_(session.get_node().get_wal(), acquisition_),
@@ -88,9 +92,8 @@ void SlotReader::continue_transaction() {
 
 Lsn advance_slot(Session& session, const std::string& slot_name, Lsn target_lsn) {
   node::Node& node = session.get_node();
-  node::SlotService::Acquisition acquisition(node.get_slot_service(), session.get_process_id(),
-                                             slot_name);
-  const Lsn confirmed_lsn = acquisition.get_slot().confirmed_lsn;
+  const auto acquisition = session.get_deferred_advances().acquire_slot(slot_name);
+  const Lsn confirmed_lsn = acquisition->get_slot().confirmed_lsn;
   if (target_lsn < confirmed_lsn) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "cannot advance replication slot to {}, minimum is {}", format_lsn(target_lsn),
@@ -100,14 +103,14 @@ Lsn advance_slot(Session& session, const std::string& slot_name, Lsn target_lsn)
   target_lsn = std::min(target_lsn, applied.lsn);
   Lsn restart_lsn = applied.restart_lsn;
   if (target_lsn < applied.lsn) {
-    SlotCursor cursor(node.get_wal(), acquisition);
+    SlotCursor cursor(node.get_wal(), *acquisition);
     while (cursor.get_position().lsn <= target_lsn) {
       restart_lsn = cursor.get_position().restart_lsn;
       cursor.read_record(applied.lsn);
     }
   }
-  acquisition.advance_durably(restart_lsn, target_lsn);
-  session.disable_cancellation();
+  acquisition->set_position(restart_lsn, target_lsn, /*is_caught_up=*/false);
+  session.get_deferred_advances().advance_slot(acquisition, /*has_rows=*/false);
   return target_lsn;
 }
 

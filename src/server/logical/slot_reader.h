@@ -30,16 +30,16 @@ class SlotCursor {
   std::vector<Lsn> open_transaction_lsns_;  // The begin records, ascending.
 };
 
-// Acquires a slot for its lifetime and decodes the slot's transactions. Only the session's task
-// uses it. `session` and `sink` must outlive it.
+// Decodes the transactions of an acquired slot. Only the session's task uses it. `session`,
+// `acquisition` and `sink` must outlive it.
 class SlotReader {
  public:
   using DecodeFunction = std::function<void(decoding::Decoder&, const wal::Record&)>;
 
   // Skips the transactions that end at or before `start_lsn` or the slot's confirmed position.
   // Stops permanently before the first record that ends after `end_lsn`.
-  SlotReader(Session& session, const std::string& slot_name, Lsn start_lsn, Lsn end_lsn,
-             const decoding::PluginOptions& options, decoding::MessageSink& sink);
+  SlotReader(Session& session, node::SlotService::Acquisition& acquisition, Lsn start_lsn,
+             Lsn end_lsn, const decoding::PluginOptions& options, decoding::MessageSink& sink);
 
   // Passes the next record's transaction, if it has one, to the sink; a chunked transaction takes
   // several calls. Returns the record's type, or nullopt at `limit_lsn`, which the node must have
@@ -54,12 +54,11 @@ class SlotReader {
   Lsn get_lsn() const { return position_.lsn; }
 
   bool has_binary_output() const { return decoder_.has_binary_output(); }
-  node::SlotService::Acquisition& get_acquisition() { return acquisition_; }
 
  private:
   void continue_transaction();
 
-  node::SlotService::Acquisition acquisition_;
+  node::SlotService::Acquisition& acquisition_;
   const Lsn start_lsn_;
   const Lsn end_lsn_;
   SlotCursor cursor_;
@@ -67,7 +66,7 @@ class SlotReader {
   decoding::Decoder decoder_;
 };
 
-// Durably confirms the slot up to `target_lsn`, or the applied LSN if that is lower, and returns
+// Confirms the slot up to `target_lsn`, or the applied LSN if that is lower, and returns
 // the new position. Throws 55000 for a `target_lsn` before the current one.
 Lsn advance_slot(Session& session, const std::string& slot_name, Lsn target_lsn);
 

@@ -1,5 +1,6 @@
 #include "node/node.h"
 #include "server/logical/registration.h"
+#include "server/session/deferred_advances.h"
 #include "server/session/session.h"
 #include "sql/access/privileges.h"
 #include "sql/system/relation_builder.h"
@@ -60,7 +61,7 @@ sql::VirtualRows read_slot_rows(sql::SessionContext& context) {
   Session& session = get_session(context);
   sql::VirtualRows rows;
   for (const slot::Slot& slot : session.get_node().get_slot_service().list_slots()) {
-    rows.push_back(make_slot_row(session, slot));
+    rows.push_back(make_slot_row(session, session.get_deferred_advances().preview_slot(slot)));
   }
   return rows;
 }

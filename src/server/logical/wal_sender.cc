@@ -31,11 +31,14 @@ constexpr size_t kFlushThreshold = 128 << 10;
 // The WAL that is decoded between two checks for input, and the most by which restart_lsn trails.
 constexpr Lsn kBatchSize = 256 << 10;
 
+// Debezium refuses a slot whose restart_lsn is after the last transaction that it has processed, so
+// restart_lsn stays at that transaction until this much WAL without output has followed it.
+constexpr Lsn kRestartMargin = 64 << 10;
+
 // Each advance of a cluster slot is a WAL record, and some clients confirm every message.
 constexpr Duration kAdvanceInterval = 100ms;
 
-// A keepalive reports progress over WAL that had no output. Clients confirm it, and that advance is
-// new WAL again, so progress over slot records alone is reported less often.
+// A keepalive reports progress over WAL that had no output; less often over slot records alone.
 constexpr Duration kProgressInterval = 50ms;
 constexpr Duration kIdleProgressInterval = 1s;
 
@@ -91,9 +94,10 @@ class WalSender final : private decoding::MessageSink {
         status_(session.get_status().stream),
         applied_watermark_(session.get_node().get_database().get_applied_watermark()),
         timeout_(session.get_settings().get_duration(Setting::kWalSenderTimeout)),
-        reader_(session, command.slot_name, command.start_lsn, kMaxLsn, command.plugin_options,
-                *this),
-        slot_(reader_.get_acquisition().get_slot()),
+        acquisition_(session.get_node().get_slot_service(), session.get_slot_user(),
+                     command.slot_name),
+        reader_(session, acquisition_, command.start_lsn, kMaxLsn, command.plugin_options, *this),
+        slot_(acquisition_.get_slot()),
         output_cache_(
             describe_output_format(slot_.plugin, command.plugin_options, session.get_settings())),
         restart_points_{reader_.get_position()},
@@ -135,6 +139,7 @@ class WalSender final : private decoding::MessageSink {
 
   void write_message(Lsn lsn, Xid, std::string_view bytes, bool is_metadata) override {
     last_message_position_ = reader_.get_lsn();
+    has_transaction_output_ = true;
     {
       protocol::MessageWriter writer(connection_.get_output(), BackendType::kCopyData);
       writer.write_fixed(kXLogData);
@@ -244,7 +249,8 @@ class WalSender final : private decoding::MessageSink {
   bool decode_batch() {
     batch_time_ = get_wall_time();
     const Lsn limit_lsn = applied_watermark_.get_lsn();
-    const Lsn batch_end_lsn = restart_points_.back().lsn + kBatchSize;
+    const Lsn batch_end_lsn = reader_.get_lsn() + kBatchSize;
+    Lsn record_start_lsn = reader_.get_lsn();
     const SlotReader::DecodeFunction decode_record = [this](decoding::Decoder& decoder,
                                                             const wal::Record& record) {
       write_record(decoder, record);
@@ -255,13 +261,32 @@ class WalSender final : private decoding::MessageSink {
       }
       has_unreported_transaction_ |=
           *type == wal::RecordType::kRichTransaction || *type == wal::RecordType::kCommit;
+      update_restart_points(std::exchange(record_start_lsn, reader_.get_lsn()));
       if (reader_.get_lsn() >= batch_end_lsn) {
-        restart_points_.push_back(reader_.get_position());
         break;
       }
     }
     status_.sent_lsn = reader_.get_lsn();
     return reader_.get_lsn() >= limit_lsn;
+  }
+
+  // Call it after each record.
+  void update_restart_points(Lsn record_start_lsn) {
+    slot::SlotPosition point = reader_.get_position();
+    if (!std::exchange(has_transaction_output_, false)) {
+      if (point.lsn <=
+          std::max(restart_points_.back().lsn, initial_confirmed_lsn_) + kRestartMargin) {
+        return;
+      }
+    } else if (point.lsn - record_start_lsn <= kBatchSize) {
+      // A consumer can also store the LSN of a change, which lies inside the record.
+      point.restart_lsn = std::min(point.restart_lsn, record_start_lsn);
+    }
+    if (const size_t count = restart_points_.size();
+        count > 1 && restart_points_[count - 1].lsn - restart_points_[count - 2].lsn < kBatchSize) {
+      restart_points_.pop_back();
+    }
+    restart_points_.push_back(point);
   }
 
   void write_record(decoding::Decoder& decoder, const wal::Record& record) {
@@ -273,6 +298,7 @@ class WalSender final : private decoding::MessageSink {
     if (const OutputCache::Entry* entry = output_cache_.find_entry(record.start_lsn, batch_time_);
         entry != nullptr && decoder.can_reuse_output(entry->dependencies)) {
       output += entry->bytes;
+      has_transaction_output_ = true;
       return;
     }
     const size_t start_offset = output.size();
@@ -302,7 +328,7 @@ class WalSender final : private decoding::MessageSink {
     const Duration progress_interval =
         has_unreported_transaction_ ? kProgressInterval : kIdleProgressInterval;
     if (std::exchange(is_keepalive_requested_, false) ||
-        ((reader_.get_lsn() > reported_position_.lsn || reader_.is_inside_transaction()) &&
+        ((reader_.get_lsn() > reported_lsn_ || reader_.is_inside_transaction()) &&
          is_due(last_keepalive_time_ + progress_interval))) {
       write_keepalive(now, false);
     }
@@ -325,12 +351,12 @@ class WalSender final : private decoding::MessageSink {
   // so inside a transaction a keepalive reports no progress.
   void write_keepalive(TimePoint now, bool is_reply_requested) {
     last_keepalive_time_ = now;
-    reported_position_ = reader_.get_position();
+    reported_lsn_ = reader_.get_lsn();
     // The end of a backlog is reported promptly, also if only slot records remain.
-    has_unreported_transaction_ &= reported_position_.lsn < applied_watermark_.get_lsn();
+    has_unreported_transaction_ &= reported_lsn_ < applied_watermark_.get_lsn();
     protocol::MessageWriter writer(connection_.get_output(), BackendType::kCopyData);
     writer.write_fixed(kKeepalive);
-    writer.write_big_endian(is_transaction_partly_sent() ? confirmed_lsn_ : reported_position_.lsn);
+    writer.write_big_endian(is_transaction_partly_sent() ? confirmed_lsn_ : reported_lsn_);
     writer.write_big_endian(batch_time_);
     writer.write_fixed(is_reply_requested);
   }
@@ -383,13 +409,10 @@ class WalSender final : private decoding::MessageSink {
     while (restart_points_.size() > 1 && restart_points_[1].lsn <= confirmed_lsn_) {
       restart_points_.pop_front();
     }
-    Lsn restart_lsn = restart_points_.front().restart_lsn;
-    for (const slot::SlotPosition position : {reported_position_, reader_.get_position()}) {
-      if (position.lsn <= confirmed_lsn_) {
-        restart_lsn = std::max(restart_lsn, position.restart_lsn);
-      }
-    }
-    reader_.get_acquisition().advance(restart_lsn, confirmed_lsn_);
+    // Only a consumer that confirms keepalives lets the slot advance over slot records.
+    acquisition_.set_position(restart_points_.front().restart_lsn, confirmed_lsn_,
+                              /*is_caught_up=*/confirmed_lsn_ > restart_points_.back().lsn);
+    acquisition_.request_advance();
   }
 
   Session& session_;
@@ -399,6 +422,7 @@ class WalSender final : private decoding::MessageSink {
   MemoryReservation output_reservation_;
   uint64_t node_settings_version_ = 0;
   Duration timeout_;  // Zero disables it.
+  node::SlotService::Acquisition acquisition_;
   SlotReader reader_;
   const slot::Slot& slot_;
   OutputCache output_cache_;
@@ -408,8 +432,10 @@ class WalSender final : private decoding::MessageSink {
   // any LSN, but reading must restart at a boundary.
   std::deque<slot::SlotPosition> restart_points_;
   Lsn confirmed_lsn_;
+  const Lsn initial_confirmed_lsn_ = confirmed_lsn_;
   Lsn last_message_position_ = kInvalidLsn;  // reader_.get_lsn() when the last message was written.
-  slot::SlotPosition reported_position_;
+  Lsn reported_lsn_ = kInvalidLsn;
+  bool has_transaction_output_ = false;
   bool is_keepalive_requested_ = false;
   bool has_received_copy_done_ = false;
   bool has_unreported_transaction_ = false;

@@ -220,6 +220,7 @@ std::optional<std::span<const types::Value>> Portal::fetch_row() {
   has_failed_ = true;
   const bool has_row = cursor_->fetch_row();
   has_failed_ = false;
+  is_at_end_ = !has_row;
   return has_row ? std::optional(cursor_->get_row()) : std::nullopt;
 }
 

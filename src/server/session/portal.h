@@ -134,6 +134,10 @@ class Portal {
   void start(Session& session);
   bool is_started() const { return cursor_ != nullptr || has_failed_; }
 
+  // True during start and fetch_row, and after one of them has thrown.
+  bool is_running() const { return has_failed_; }
+  bool is_at_end() const { return is_at_end_; }
+
   // Returns nullopt after the last row. Requires start.
   std::optional<std::span<const types::Value>> fetch_row();
 
@@ -161,6 +165,7 @@ class Portal {
   CursorPtr cursor_;
   std::unique_ptr<Error> abort_error_;
   bool has_failed_ = false;
+  bool is_at_end_ = false;
 };
 
 }  // namespace walshift::server

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/node.h"
+#include "server/session/deferred_advances.h"
 #include "sql/access/privileges.h"
 #include "types/text.h"
 
@@ -27,14 +28,27 @@ Session::Session(const ServerContext& server, protocol::Connection& connection,
                                                            settings_.get_text(Setting::kRole)));
   refresh_primary_term();
   refresh_settings();
-  server_.sessions.add_session(status_, settings_.get_number(Setting::kMaxConnections));
+  server_.sessions.add_session(status_, get_node().get_node_id(),
+                               settings_.get_number(Setting::kMaxConnections));
 }
 
 Session::~Session() {
   transaction_block_.rollback();
+  deferred_advances_.reset();
   get_node().get_slot_service().end_session(status_.process_id);
   server_.sessions.remove_session(status_);
 }
+
+node::SlotUser Session::get_slot_user() const { return {status_.process_id, status_.user_oid}; }
+
+DeferredAdvances& Session::get_deferred_advances() {
+  if (deferred_advances_ == nullptr) {
+    deferred_advances_ = std::make_unique<DeferredAdvances>(*this);
+  }
+  return *deferred_advances_;
+}
+
+void Session::discard_deferred_advances() { deferred_advances_.reset(); }
 
 SettingValue Session::resolve_role(const catalog::Catalog& catalog, const std::string& name) const {
   if (name == "none") {
@@ -256,10 +270,14 @@ void Session::send_ready_for_query() {
     transaction_status = protocol::TransactionStatus::kInBlock;
     state = SessionState::kIdleInTransaction;
   }
+  const bool has_advances = deferred_advances_ != nullptr && deferred_advances_->prepare_advances();
   status_.state.store(state, std::memory_order_relaxed);
   write_ready_for_query(connection_.get_output(), transaction_status);
   connection_.flush();
   connection_.shrink_buffers();
+  if (has_advances) {
+    std::exchange(deferred_advances_, nullptr)->commit_advances();
+  }
 }
 
 void Session::send_notice(sql::NoticeSeverity severity, const Error& notice) {

@@ -19,9 +19,12 @@
 
 namespace walshift::node {
 class Node;
-}
+struct SlotUser;
+}  // namespace walshift::node
 
 namespace walshift::server {
+
+class DeferredAdvances;
 
 // What all sessions of a node share. It outlives them.
 struct ServerContext {
@@ -77,6 +80,12 @@ class Session final : public sql::SessionContext {
     }
     request_memory_.release_all();
   }
+
+  node::SlotUser get_slot_user() const;
+  DeferredAdvances& get_deferred_advances();
+
+  // Call it for each error response, because clients discard the rows that precede one.
+  void discard_deferred_advances();
 
   // Starts the statement's clock and timeout, unless they are running. Throws a fatal 57P01 if the
   // node was the primary during this SQL session and no longer is.
@@ -173,6 +182,7 @@ class Session final : public sql::SessionContext {
   TransactionBlock transaction_block_{*this};
   StatementRegistry statements_{*this};
   std::shared_ptr<const void> held_object_;
+  std::unique_ptr<DeferredAdvances> deferred_advances_;  // Null until its first use.
 };
 
 // Every context that the server passes to the SQL engine is a Session.

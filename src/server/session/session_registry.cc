@@ -7,7 +7,11 @@
 
 namespace walshift::server {
 
-void SessionRegistry::add_session(SessionStatus& status, size_t max_session_count) {
+constexpr int32_t kProcessIdsPerNode = 1'000'000;
+constexpr NodeId kProcessIdRangeCount =
+    std::numeric_limits<int32_t>::max() / kProcessIdsPerNode - 1;
+
+void SessionRegistry::add_session(SessionStatus& status, NodeId node_id, size_t max_session_count) {
   const std::lock_guard lock(mutex_);
   if (sessions_.size() >= std::min(max_session_count, get_max_session_count())) {
     throw Error(sql_state::kTooManyConnections, "sorry, too many clients already")
@@ -15,10 +19,11 @@ void SessionRegistry::add_session(SessionStatus& status, size_t max_session_coun
             fmt::format("max_connections is {}, and the limit on open files allows {} sessions.",
                         max_session_count, get_max_session_count()));
   }
+  const auto range_index = static_cast<int32_t>((node_id - 1) % kProcessIdRangeCount + 1);
   do {
-    last_process_id_ = last_process_id_ % std::numeric_limits<int32_t>::max() + 1;
-  } while (sessions_.contains(last_process_id_));
-  status.process_id = last_process_id_;
+    last_session_number_ = (last_session_number_ + 1) % kProcessIdsPerNode;
+    status.process_id = range_index * kProcessIdsPerNode + last_session_number_;
+  } while (sessions_.contains(status.process_id));
   sessions_[status.process_id] = &status;
 }
 

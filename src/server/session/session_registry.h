@@ -55,8 +55,9 @@ struct SessionStatus {
 // The authenticated sessions of a node. Thread-safe.
 class SessionRegistry {
  public:
-  // Assigns process_id. `status` must live until remove_session. Throws 53300.
-  void add_session(SessionStatus& status, size_t max_session_count);
+  // Assigns process_id from the range of `node_id`, so that it is unique in the cluster. `status`
+  // must live until remove_session. Throws 53300.
+  void add_session(SessionStatus& status, NodeId node_id, size_t max_session_count);
   void remove_session(const SessionStatus& status);
 
   size_t get_session_count() const;
@@ -70,7 +71,7 @@ class SessionRegistry {
  private:
   mutable std::mutex mutex_;
   std::map<int32_t, const SessionStatus*> sessions_;
-  int32_t last_process_id_ = 0;
+  int32_t last_session_number_ = 0;
 };
 
 // Cancels the statement that the session is running, if any.

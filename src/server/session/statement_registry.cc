@@ -168,6 +168,16 @@ const PortalPtr& StatementRegistry::get_portal(std::string_view name) const {
   return entry->second.portal;
 }
 
+std::vector<std::weak_ptr<Portal>> StatementRegistry::list_running_portals() const {
+  std::vector<std::weak_ptr<Portal>> portals;
+  for (const auto& [name, entry] : portals_) {
+    if (entry.portal->is_running()) {
+      portals.push_back(entry.portal);
+    }
+  }
+  return portals;
+}
+
 void StatementRegistry::close_portals_after(uint64_t portal_count) {
   std::erase_if(portals_,
                 [&](const auto& entry) { return entry.second.sequence_number > portal_count; });

@@ -124,19 +124,40 @@ Value promote_node(const FunctionCall& call, BackgroundPromotion& background_pro
   return Value::from_bool(is_promoted);
 }
 
-template <void (*kSendSignal)(const SessionStatus&)>
+void check_signal_privilege(const FunctionCall& call, Oid role_oid, std::string_view target) {
+  const sql::Authorizer authorizer(call.session);
+  if (role_oid == kInvalidOid || !authorizer.has_privileges_of(role_oid) ||
+      sql::Authorizer(call.session, role_oid).is_superuser()) {
+    authorizer.check_superuser(fmt::format("signal {}", target));
+  }
+}
+
+// pg_replication_slots.active_pid can name a session of another node. Returns false if none does.
+bool signal_remote_consumer(const FunctionCall& call, int32_t process_id, slot::Operation signal) {
+  node::SlotService& service = get_node(call).get_slot_service();
+  for (const slot::Slot& slot : service.list_applied_slots()) {
+    const slot::SessionId session = slot.get_active_session();
+    if (session.is_set() && session.process_id == process_id &&
+        session.node_id != get_node(call).get_node_id()) {
+      check_signal_privilege(call, slot.role_oid,
+                             fmt::format("the consumer of slot \"{}\"", slot.name));
+      return service.signal_active_session(call.session.get_process_id(), slot, signal);
+    }
+  }
+  return false;
+}
+
+template <void (*kSendSignal)(const SessionStatus&), slot::Operation kRemoteSignal>
 Value signal_session(const FunctionCall& call) {
   const auto process_id = static_cast<int32_t>(call[0].get_integer());
-  const sql::Authorizer authorizer(call.session);
   const auto send_signal = [&](const SessionStatus& status) {
-    if (!authorizer.has_privileges_of(status.user_oid) ||
-        sql::Authorizer(call.session, status.user_oid).is_superuser()) {
-      authorizer.check_superuser(fmt::format("signal a session of role \"{}\"", status.user_name));
-    }
+    check_signal_privilege(call, status.user_oid,
+                           fmt::format("a session of role \"{}\"", status.user_name));
     kSendSignal(status);
   };
   const bool exists =
-      get_session(call.session).get_server().sessions.visit_session(process_id, send_signal);
+      get_session(call.session).get_server().sessions.visit_session(process_id, send_signal) ||
+      signal_remote_consumer(call, process_id, kRemoteSignal);
   if (!exists) {
     call.session.send_notice(
         sql::NoticeSeverity::kWarning,
@@ -181,9 +202,9 @@ void register_administration_functions(sql::FunctionRegistry& functions) {
       },
       sql::Volatility::kStable);
   functions.add_scalar("pg_cancel_backend", {{types::kInt4, "pid"}}, types::kBool,
-                       signal_session<cancel_statement>, kVolatile);
+                       signal_session<cancel_statement, slot::Operation::kCancel>, kVolatile);
   functions.add_scalar("pg_terminate_backend", {{types::kInt4, "pid"}}, types::kBool,
-                       signal_session<terminate_session>, kVolatile);
+                       signal_session<terminate_session, slot::Operation::kTerminate>, kVolatile);
   functions.add_scalar(
       "session_user", {}, types::kName,
       [](const FunctionCall& call) {

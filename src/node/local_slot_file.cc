@@ -1,0 +1,45 @@
+#include "node/local_slot_file.h"
+
+#include "common/codec.h"
+#include "common/log.h"
+
+namespace walshift::node {
+
+std::optional<std::string> LocalSlotFile::load_slots() const {
+  std::string cause;
+  for (const Path& path : {path_, fallback_path_}) {
+    try {
+      if (auto bytes = read_state_file(path, kNewestFormatVersion)) {
+        return bytes;
+      }
+    } catch (const Error& error) {
+      if (error.get_state() != sql_state::kDataCorrupted) {
+        throw;
+      }
+      cause = error.get_message();
+      log_warning("{}", cause);
+    }
+  }
+  // Without the slots, a consumer could create its slot again and miss the changes in between.
+  if (!cause.empty()) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "cannot restore the local replication slots: {}", cause)
+        .with_hint(fmt::format(R"(Delete "{}" and "{}" to start without them, and reload their )"
+                               "consumers from new snapshots.",
+                               path_.native(), fallback_path_.native()));
+  }
+  return std::nullopt;
+}
+
+void LocalSlotFile::save_slots(std::string_view bytes, std::string_view fallback_bytes) {
+  const FormatVersion version = codec::get_version(bytes);
+  // First, so that "local_slots" never exists without it.
+  if (saved_fallback_bytes_ != fallback_bytes) {
+    saved_fallback_bytes_.reset();
+    write_state_file(fallback_path_, version, fallback_bytes);
+    saved_fallback_bytes_ = fallback_bytes;
+  }
+  write_state_file(path_, version, bytes);
+}
+
+}  // namespace walshift::node

@@ -1,0 +1,126 @@
+"""pg_logical_slot_get_changes delivers at least once, and repeats nothing without a fault."""
+
+import os
+import select
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from bench.system import wait_until
+from tests.integration.slot_support import (CREATE_TABLE, DROP_SLOT, both_scopes, capture_sql_state,
+                                            create_slot, get_slot_column, hold_injection_point,
+                                            insert_items, parse_item_ids, peek_item_ids)
+
+CHANGES = "pg_logical_slot_get_changes('orders', NULL, NULL)"
+GET_CHANGES = f"SELECT data FROM {CHANGES}"
+
+
+def create_backlog(node, scope="cluster"):
+    node.execute(CREATE_TABLE)
+    create_slot(node, "orders", scope)
+    insert_items(node, 1, 2)
+
+
+def peek_after_release(node):
+    wait_until(lambda: not get_slot_column(node, "orders", "active"), "the slot's release")
+    return peek_item_ids(node, "orders")
+
+
+@pytest.mark.parametrize("fault", ["switchover", "kill"])
+def test_fault_before_the_response_consumes_nothing(cluster, fault):
+    primary, standby = cluster.get_primary(), cluster.get_standbys()[0]
+    create_backlog(primary)
+    with ThreadPoolExecutor() as executor, primary.connect() as lock_holder:
+        lock_holder.execute("SELECT pg_advisory_lock(1)")
+        call = executor.submit(primary.execute,
+                               f"{GET_CHANGES}; SELECT pg_advisory_lock(1), pg_sleep(60)")
+        wait_until(lambda: primary.execute(
+            "SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock'"), "the lock wait")
+        if fault == "kill":
+            primary.kill()
+        else:
+            cluster.switch_primary(standby)
+        assert isinstance(call.exception(), psycopg.OperationalError)
+    assert peek_after_release(cluster.get_primary()) == [1, 2]
+
+
+@both_scopes
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_response_in_the_send_buffer_is_not_consumed(node, scope, is_closed):
+    create_backlog(node, scope)
+    node.execute("SELECT pg_logical_emit_message(true, 'large', repeat('x', 300000))")
+    with node.connect(options=f"-c wal_sender_timeout={0 if is_closed else 1000}") as connection:
+        with socket.socket(fileno=os.dup(connection.fileno())) as client:
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        connection.pgconn.send_query(GET_CHANGES.encode())
+        select.select([connection], [], [])
+        if is_closed:
+            connection.close()
+        assert peek_after_release(node) == [1, 2]
+        connection.close()
+
+
+@pytest.mark.parametrize("statement", [f"{GET_CHANGES}; SELECT 1 / 0",
+                                       f"SELECT 1 / (length(data) * 0) FROM {CHANGES}"])
+def test_response_with_an_error_consumes_nothing(node, statement):
+    create_backlog(node)
+    with node.connect() as connection:
+        assert capture_sql_state(connection, statement) == "22012"
+        assert peek_item_ids(node, "orders") == [1, 2]
+
+
+@pytest.mark.parametrize("first_statement, last_statement", [
+    (f"DECLARE changes CURSOR FOR {GET_CHANGES} ORDER BY lsn; FETCH 1 changes",
+     "FETCH ALL changes"),
+    (f"INSERT INTO copies {GET_CHANGES}", "COMMIT"),
+])
+def test_rows_in_a_cursor_or_an_open_write_are_not_consumed(node, first_statement, last_statement):
+    node.execute("CREATE TABLE copies (data text)")
+    create_backlog(node)
+    connection = node.connect(autocommit=False)
+    connection.execute(first_statement)
+    connection.close()
+    assert peek_after_release(node) == [1, 2]
+    with node.connect(autocommit=False) as connection:
+        connection.execute(first_statement)
+        connection.execute(last_statement)
+        assert peek_item_ids(node, "orders") == []
+
+
+def test_next_call_on_any_session_or_node_repeats_nothing(cluster):
+    primary = cluster.get_primary()
+    primary.execute(CREATE_TABLE)
+    create_slot(primary, "orders")
+    connections = [node.connect(autocommit=node is primary) for node in [primary, *cluster.nodes]]
+    for item_id in range(25):
+        insert_items(connections[0], item_id)
+        first, second = connections[item_id // 5], connections[item_id % 5]
+        assert parse_item_ids(first.execute(GET_CHANGES)) == [item_id]
+        assert second.execute(GET_CHANGES).fetchall() == []
+    for connection in connections:
+        connection.close()
+
+
+@both_scopes
+def test_other_sessions_wait_for_the_advance(node, scope):
+    create_backlog(node, scope)
+    with (hold_injection_point(node, "consumption_before_advance"),
+          node.connect(options="-c statement_timeout=200") as connection):
+        assert parse_item_ids(node.execute(GET_CHANGES)) == [1, 2]
+        for statement in (GET_CHANGES, "TABLE pg_replication_slots",
+                          "SELECT pg_copy_logical_replication_slot('orders', 'duplicate')"):
+            assert capture_sql_state(connection, statement) == "57014"
+    assert peek_item_ids(node, "orders") == []
+
+
+def test_later_statements_of_one_query_see_the_consumption(node):
+    create_backlog(node)
+    with node.connect() as connection:
+        cursor = connection.execute(
+            f"SELECT max(lsn) FROM {CHANGES}; {GET_CHANGES};"
+            "SELECT confirmed_flush_lsn >= pg_current_wal_lsn(), active FROM pg_replication_slots;"
+            + DROP_SLOT % "'orders'")
+        assert cursor.nextset() and cursor.fetchall() == []
+        assert cursor.nextset() and cursor.fetchall() == [(True, False)]

@@ -1,0 +1,125 @@
+"""After a loss of history or of files, a slot either decodes or is invalidated."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from bench.system import wait_until
+from tests.integration.slot_support import (CREATE_SLOT, CREATE_TABLE, DROP_SLOT, PEEK_CHANGES,
+                                            both_scopes, capture_sql_state, create_slot,
+                                            get_slot_column, insert_items, peek_item_ids)
+
+
+def check_invalidation(node, name, reason):
+    assert capture_sql_state(node, PEEK_CHANGES, [name]) == "55000"
+    assert get_slot_column(node, name, "invalidation_reason") == reason
+
+
+def fill_segments(cluster, scope="cluster"):
+    """Leaves the slot "orders" with items 0 and 1, in segments that recovery does not need."""
+    primary = cluster.get_primary()
+    primary.execute(CREATE_TABLE)
+    create_slot(primary, "orders", scope)
+    for item_id in range(2):
+        insert_items(primary, item_id)
+        primary.execute("SELECT pg_logical_emit_message(true, 'filler', repeat('x', 17000000))")
+        cluster.wait_for_replay()
+    create_slot(primary, "recent", scope)
+    cluster.wait_for_replay()
+    for node in cluster.nodes:
+        node.execute("CHECKPOINT")
+
+
+def list_segments(node):
+    return sorted((node.directory / "wal").glob("*.wal"))
+
+
+def test_standby_restores_a_missing_segment_from_a_peer(start_cluster):
+    cluster = start_cluster(3)
+    fill_segments(cluster)
+    standby = cluster.get_standbys()[0]
+    standby.stop()
+    list_segments(standby)[0].unlink()
+    standby.start()
+    cluster.wait_for_recovery()
+    assert peek_item_ids(standby, "orders") == [0, 1]
+
+
+def test_segment_that_every_node_lacks_invalidates_its_slot(start_cluster):
+    cluster = start_cluster(3)
+    fill_segments(cluster)
+    cluster.stop()
+    for node in cluster.nodes:
+        list_segments(node)[0].unlink()
+    cluster.start()
+    for node in cluster.nodes:
+        wait_until(lambda: get_slot_column(node, "orders", "wal_status") == "lost")
+        check_invalidation(node, "orders", "wal_removed")
+        assert peek_item_ids(node, "recent") == []
+
+
+@both_scopes
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_unreadable_segment_of_a_single_node_invalidates_its_slot(node, scope, is_missing):
+    fill_segments(node.cluster, scope)
+    node.restart()
+    path = list_segments(node)[1]
+    if is_missing:
+        path.unlink()
+    else:
+        path.write_bytes(path.read_bytes().replace(b"x" * 100, b"y" * 100, 1))
+    check_invalidation(node, "orders", "wal_removed")
+    assert peek_item_ids(node, "recent") == []
+
+
+@pytest.mark.parametrize("content", [None, b"", b"not a state file"])
+def test_lost_file_of_local_slots_leaves_them_invalidated(node, content):
+    for name in "dropped", "orders":
+        create_slot(node, name, "local")
+    node.execute(DROP_SLOT, ["dropped"])
+    node.stop()
+    path = node.directory / "local_slots"
+    if content is None:
+        path.unlink()
+    else:
+        path.write_bytes(content)
+    for _ in range(2):
+        node.start()
+        check_invalidation(node, "orders", "state_corrupted")
+        assert capture_sql_state(node, PEEK_CHANGES, ["dropped"]) == "42704"
+        node.stop()
+
+
+def test_node_does_not_start_without_any_record_of_its_local_slots(node):
+    create_slot(node, "orders", "local")
+    node.stop()
+    paths = list(node.directory.glob("local_slot*"))
+    for path in paths:
+        path.write_bytes(b"")
+    assert node.cluster.run_command("up", check=False).returncode != 0
+    assert "cannot restore the local replication slots" in node.read_log()
+    for path in paths:
+        path.unlink()
+    node.start()
+
+
+def test_every_slot_operation_times_out_without_a_quorum(start_cluster):
+    cluster = start_cluster(3)
+    standby, other_standby = cluster.get_standbys()
+    create_slot(standby, "orders")
+    statements = [CREATE_SLOT.replace("%s", "%s || '_new'"), DROP_SLOT, PEEK_CHANGES,
+                  "SELECT pg_replication_slot_advance(%s, 'FF/0')",
+                  "SELECT pg_copy_logical_replication_slot(%s, 'duplicate')",
+                  "SELECT pg_sync_replication_slots(), %s"]
+
+    def run_statement(statement):
+        with standby.connect(options="-c statement_timeout=30s") as connection:
+            with pytest.raises(psycopg.Error) as failure:
+                connection.execute(statement, ["orders"])
+        return str(failure.value)
+
+    cluster.kill([cluster.get_primary(), other_standby])
+    with ThreadPoolExecutor(len(statements)) as executor:
+        for message in executor.map(run_statement, statements):
+            assert "no quorum confirmed" in message.lower()
