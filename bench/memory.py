@@ -161,6 +161,60 @@ def run_large_values(cluster: Cluster, _: int) -> None:
             cluster.get_primary().execute(query)
 
 
+def create_documents(connection: Connection, row_count: int, row_size: int,
+                     rows_per_commit: int) -> None:
+    connection.execute("CREATE TABLE documents (id int PRIMARY KEY, step int, body text)")
+    for first_id in range(0, row_count, rows_per_commit):
+        connection.execute(
+            f"INSERT INTO documents SELECT id, 0, repeat(md5(id::text), {row_size // 32}) "
+            f"FROM generate_series({first_id}, {first_id + rows_per_commit - 1}) AS id")
+
+
+def replay_small_updates(cluster: Cluster, step_count: int, rewrites_rows: bool) -> None:
+    """A standby catches up on small updates of 6,000 rows of 100 kB."""
+    standby = cluster.get_cascading_standby()
+    with cluster.get_primary().connect() as connection:
+        create_documents(connection, 6000, 100_000, rows_per_commit=10)
+        cluster.wait_for_replay()
+        standby.stop()
+        if rewrites_rows:
+            connection.execute("UPDATE documents SET body = body || 'x'")
+        for step, first_id in itertools.product(range(step_count), range(0, 6000, 10)):
+            connection.execute(f"UPDATE documents SET step = {step + 1} "
+                               f"WHERE id BETWEEN {first_id} AND {first_id + 9}")
+    standby.start()
+
+
+@add_scenario(session_count=1)
+def run_wide_row_replay(cluster: Cluster, _: int) -> None:
+    replay_small_updates(cluster, step_count=9, rewrites_rows=False)
+
+
+@add_scenario(session_count=1)
+def run_overlay_replay(cluster: Cluster, _: int) -> None:
+    replay_small_updates(cluster, step_count=1, rewrites_rows=True)
+
+
+@add_scenario(session_count=1)
+def run_wide_row_updates(cluster: Cluster, _: int) -> None:
+    with cluster.get_primary().connect() as connection:
+        create_documents(connection, 320, 2 * MIB, rows_per_commit=1)
+        for step in range(9):
+            connection.execute(f"UPDATE documents SET step = {step + 1}")
+
+
+@add_scenario(session_count=2)
+def run_key_updates(cluster: Cluster, _: int) -> None:
+    primary = cluster.get_primary()
+    with primary.connect() as writer, primary.connect() as reader:
+        writer.execute("CREATE TABLE parcels (id uuid, depot_id int, PRIMARY KEY (id, depot_id))")
+        writer.execute("INSERT INTO parcels SELECT gen_random_uuid(), 0 "
+                       "FROM generate_series(1, 2000)")
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM parcels")
+        for _ in range(1000):
+            writer.execute("UPDATE parcels SET depot_id = depot_id + 1")
+
+
 @contextlib.contextmanager
 def run_orders(primary: Server) -> Iterator[list[float]]:
     """Commits orders until the block ends. Yields the list of their durations in seconds."""

@@ -8,8 +8,23 @@
 namespace walshift::node {
 namespace {
 
-constexpr std::string_view kControlFileName = "control";
 constexpr uint32_t kControlFormatVersion = 1;
+
+// A new node creates its control file, its WAL and its row store, in this order, and then votes.
+void check_required_files(const Path& directory) {
+  const consensus::DurableState vote = replication::load_vote_file(directory);
+  bool is_required = (vote.term > 0 && !vote.is_recovering) ||
+                     std::filesystem::exists(get_store_directory(directory));
+  for (const Path& path : {get_wal_directory(directory), get_control_path(directory)}) {
+    if (std::filesystem::exists(path)) {
+      is_required = true;
+    } else if (is_required) {
+      throw Error(sql_state::kDataCorrupted, "\"{}\" is missing", path.native());
+    }
+  }
+}
+
+}  // namespace
 
 File lock_directory(const Path& directory) {
   if (create_directories_durably(directory)) {
@@ -25,10 +40,8 @@ File lock_directory(const Path& directory) {
   return file;
 }
 
-}  // namespace
-
 std::optional<Control> read_control(const Path& directory) {
-  const auto payload = read_state_file(directory / kControlFileName, kControlFormatVersion);
+  const auto payload = read_state_file(get_control_path(directory), kControlFormatVersion);
   if (!payload) {
     return std::nullopt;
   }
@@ -47,28 +60,7 @@ void write_control(const Path& directory, const Control& control) {
   writer.write_fixed(control.checkpoint.redo_lsn);
   writer.write_fixed(control.checkpoint.is_rich);
   writer.write_string(control.checkpoint.slot_state);
-  write_state_file(directory / kControlFileName, kControlFormatVersion, payload);
-}
-
-void quarantine_data(const Path& directory) {
-  const File lock_file = lock_directory(directory);
-  // This comes first, so that the node distrusts its disk wherever a crash occurs. A nonzero term
-  // keeps members that have all lost their data from starting a new, empty cluster.
-  replication::save_vote_file(directory, {.term = 1, .is_recovering = true});
-  const Path quarantine_directory = get_quarantine_directory(directory);
-  std::filesystem::create_directory(quarantine_directory);
-  for (const Path& path : {directory / kControlFileName, get_store_directory(directory),
-                           get_wal_directory(directory)}) {
-    const Path target_path = quarantine_directory / path.filename();
-    if (std::filesystem::exists(target_path)) {
-      std::filesystem::remove_all(path);  // An unfinished recovery copied it from a peer.
-    } else if (std::filesystem::exists(path)) {
-      std::filesystem::rename(path, target_path);
-    }
-    sync_directory(directory);
-  }
-  log_warning("moved the corrupt files to \"{}\"; recovering from the other members",
-              quarantine_directory.native());
+  write_state_file(get_control_path(directory), kControlFormatVersion, payload);
 }
 
 Directory::Directory(Path path, uint64_t system_identifier, NodeId node_id)
@@ -81,15 +73,17 @@ Directory::Directory(Path path, uint64_t system_identifier, NodeId node_id)
     is_seeded_ = true;
   }
   const std::optional<Control> control = read_control(path_);
-  if (!control) {
-    save_checkpoint({});
-  } else if (control->system_identifier != system_identifier || control->node_id != node_id) {
+  if (control && (control->system_identifier != system_identifier || control->node_id != node_id)) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "data_directory \"{}\" belongs to member {} of system_identifier {}, but the "
                 "configuration is for member {} of system_identifier {}",
                 path_.native(), control->node_id, control->system_identifier, node_id,
                 system_identifier)
         .with_hint("Use this node's own directory, or an empty one.");
+  }
+  check_required_files(path_);
+  if (!control) {
+    save_checkpoint({});
   }
 }
 

@@ -10,7 +10,7 @@ namespace walshift::node {
 inline Path get_lock_path(const Path& directory) { return directory / "lock"; }
 inline Path get_wal_directory(const Path& directory) { return directory / "wal"; }
 inline Path get_store_directory(const Path& directory) { return directory / "store"; }
-inline Path get_quarantine_directory(const Path& directory) { return directory / "corrupt"; }
+inline Path get_control_path(const Path& directory) { return directory / "control"; }
 
 // Where recovery starts. The row store durably has at least the WAL before `redo_lsn`.
 struct Checkpoint {
@@ -30,15 +30,16 @@ struct Control {
 std::optional<Control> read_control(const Path& directory);
 void write_control(const Path& directory, const Control& control);
 
-// Moves the control file, the row store and the WAL to the quarantine directory, where they stay
-// until the node has recovered from its peers.
-void quarantine_data(const Path& directory);
+// Creates `directory` if it is missing, and returns its lock. Throws 55006 if another process has
+// it.
+File lock_directory(const Path& directory);
 
 // A node's directory, locked against other processes while this object lives.
 class Directory {
  public:
   // Creates the directory and its control file if they are missing, and installs a received seed.
   // Throws 55006 if another process uses it, and 55000 if it belongs to another cluster or node.
+  // Throws XX001 if it has been in use and lacks its control file or its WAL.
   Directory(Path path, uint64_t system_identifier, NodeId node_id);
 
   Checkpoint load_checkpoint() const;

@@ -4,6 +4,7 @@
 #include "common/log.h"
 #include "node/disk_space.h"
 #include "node/node.h"
+#include "node/quarantine.h"
 
 namespace walshift::node {
 
@@ -18,15 +19,14 @@ DiskMonitor::DiskMonitor(const NodeOptions& options, Node& node, const Replayer&
       worker_("disk-monitor", [this] { run_checks(); }) {}
 
 void DiskMonitor::run_checks() {
-  const Path quarantine_directory = get_quarantine_directory(options_.directory);
-  bool has_quarantine = std::filesystem::exists(quarantine_directory);
+  bool has_recovered = false;
   while (true) {
     check_free_space();
     check_corruption();
-    if (has_quarantine && node_.get_role() != Role::kRecovering) {
-      std::filesystem::remove_all(quarantine_directory);
-      has_quarantine = false;
-      log_info("recovered from the other members; removed the corrupt files");
+    if (!has_recovered && node_.get_role() != Role::kRecovering) {
+      has_recovered = true;
+      const Lsn end_lsn = node_.get_wal().get_flush_watermark().get_lsn();
+      release_quarantines(options_.directory, node_.get_wal().get_term_history(), end_lsn);
     }
     runtime::sleep_for(kDiskCheckInterval);
   }

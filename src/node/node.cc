@@ -5,11 +5,48 @@
 #include "common/log.h"
 #include "node/disk_space.h"
 #include "node/initialization_marker.h"
+#include "node/quarantine.h"
+#include "replication/vote_file.h"
 #include "storage/verification.h"
 #include "storage/waiting_file.h"
-#include "wal/reader.h"
 
 namespace walshift::node {
+namespace {
+
+// With fewer than three members, the others cannot elect a primary to recover from.
+bool can_recover_from_peers(const NodeOptions& options) {
+  size_t member_count = options.replication.members.size();
+  try {
+    const auto history = wal::TermHistory::load(get_wal_directory(options.directory));
+    if (const auto& records = history.get_memberships(); !records.empty()) {
+      member_count = consensus::decode_membership(records.back().payload).members.size();
+    }
+  } catch (const Error& error) {
+    log_warning("{}; assuming the configured members", error.what());
+  }
+  return member_count >= 3;
+}
+
+wal::WalOptions make_wal_options(const NodeOptions& options, Lsn redo_lsn) {
+  return {.directory = get_wal_directory(options.directory),
+          .redo_lsn = redo_lsn,
+          .try_quarantine_records = [&options](Lsn end_lsn) {
+            if (!can_recover_from_peers(options) &&
+                !replication::load_vote_file(options.directory).is_primary_forced) {
+              return false;
+            }
+            quarantine_wal(options.directory, end_lsn);
+            return true;
+          }};
+}
+
+storage::StoreOptions make_store_options(const NodeOptions& options, Lsn redo_lsn) {
+  return {.directory = get_store_directory(options.directory),
+          .min_applied_lsn = redo_lsn == wal::kFirstLsn ? kInvalidLsn : redo_lsn};
+}
+
+}  // namespace
+
 namespace {
 
 // Exceeds the time from the loss of a primary to the election of its successor.
@@ -26,9 +63,6 @@ Lsn verify_recovery_state(wal::Wal& wal, const storage::Store& store, Lsn redo_l
         sql_state::kDataCorrupted,
         "cannot recover from redo_lsn {}: the row store is at {} and the WAL spans {} to {}",
         format_lsn(redo_lsn), format_lsn(stored_lsn), format_lsn(oldest_lsn), format_lsn(end_lsn));
-  }
-  // Finds corruption now, while open_node can still replace the files, and not during replay.
-  for (wal::Reader reader(wal, redo_lsn); reader.read_record(end_lsn);) {
   }
   return stored_lsn;
 }
@@ -49,8 +83,8 @@ Node::Node(NodeOptions options)
       directory_(options_.directory, options_.replication.system_identifier,
                  options_.replication.node_id),
       initial_checkpoint_(directory_.load_checkpoint()),
-      wal_({.directory = get_wal_directory(options_.directory)}),
-      store_(transaction::open_store({.directory = get_store_directory(options_.directory)})),
+      wal_(make_wal_options(options_, initial_checkpoint_.redo_lsn)),
+      store_(transaction::open_store(make_store_options(options_, initial_checkpoint_.redo_lsn))),
       redo_end_lsn_(verify_recovery_state(wal_, *store_, initial_checkpoint_.redo_lsn)),
       database_(wal_, *store_, make_spill_options()),
       replicator_(make_replication_options(), wal_, *this),
@@ -203,9 +237,14 @@ std::unique_ptr<Node> open_node(const NodeOptions& options) {
     clear_checksum_failure();
     return std::make_unique<Node>(options);
   } catch (const Error& error) {
-    // With fewer than three members, the others cannot elect a primary to recover from.
-    if (error.get_state() != sql_state::kDataCorrupted || options.replication.members.size() < 3) {
+    if (error.get_state() != sql_state::kDataCorrupted) {
       throw;
+    }
+    if (!can_recover_from_peers(options)) {
+      throw Error(error).with_hint(
+          "With fewer than three members, a node keeps its corrupt files. Restore them or a "
+          "backup. For corrupt WAL, \"walshift cluster force-primary\" continues without the "
+          "later commits.");
     }
     log_warning("{}", error.what());
   }

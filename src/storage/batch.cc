@@ -13,6 +13,7 @@ std::string_view copy_to_arena(std::pmr::memory_resource& arena, std::string_vie
 void Batch::add_mutation(const Mutation& mutation) {
   mutations_.push_back({mutation.type, mutation.lsn, copy_to_arena(arena_, mutation.key),
                         copy_to_arena(arena_, mutation.value), mutations_.size()});
+  size_ += mutation.key.size() + mutation.value.size();
 }
 
 void Batch::sort_mutations() {
@@ -42,6 +43,7 @@ void Batch::clear() {
     mutations_.shrink_to_fit();
   }
   erased_ranges_.clear();
+  size_ = 0;
   arena_.release();
 }
 

@@ -41,6 +41,9 @@ class Batch {
 
   std::span<const Mutation> get_mutations() const { return mutations_; }
 
+  // Returns the bytes of the keys and values.
+  size_t get_size() const { return size_; }
+
   // After sort_mutations, calls `visit` with the mutations of each key.
   void visit_keys(const std::function<void(std::span<const Mutation>)>& visit) const;
 
@@ -50,6 +53,7 @@ class Batch {
   std::pmr::monotonic_buffer_resource arena_{size_t{8} << 10};
   std::vector<Mutation> mutations_;
   std::vector<KeyRange> erased_ranges_;
+  size_t size_ = 0;
 };
 
 }  // namespace walshift::storage

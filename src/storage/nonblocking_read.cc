@@ -73,7 +73,8 @@ class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
     }
     const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0) {
-      return rocksdb::IOStatus::IOError(path, get_errno_message());
+      return errno == ENOENT ? rocksdb::IOStatus::Corruption("missing table file", path)
+                             : rocksdb::IOStatus::IOError(path, get_errno_message());
     }
     // Scans and compactions use RocksDB's own readahead, because TableFile has no Prefetch.
     ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);

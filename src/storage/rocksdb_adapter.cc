@@ -27,6 +27,8 @@ namespace {
 // An open table file pins about 4 KiB of the block cache: the top level of its index and filter.
 constexpr size_t kCacheSizePerOpenFile = size_t{16} << 10;
 
+constexpr size_t kMaxRepeatedCopySize = 1024;
+
 class PatchMergeOperator final : public rocksdb::MergeOperator {
  public:
   explicit PatchMergeOperator(PatchFunction apply_patch) : apply_patch_(apply_patch) {}
@@ -53,8 +55,18 @@ class PatchMergeOperator final : public rocksdb::MergeOperator {
     try {
       ValuePatcher patcher(apply_patch_);
       output = base.ToStringView();
+      // Combining the patches first copies a wide row only once.
+      std::string combined_patch;
+      const bool should_combine = base.size() > kMaxRepeatedCopySize && end - patch > 1;
+      if (should_combine) {
+        combined_patch = (patch++)->ToStringView();
+      }
       for (; patch != end; ++patch) {
-        patcher.patch_value(output, decode_versioned_value(patch->ToStringView()));
+        patcher.patch_value(should_combine ? combined_patch : output,
+                            decode_versioned_value(patch->ToStringView()));
+      }
+      if (should_combine) {
+        patcher.patch_value(output, decode_versioned_value(combined_patch));
       }
       return true;
     } catch (const Error&) {
@@ -124,6 +136,14 @@ rocksdb::Options make_common_options(size_t cache_bytes, size_t memtable_bytes) 
   return options;
 }
 
+// A failed merge, which may fail on every node, has the same code and subcode as a corrupt file.
+// The second message is that of a point read whose merge ends in a table file.
+bool is_failed_merge(const rocksdb::Status& status) {
+  const std::string message = status.ToString();
+  return message.starts_with("Corruption: Error: Could not perform merge") ||
+         message.starts_with("Corruption: corrupted key for");
+}
+
 }  // namespace
 
 rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
@@ -143,6 +163,12 @@ rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
   return options;
 }
 
+rocksdb::Options make_read_only_options() {
+  rocksdb::Options options = make_common_options(size_t{1} << 20, size_t{1} << 20);
+  options.create_if_missing = false;
+  return options;
+}
+
 rocksdb::Options make_temporary_options(size_t memory_size) {
   rocksdb::Options options = make_common_options(memory_size / 2, memory_size / 6);
   options.max_write_buffer_number = 3;
@@ -153,12 +179,15 @@ rocksdb::Options make_temporary_options(size_t memory_size) {
 }
 
 void check_status(const rocksdb::Status& status, std::string_view operation) {
+  if (status.IsCorruption() && !is_failed_merge(status)) {
+    record_checksum_failure();
+  }
+  throw_on_failure(status, operation);
+}
+
+void throw_on_failure(const rocksdb::Status& status, std::string_view operation) {
   if (status.ok()) {
     return;
-  }
-  // A failed merge, which may fail on every node, has the same code and subcode as a damaged file.
-  if (status.IsCorruption() && status.ToString().find("perform merge") == std::string::npos) {
-    record_checksum_failure();
   }
   const SqlState state = status.IsNoSpace() ? sql_state::kDiskFull
                          : status.IsCorruption() || status.IsPathNotFound()

@@ -9,6 +9,7 @@ namespace walshift::storage {
 
 // Uses half of the memory budget. The other half is for the ValueCache and the RangeCache.
 rocksdb::Options make_rocksdb_options(const StoreOptions& options);
+rocksdb::Options make_read_only_options();
 rocksdb::Options make_temporary_options(size_t memory_size);
 
 // These run on the I/O pool if they need the disk. read_stored_value returns false if `key` is
@@ -19,6 +20,9 @@ std::unique_ptr<Iterator> create_stored_iterator(rocksdb::DB& database, Snapshot
                                                  KeyRange range, Direction direction);
 
 // Throws 53100, XX001 or 58030 unless `status` is OK.
+void throw_on_failure(const rocksdb::Status& status, std::string_view operation);
+
+// Like throw_on_failure, for a store in use. Also records a corrupt file (common/corruption.h).
 void check_status(const rocksdb::Status& status, std::string_view operation);
 
 // A stored value or merge operand is a varint LSN followed by the bytes. Replaces `output`.

@@ -27,7 +27,33 @@ constexpr Duration kFastDiskLatency = 100us;
 // The empty key sorts before every range of the store's users.
 constexpr std::string_view kAppliedLsnKey = "";
 
+// Bypasses the value cache, in which the writer does not update this key.
+Lsn read_applied_lsn(rocksdb::DB& database, rocksdb::ReadTier tier,
+                     void (*check)(const rocksdb::Status&, std::string_view) = check_status) {
+  rocksdb::ReadOptions options;
+  options.read_tier = tier;
+  std::string value;
+  const rocksdb::Status status = database.Get(options, kAppliedLsnKey, &value);
+  if (status.IsNotFound()) {
+    return kInvalidLsn;
+  }
+  check(status, "read");
+  return decode_versioned_value(value).lsn;
+}
+
 }  // namespace
+
+Lsn read_applied_lsn(const Path& directory) {
+  if (!std::filesystem::exists(directory / "CURRENT")) {
+    throw Error(sql_state::kDataCorrupted, "the row store's file \"{}\" is missing",
+                (directory / "CURRENT").native());
+  }
+  rocksdb::DB* database = nullptr;
+  throw_on_failure(rocksdb::DB::OpenForReadOnly(make_read_only_options(), directory, &database),
+                   "open");
+  return read_applied_lsn(*std::unique_ptr<rocksdb::DB>(database), rocksdb::kReadAllTier,
+                          throw_on_failure);
+}
 
 bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
                        std::string_view key, std::string& value) {
@@ -89,6 +115,7 @@ class Store::Writer {
     encode_versioned_value({applied_lsn, {}}, value_);
     check_status(output.Put(kAppliedLsnKey, value_), "write");
     batch.sort_mutations();
+    rewritten_size_ = 0;
     batch.visit_keys([&](std::span<const Mutation> mutations) { add_key(mutations, output); });
     for (const KeyRange& range : batch.get_erased_ranges()) {
       check_status(output.DeleteRange(range.begin, range.end), "write");
@@ -130,14 +157,28 @@ class Store::Writer {
     const auto hash_tag = static_cast<uint8_t>(hash >> 56);
     OperandCounter& counter = operand_counters_[hash % operand_counters_.size()];
     const size_t count = added_count + (counter.hash_tag == hash_tag ? counter.operand_count : 0);
-    counter = {hash_tag, static_cast<uint8_t>(count <= kMaxOperandCount ? count : 0)};
-    return count <= kMaxOperandCount;
+    // A few bytes of patches can stand for wide rows, so later batches rewrite the remainder.
+    const bool should_rewrite = count > kMaxOperandCount && rewritten_size_ < kMaxRewrittenSize;
+    counter = {hash_tag,
+               static_cast<uint8_t>(should_rewrite ? 0 : std::min(count, kMaxOperandCount))};
+    return !should_rewrite;
   }
 
   // Sets value_. Returns false if `key` is absent.
   bool read_patched_value(std::string_view key) {
     read_count_.store(read_count_ + 1, std::memory_order_relaxed);
-    return read_value(nullptr, key, value_);
+    const bool is_present = read_value(nullptr, key, value_);
+    rewritten_size_ += value_.size();
+    return is_present;
+  }
+
+  // Returns one encoded patch with the effect of all, so that a wide row is copied only once.
+  std::string_view combine_patches(std::span<const Mutation> patches) {
+    encode_versioned_value({patches.front().lsn, patches.front().value}, patch_);
+    for (const Mutation& patch : patches.subspan(1)) {
+      patcher_.patch_value(patch_, {patch.lsn, patch.value});
+    }
+    return patch_;
   }
 
   void add_key(std::span<const Mutation> mutations, rocksdb::WriteBatch& output) {
@@ -154,18 +195,15 @@ class Store::Writer {
       WALSHIFT_CHECK(base->type == MutationType::kPut);
       encode_versioned_value({base->lsn, base->value}, value_);
     } else if (try_add_operands(key, patches.size())) {
-      for (const Mutation& patch : patches) {
-        encode_versioned_value({patch.lsn, patch.value}, value_);
-        check_status(output.Merge(key, value_), "write");
-      }
+      check_status(output.Merge(key, combine_patches(patches)), "write");
       return;
     } else if (!read_patched_value(key)) {
       throw Error(sql_state::kDataCorrupted,
                   "the record that ends at LSN {} patches a row that does not exist",
                   format_lsn(patches.front().lsn));
     }
-    for (const Mutation& patch : patches) {
-      patcher_.patch_value(value_, {patch.lsn, patch.value});
+    if (!patches.empty()) {
+      patcher_.patch_value(value_, decode_versioned_value(combine_patches(patches)));
     }
     check_status(output.Put(key, value_), "write");
   }
@@ -178,7 +216,9 @@ class Store::Writer {
   RangeReclaimer reclaimer_{database_};
   std::atomic<uint64_t> read_count_ = 0;
   std::atomic<bool> is_writing_ = false;
+  size_t rewritten_size_ = 0;  // In the current batch.
   std::string value_;
+  std::string patch_;
   std::array<OperandCounter, size_t{1} << 15> operand_counters_;
 };
 
@@ -201,6 +241,14 @@ class Store::CompactionCounter final : public rocksdb::EventListener {
 
 Store::Store(const StoreOptions& options)
     : compaction_counter_(std::make_shared<CompactionCounter>()) {
+  // A writable RocksDB deletes the table files that a missing, truncated or older manifest omits.
+  if (options.min_applied_lsn != kInvalidLsn) {
+    if (const Lsn lsn = read_applied_lsn(options.directory); lsn < options.min_applied_lsn) {
+      throw Error(sql_state::kDataCorrupted,
+                  "the row store in \"{}\" is corrupt or older: it ends at {}, but had reached {}",
+                  options.directory.native(), format_lsn(lsn), format_lsn(options.min_applied_lsn));
+    }
+  }
   rocksdb::Options rocksdb_options = make_rocksdb_options(options);
   rocksdb_options.listeners.push_back(compaction_counter_);
   std::filesystem::create_directory(options.directory);  // Otherwise RocksDB logs an error.
@@ -233,10 +281,7 @@ bool Store::is_backlogged() const {
 
 uint64_t Store::get_write_step_count() const { return writer_->get_step_count(); }
 
-Lsn Store::get_applied_lsn() const {
-  std::string value;
-  return read_value(create_snapshot(), kAppliedLsnKey, value).value_or(kInvalidLsn);
-}
+Lsn Store::get_applied_lsn() const { return read_applied_lsn(*database_, rocksdb::kReadAllTier); }
 
 SnapshotPtr Store::create_snapshot() const {
   return {database_->GetSnapshot(),
@@ -253,24 +298,12 @@ std::optional<Lsn> Store::read_value(const SnapshotPtr& snapshot, std::string_vi
   return stored.lsn;
 }
 
-Lsn Store::read_persisted_lsn() const {
-  rocksdb::ReadOptions options;
-  options.read_tier = rocksdb::kPersistedTier;
-  std::string value;
-  const rocksdb::Status status = database_->Get(options, kAppliedLsnKey, &value);
-  if (status.IsNotFound()) {
-    return kInvalidLsn;
-  }
-  check_status(status, "read");
-  return decode_versioned_value(value).lsn;
-}
-
 void Store::flush() {
   // Once RocksDB 7.8 has recovered from a full disk, Flush can return OK without waiting.
   const Lsn applied_lsn = get_applied_lsn();
   while (true) {
     check_status(database_->Flush({}), "flush");
-    if (read_persisted_lsn() >= applied_lsn) {
+    if (read_applied_lsn(*database_, rocksdb::kPersistedTier) >= applied_lsn) {
       return;
     }
     runtime::sleep_for(100ms, runtime::Interrupts::kFatalOnly);

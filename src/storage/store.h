@@ -27,7 +27,14 @@ using PatchFunction = void (*)(std::string_view value, std::string_view patch, s
 struct StoreOptions {
   Path directory;
   PatchFunction apply_patch = nullptr;
+
+  // Opening throws XX001, and changes no file, unless the store durably has this LSN.
+  Lsn min_applied_lsn = kInvalidLsn;
 };
+
+// Returns the applied LSN of the closed store in `directory`, and changes no file. Throws XX001 if
+// the store is missing or corrupt.
+Lsn read_applied_lsn(const Path& directory);
 
 // A fixed state of a store, which must outlive it. Null reads the newest state, in which each key
 // may or may not reflect a batch that is being written.
@@ -73,6 +80,9 @@ using CacheFillCounter = std::atomic<size_t>;
 // time. A read that needs the disk runs on the I/O pool. Failures throw 53100, 58030 or XX001.
 class Store {
  public:
+  // One batch rewrites frequently patched values until they exceed this size.
+  static constexpr size_t kMaxRewrittenSize = size_t{1} << 20;
+
   explicit Store(const StoreOptions& options);
   ~Store();
 
@@ -116,8 +126,6 @@ class Store {
  private:
   class CompactionCounter;
   class Writer;
-
-  Lsn read_persisted_lsn() const;
 
   const std::shared_ptr<CompactionCounter> compaction_counter_;
   std::unique_ptr<rocksdb::DB> database_;

@@ -36,8 +36,9 @@ std::unique_ptr<Transaction> Database::begin(const TransactionOptions& options) 
 
 void Database::apply_record(const wal::Record& record) {
   applier_->apply_record(record);
-  if (record.type == wal::RecordType::kCommit) {
-    publish(record.end_lsn);  // Later records look for its staged mutations in the store.
+  // The records after a commit look for its staged mutations in the store.
+  if (record.type == wal::RecordType::kCommit || applier_->get_batch_size() >= kMaxBatchSize) {
+    publish(record.end_lsn);
   }
   if (record.type == wal::RecordType::kChunk &&
       applier_->get_overlays().size() > kMaxOverlayCount &&
@@ -63,8 +64,10 @@ TimePoint Database::drain_overlays() {
 std::optional<Lsn> Database::read_newest_value(std::string_view key, std::string& value) const {
   if (has_overlays_) [[unlikely]] {
     const SnapshotPtr snapshot = get_snapshot();
+    // An overlay can still have the patches of a storage whose rows have been erased.
     if (std::ranges::any_of(snapshot->overlays,
-                            [&](const Overlay& overlay) { return overlay.may_contain(key); })) {
+                            [&](const Overlay& overlay) { return overlay.may_contain(key); }) &&
+        snapshot->catalog->find_storage_owner(get_storage_id(key))) {
       return read_value(store_, *snapshot, key, value);
     }
   }

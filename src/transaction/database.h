@@ -34,6 +34,9 @@ class Database {
   // count, applying a chunk also drains more keys than it stages.
   static constexpr size_t kMaxOverlayCount = 4;
 
+  // apply_record publishes a batch of this size. A small record can drain wide rows of an overlay.
+  static constexpr size_t kMaxBatchSize = size_t{1} << 20;
+
   // Loads the catalog history from `store`, which must come from open_store. All durable state is
   // in the store, so Store::flush is all that a checkpoint needs.
   Database(wal::Wal& wal, storage::Store& store, SpillOptions spill_options);

@@ -1,13 +1,137 @@
 #include "transaction/key_update_log.h"
 
+#include <algorithm>
+
+#include "common/bytes.h"
+#include "common/log.h"
+#include "storage/temporary_store.h"
 #include "transaction/spill.h"
 
 namespace walshift::transaction {
+namespace {
+
+constexpr size_t kUpdateOverheadSize = 160;
+constexpr size_t kMoveSize = size_t{256} << 10;  // Bounds the wait of a commit and of the applier.
+constexpr Duration kMoveRetryInterval = 1s;
+
+size_t get_update_size(const std::pair<const RowLocation, std::string>& update) {
+  return kUpdateOverheadSize + update.first.key.size() + update.second.size();
+}
+
+}  // namespace
+
+// Updates in a key range of the spill directory's index, which are discarded together.
+class KeyUpdateLog::Run {
+ public:
+  // Blocks the thread.
+  explicit Run(SpillDirectory& directory)
+      : directory_(directory),
+        prefix_(allocate_index_prefix(directory)),
+        store_(directory.acquire_index()) {}
+  ~Run() { directory_.release_index(storage::make_prefix_range(prefix_)); }
+
+  // Blocks the thread.
+  void add_updates(std::span<const UpdateMap::iterator> updates) {
+    std::vector<storage::TemporaryStore::Item> items;
+    for (const auto& update : updates) {
+      items.emplace_back(make_key(update->first.key, update->first.lsn), update->second);
+    }
+    store_.put_items(items);
+  }
+
+  // Considers only the commits before `end_lsn`.
+  std::optional<RowLocation> find_next_location(const RowLocation& location, Lsn end_lsn) const {
+    const auto iterator = store_.create_iterator(
+        {make_key(location.key, location.lsn + 1), make_key(location.key, end_lsn)},
+        storage::Direction::kForward);
+    if (!iterator->is_valid()) {
+      return std::nullopt;
+    }
+    const std::string_view key = iterator->get_key();
+    return RowLocation{std::string(iterator->get_value().bytes),
+                       ByteReader(key.substr(key.size() - sizeof(Lsn))).read_big_endian<Lsn>()};
+  }
+
+  // The lowest and the highest commit LSN. Guarded by the log's mutex.
+  Lsn first_lsn = kMaxLsn;
+  Lsn last_lsn = kInvalidLsn;
+
+ private:
+  std::string make_key(std::string_view row_key, Lsn lsn) const {
+    std::string key = prefix_;
+    ByteWriter writer(key);
+    writer.write_string(row_key);
+    writer.write_big_endian(lsn);
+    return key;
+  }
+
+  SpillDirectory& directory_;
+  const std::string prefix_;
+  storage::TemporaryStore& store_;
+};
 
 void KeyUpdateLog::add_update(const KeyUpdate& update, Lsn commit_lsn) {
-  const std::lock_guard guard(mutex_);
+  std::unique_lock lock(mutex_);
   insertion_order_.push_back(
       updates_.emplace(RowLocation{std::string(update.old_key), commit_lsn}, update.new_key).first);
+  memory_size_ += get_update_size(*insertion_order_.back());
+  if (memory_size_ > kMaxMemorySize) [[unlikely]] {
+    move_finished_.wait_until(
+        lock, [this] { return !is_moving_; }, kNoDeadline, runtime::Interrupts::kNone);
+    if (memory_size_ > kMaxMemorySize && get_monotonic_time() >= retry_time_) {
+      move_oldest_updates_to_disk(lock);
+    }
+  }
+}
+
+// The updates stay in memory until the run has them, so a reader misses none.
+void KeyUpdateLog::move_oldest_updates_to_disk(std::unique_lock<std::mutex>& lock) {
+  std::vector<UpdateMap::iterator> updates;
+  for (size_t size = 0; size < kMoveSize;) {
+    size += get_update_size(*updates.emplace_back(insertion_order_[updates.size()]));
+  }
+  // A run that is partly obsolete stops growing, so that overlapping snapshots cannot retain it.
+  std::shared_ptr<Run> run =
+      runs_.empty() || runs_.back()->first_lsn <= discard_lsn_ ? nullptr : runs_.back();
+  const bool is_new_run = run == nullptr;
+  is_moving_ = true;
+  lock.unlock();
+  try {
+    runtime::run_blocking([&] {
+      directory_.check_disk_space(kMoveSize);
+      if (is_new_run) {
+        run = std::make_shared<Run>(directory_);
+      }
+      run->add_updates(updates);
+    });
+  } catch (const Error& error) {
+    log_warning("keeping the log of key updates in memory: {}", error.what());
+    updates.clear();
+  }
+  lock.lock();
+  if (updates.empty()) {
+    retry_time_ = make_deadline(kMoveRetryInterval);
+  } else if (is_new_run) {
+    runs_.push_back(run);
+  }
+  for (const auto& update : updates) {
+    run->first_lsn = std::min(run->first_lsn, update->first.lsn);
+    run->last_lsn = std::max(run->last_lsn, update->first.lsn);
+    erase_oldest_update();
+  }
+  is_moving_ = false;
+  move_finished_.notify_all();
+}
+
+void KeyUpdateLog::erase_oldest_update() {
+  memory_size_ -= get_update_size(*insertion_order_.front());
+  updates_.erase(insertion_order_.front());
+  insertion_order_.pop_front();
+}
+
+size_t KeyUpdateLog::get_memory_size() const {
+  const std::lock_guard guard(mutex_);
+  return memory_size_;
 }
 
 void KeyUpdateLog::add_spill(std::shared_ptr<const Spill> spill, Lsn commit_lsn) {
@@ -22,10 +146,22 @@ std::optional<RowLocation> KeyUpdateLog::find_next_location(const RowLocation& l
       found != updates_.end() && found->first.key == location.key) {
     next_location = RowLocation{found->second, found->first.lsn};
   }
+  std::vector<std::shared_ptr<Run>> later_runs;
+  std::ranges::copy_if(runs_, std::back_inserter(later_runs),
+                       [&](const auto& run) { return run->last_lsn > location.lsn; });
+  const auto get_end_lsn = [&] { return next_location ? next_location->lsn : kMaxLsn; };
   const std::map earlier_spills(spills_.upper_bound(location.lsn),
-                                spills_.lower_bound(next_location ? next_location->lsn : kMaxLsn));
+                                spills_.lower_bound(get_end_lsn()));
   guard.unlock();
+  for (const auto& run : later_runs) {
+    if (std::optional<RowLocation> found = run->find_next_location(location, get_end_lsn())) {
+      next_location = std::move(found);
+    }
+  }
   for (const auto& [commit_lsn, spill] : earlier_spills) {
+    if (commit_lsn >= get_end_lsn()) {
+      break;
+    }
     if (std::optional<std::string> key = Spill::Reader(*spill).find_updated_key(location.key)) {
       return RowLocation{*std::move(key), commit_lsn};
     }
@@ -36,9 +172,13 @@ std::optional<RowLocation> KeyUpdateLog::find_next_location(const RowLocation& l
 void KeyUpdateLog::discard_updates(Lsn oldest_snapshot_lsn) {
   const std::lock_guard guard(mutex_);
   spills_.erase(spills_.begin(), spills_.upper_bound(oldest_snapshot_lsn));
+  if (is_moving_) {
+    return;
+  }
+  discard_lsn_ = oldest_snapshot_lsn;
+  std::erase_if(runs_, [&](const auto& run) { return run->last_lsn <= oldest_snapshot_lsn; });
   while (!insertion_order_.empty() && insertion_order_.front()->first.lsn <= oldest_snapshot_lsn) {
-    updates_.erase(insertion_order_.front());
-    insertion_order_.pop_front();
+    erase_oldest_update();
   }
 }
 

@@ -7,12 +7,15 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/identifiers.h"
+#include "runtime/wait.h"
 
 namespace walshift::transaction {
 
 class Spill;
+class SpillDirectory;
 
 struct KeyUpdate {
   std::string_view old_key;
@@ -31,6 +34,12 @@ struct RowLocation {
 // log a READ COMMITTED writer would take a moved row for a deleted one. Thread-safe.
 class KeyUpdateLog {
  public:
+  // An old snapshot retains any number of updates. Those beyond this size move to disk.
+  static constexpr size_t kMaxMemorySize = size_t{8} << 20;
+
+  explicit KeyUpdateLog(SpillDirectory& directory) : directory_(directory) {}
+
+  // May wait for the disk, without interruption.
   void add_update(const KeyUpdate& update, Lsn commit_lsn);
   // Adds all key updates of a chunked transaction, which stay on disk.
   void add_spill(std::shared_ptr<const Spill> spill, Lsn commit_lsn);
@@ -40,12 +49,26 @@ class KeyUpdateLog {
 
   void discard_updates(Lsn oldest_snapshot_lsn);
 
+  size_t get_memory_size() const;
+
  private:
+  class Run;
+
   using UpdateMap = std::map<RowLocation, std::string>;  // (old key, commit LSN) to new key.
 
+  void move_oldest_updates_to_disk(std::unique_lock<std::mutex>& lock);
+  void erase_oldest_update();  // Requires mutex_.
+
+  SpillDirectory& directory_;
   mutable std::mutex mutex_;
   UpdateMap updates_;
   std::deque<UpdateMap::iterator> insertion_order_;
+  size_t memory_size_ = 0;
+  bool is_moving_ = false;  // The oldest updates are being written to a run.
+  runtime::WaitQueue move_finished_;
+  std::vector<std::shared_ptr<Run>> runs_;
+  Lsn discard_lsn_ = kInvalidLsn;
+  TimePoint retry_time_;                                // After a failed move.
   std::map<Lsn, std::shared_ptr<const Spill>> spills_;  // By commit LSN.
 };
 

@@ -61,7 +61,7 @@ class PrimaryState {
   LockTable lock_table_;
   SpilledLocks spilled_locks_{lock_table_};
   Counters counters_;
-  KeyUpdateLog key_update_log_;
+  KeyUpdateLog key_update_log_{spill_directory_};
   runtime::Watermark resolved_watermark_;  // Records up to it are published or lost.
   std::atomic<Lsn> term_end_lsn_ = kMaxLsn;
 

@@ -114,13 +114,15 @@ void SpillIndex::Bounds::add_items(std::span<const Item> items) {
   }
 }
 
+std::string allocate_index_prefix(SpillDirectory& directory) {
+  std::string prefix;
+  ByteWriter(prefix).write_varint(directory.allocate_id());
+  return prefix;
+}
+
 SpillIndex::SpillIndex(SpillDirectory& directory)
     : directory_(directory),
-      prefix_([&] {
-        std::string prefix;
-        ByteWriter(prefix).write_varint(directory.allocate_id());
-        return prefix;
-      }()),
+      prefix_(allocate_index_prefix(directory)),
       store_(directory.acquire_index()) {}
 
 SpillIndex::~SpillIndex() { directory_.release_index(storage::make_prefix_range(prefix_)); }

@@ -11,6 +11,9 @@
 
 namespace walshift::transaction {
 
+// Returns a key prefix that no other user of the index of `directory` has.
+std::string allocate_index_prefix(SpillDirectory& directory);
+
 // One transaction's ordered map in the index of a SpillDirectory. An entry of that store is
 // expensive, so keys that arrive above all earlier keys of their storage id share entries, called
 // blocks. A load or a scan in key order has only such keys. Any other key has an entry of its own,

@@ -12,6 +12,7 @@ namespace {
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kHeaderSize = 20;
 constexpr size_t kTrailerSize = 20;
+constexpr size_t kSectorSize = 512;
 constexpr size_t kScanSize = size_t{1} << 20;
 
 // A sync that extends the file must also commit the file system's journal. Writing zeros ahead
@@ -20,10 +21,6 @@ constexpr size_t kPreallocationSize = size_t{256} << 10;
 
 // Lets the commits in flight, and slot records, finish after the disk has filled.
 constexpr size_t kReservedSize = size_t{1} << 20;
-
-Path get_segment_path(const Path& directory, Lsn start_lsn) {
-  return directory / fmt::format("{:016X}.wal", start_lsn);
-}
 
 std::string encode_header(uint32_t format_version, Lsn start_lsn) {
   std::string header;
@@ -43,13 +40,22 @@ std::string encode_trailer(Lsn synced_lsn) {
 
 }  // namespace
 
+Path Segment::get_path(const Path& directory, Lsn start_lsn) {
+  return directory / fmt::format("{:016X}.wal", start_lsn);
+}
+
+bool Segment::can_reach(const Path& directory, Lsn start_lsn, Lsn end_lsn) {
+  return File(get_path(directory, start_lsn), File::Mode::kRead).get_size() >=
+         kHeaderSize + (end_lsn - start_lsn);
+}
+
 std::vector<Lsn> Segment::list_segments(const Path& directory) {
   std::vector<Lsn> start_lsns;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     const std::string name = entry.path().filename();
     Lsn start_lsn = kInvalidLsn;
     std::from_chars(name.data(), name.data() + name.size(), start_lsn, 16);
-    if (entry.path() == get_segment_path(directory, start_lsn)) {
+    if (entry.path() == get_path(directory, start_lsn)) {
       start_lsns.push_back(start_lsn);
     }
   }
@@ -58,21 +64,20 @@ std::vector<Lsn> Segment::list_segments(const Path& directory) {
 }
 
 void Segment::create(const Path& directory, Lsn start_lsn) {
-  write_file_atomically(get_segment_path(directory, start_lsn),
-                        encode_header(kFormatVersion, start_lsn));
+  write_file_atomically(get_path(directory, start_lsn), encode_header(kFormatVersion, start_lsn));
 }
 
 void Segment::remove(const Path& directory, Lsn start_lsn) {
   // Syncing each removal keeps their order, so that a crash cannot leave a gap in the log.
-  std::filesystem::remove(get_segment_path(directory, start_lsn));
+  std::filesystem::remove(get_path(directory, start_lsn));
   sync_directory(directory);
 }
 
 Segment::Segment(const Path& directory, Lsn start_lsn, File::Mode mode)
-    : file_(get_segment_path(directory, start_lsn), mode),
+    : file_(get_path(directory, start_lsn), mode),
       start_lsn_(start_lsn),
       file_size_(file_.get_size()) {
-  const Path path = get_segment_path(directory, start_lsn);
+  const Path path = get_path(directory, start_lsn);
   const std::string header = read_bytes(0, kHeaderSize);
   const auto format_version = ByteReader(header).read_fixed<uint32_t>();
   if (header != encode_header(format_version, start_lsn)) {
@@ -94,8 +99,8 @@ Batch Segment::read_records(Lsn start_lsn, size_t max_size) const {
   return {start_lsn, *bytes, bytes};
 }
 
-Lsn Segment::scan_records(const std::function<void(const Record&)>& visit) const {
-  Batch batch = read_records(start_lsn_, kScanSize);
+Lsn Segment::scan_records(const std::function<void(const Record&)>& visit, Lsn start_lsn) const {
+  Batch batch = read_records(std::max(start_lsn, start_lsn_), kScanSize);
   for (; !batch.bytes.empty(); batch = read_records(batch.get_end_lsn(), kScanSize)) {
     RecordIterator records = batch.iterate_records();
     while (const auto record = records.read_record()) {
@@ -105,16 +110,39 @@ Lsn Segment::scan_records(const std::function<void(const Record&)>& visit) const
   return batch.start_lsn;
 }
 
-Lsn Segment::find_synced_lsn() const {
+Segment::Trailer Segment::find_trailer() const {
   const size_t window_size = std::min<uint64_t>(file_size_, kPreallocationSize + kTrailerSize);
   const std::string window = read_bytes(file_size_ - window_size, window_size);
   const size_t trailer_end = window.find_last_not_of('\0') + 1;
   if (trailer_end < kTrailerSize) {
-    return kInvalidLsn;
+    return {};
   }
   const auto trailer = std::string_view(window).substr(trailer_end - kTrailerSize, kTrailerSize);
   const auto synced_lsn = ByteReader(trailer.substr(sizeof(uint32_t))).read_fixed<Lsn>();
-  return trailer == encode_trailer(synced_lsn) ? synced_lsn : kInvalidLsn;
+  if (trailer != encode_trailer(synced_lsn)) {
+    return {};
+  }
+  const uint64_t offset = file_size_ - window_size + trailer_end - kTrailerSize;
+  return {start_lsn_ + offset - kHeaderSize, synced_lsn};
+}
+
+// A sector is written atomically. Before the write, the file had the previous trailer at `lsn`, and
+// zeros after it.
+bool Segment::is_torn_at(Lsn lsn) const {
+  const uint64_t offset = get_offset(lsn);
+  const uint64_t size = std::min(
+      find_trailer().end_lsn - lsn,
+      std::max(peek_record_size(read_bytes(offset, kRecordHeaderSize)), kRecordHeaderSize));
+  std::string bytes = read_bytes(offset, size + kSectorSize);
+  std::fill(bytes.begin() + sizeof(uint32_t), bytes.begin() + kTrailerSize, '\0');
+  for (size_t index = 0; index < size;) {
+    const size_t sector_end = index + kSectorSize - (offset + index) % kSectorSize;
+    if (bytes.find_first_not_of('\0', index) >= sector_end) {
+      return true;
+    }
+    index = sector_end;
+  }
+  return false;
 }
 
 void Segment::write_records(Lsn start_lsn, std::string_view records, Lsn synced_lsn,

@@ -19,6 +19,17 @@ inline constexpr size_t kMaxUnsyncedSize = size_t{4} << 20;
 // Reading is thread-safe; one thread at a time writes.
 class Segment {
  public:
+  // Both are kInvalidLsn if the segment has no valid trailer.
+  struct Trailer {
+    Lsn end_lsn = kInvalidLsn;  // Of the records that precede it.
+    Lsn synced_lsn = kInvalidLsn;
+  };
+
+  static Path get_path(const Path& directory, Lsn start_lsn);
+
+  // Returns whether the file is long enough for the records up to `end_lsn`.
+  static bool can_reach(const Path& directory, Lsn start_lsn, Lsn end_lsn);
+
   // Returns the start LSNs of the segments in `directory`, ascending.
   static std::vector<Lsn> list_segments(const Path& directory);
   static void create(const Path& directory, Lsn start_lsn);
@@ -31,10 +42,16 @@ class Segment {
   Batch read_records(Lsn start_lsn, size_t max_size) const;
 
   // Calls `visit` for each record up to the first invalid one, and returns the end of the last.
-  Lsn scan_records(const std::function<void(const Record&)>& visit) const;
+  // `start_lsn` defaults to that of the segment.
+  Lsn scan_records(const std::function<void(const Record&)>& visit,
+                   Lsn start_lsn = kInvalidLsn) const;
 
-  // Returns the LSN in the trailer, or kInvalidLsn if a torn write has destroyed it.
-  Lsn find_synced_lsn() const;
+  Trailer find_trailer() const;
+  Lsn find_synced_lsn() const { return find_trailer().synced_lsn; }
+
+  // Returns whether the invalid record at `lsn`, which precedes the trailer, overlaps a sector that
+  // its write may not have reached. Otherwise it became corrupt after it was written.
+  bool is_torn_at(Lsn lsn) const;
 
   // Writes `records` at `start_lsn`, and a trailer with `synced_lsn`. Syncs and calls
   // `on_progress` after each kMaxUnsyncedSize bytes.

@@ -5,26 +5,10 @@
 
 namespace walshift::wal {
 
-constexpr std::string_view kLossMarkerName = "lost_records";
-
 SegmentStore::SegmentStore(Path directory, size_t segment_size)
     : directory_(std::move(directory)), segment_size_(segment_size) {
   const std::vector<Lsn> start_lsns = Segment::list_segments(directory_);
-  if (start_lsns.empty()) {
-    throw Error(sql_state::kDataCorrupted, "\"{}\" contains no WAL segment", directory_.native());
-  }
   start_lsns_.insert(start_lsns.begin(), start_lsns.end());
-  last_segment_.emplace(directory_, start_lsns.back(), File::Mode::kReadWrite);
-  // Whatever the scan finds counts as durable, and the previous process may not have synced it.
-  sync_directory(directory_);
-  last_segment_->sync_and_evict();
-  const Lsn end_lsn = last_segment_->scan_records([](const Record&) {});
-  if (const Lsn synced_lsn = last_segment_->find_synced_lsn(); synced_lsn > end_lsn) {
-    log_warning("WAL is corrupt at {}, but had been synced up to {}", format_lsn(end_lsn),
-                format_lsn(synced_lsn));
-    write_file_atomically(directory_ / kLossMarkerName, "");
-  }
-  truncate(end_lsn);
 }
 
 void SegmentStore::write_records(std::string_view records,
@@ -32,6 +16,7 @@ void SegmentStore::write_records(std::string_view records,
   if (end_lsn_ - last_segment_->get_start_lsn() >= segment_size_) {
     try_start_segment();
   }
+  has_reserved_space_ = false;  // A retry must overwrite a failed write, in the same segment.
   last_segment_->write_records(end_lsn_, records, synced_lsn_, on_progress);
   end_lsn_ += records.size();
   has_reserved_space_ = last_segment_->try_reserve_space(end_lsn_);
@@ -93,9 +78,20 @@ Batch SegmentStore::read_records(Lsn start_lsn, size_t max_size) const {
                 format_lsn(start_lsn));
   }
   const Lsn segment_lsn = *std::prev(next);
+  if (next != start_lsns_.end()) {
+    max_size = std::min(max_size, *next - start_lsn);
+  }
   lock.unlock();
-  Batch batch =
-      Segment(directory_, segment_lsn, File::Mode::kRead).read_records(start_lsn, max_size);
+  Batch batch;
+  try {
+    batch = Segment(directory_, segment_lsn, File::Mode::kRead).read_records(start_lsn, max_size);
+  } catch (const Error& error) {
+    lock.lock();
+    if (error.get_state() != sql_state::kUndefinedFile || !start_lsns_.contains(segment_lsn)) {
+      throw;
+    }
+    throw Error(sql_state::kDataCorrupted, "retained WAL is missing: {}", error.what());
+  }
   if (batch.bytes.empty()) {
     throw Error(sql_state::kDataCorrupted, "WAL record at {} is corrupt", format_lsn(start_lsn));
   }
@@ -119,21 +115,6 @@ void SegmentStore::scan_segment(Lsn lsn, const std::function<void(const Record&)
     const Lsn segment_lsn = *std::prev(next);
     lock.unlock();
     Segment(directory_, segment_lsn, File::Mode::kRead).scan_records(visit);
-  }
-}
-
-Lsn SegmentStore::get_oldest_lsn() const {
-  const std::lock_guard lock(mutex_);
-  return *start_lsns_.begin();
-}
-
-bool SegmentStore::has_lost_synced_records() const {
-  return std::filesystem::exists(directory_ / kLossMarkerName);
-}
-
-void SegmentStore::clear_lost_synced_records() {
-  if (std::filesystem::remove(directory_ / kLossMarkerName)) {
-    sync_directory(directory_);
   }
 }
 

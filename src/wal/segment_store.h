@@ -13,7 +13,7 @@ namespace walshift::wal {
 // thread-safe; one thread at a time calls the other methods.
 class SegmentStore {
  public:
-  // Finds the end of the log and removes what follows it.
+  // Call truncate, with the end of the log, before anything else.
   SegmentStore(Path directory, size_t segment_size);
 
   // After an exception the log's end is unchanged, and the call may be repeated.
@@ -22,6 +22,8 @@ class SegmentStore {
 
   // Syncs a trailer that covers the whole log. Between flushes it covers all but the last group.
   void seal();
+
+  // Durably removes what follows `end_lsn`, also what a failed write has left there.
   void truncate(Lsn end_lsn);
 
   // Reads at least one record, and at most `max_size` bytes if more. Throws 58P01 or XX001.
@@ -32,15 +34,10 @@ class SegmentStore {
   // Calls `visit` for the valid records of the segment that has `lsn`, unless it was removed.
   void scan_segment(Lsn lsn, const std::function<void(const Record&)>& visit) const;
 
-  Lsn get_oldest_lsn() const;
   Lsn get_end_lsn() const { return end_lsn_; }
 
   // Returns false if the last write or seal could not reserve disk space for later writes.
   bool has_reserved_space() const { return has_reserved_space_; }
-
-  // A marker file records the loss of synced records, so that another restart cannot hide it.
-  bool has_lost_synced_records() const;
-  void clear_lost_synced_records();
 
  private:
   void try_start_segment();

@@ -7,6 +7,8 @@
 
 namespace walshift::wal {
 
+constexpr std::string_view kHistoryFileName = "terms";
+
 void TermHistory::add_term(Term term, Lsn start_lsn) {
   WALSHIFT_CHECK(entries_.empty() ||
                  (term > entries_.back().term && start_lsn > entries_.back().start_lsn));
@@ -35,6 +37,33 @@ Lsn TermHistory::find_common_end(Lsn end_lsn, const TermHistory& other, Lsn othe
   const auto [entry, other_entry] = std::ranges::mismatch(entries_, other.entries_);
   return std::min({end_lsn, other_end_lsn, entry == entries_.end() ? kMaxLsn : entry->start_lsn,
                    other_entry == other.entries_.end() ? kMaxLsn : other_entry->start_lsn});
+}
+
+size_t TermHistory::count_entries_before(Lsn end_lsn) const {
+  const auto count_entries = [&](const auto& entries, auto start_lsn) {
+    return std::ranges::lower_bound(entries, end_lsn, {}, start_lsn) - entries.begin();
+  };
+  return count_entries(entries_, &Entry::start_lsn) +
+         count_entries(memberships_, &MembershipRecord::start_lsn) +
+         count_entries(cluster_versions_, &std::pair<Lsn, FormatVersion>::first);
+}
+
+// The version of this file is what makes an older binary refuse the directory.
+void TermHistory::save(const Path& directory) const {
+  std::string payload;
+  ByteWriter writer(payload);
+  encode(writer);
+  write_state_file(directory / kHistoryFileName, get_cluster_version(), payload);
+}
+
+TermHistory TermHistory::load(const Path& directory) {
+  const Path path = directory / kHistoryFileName;
+  const auto payload = read_state_file(path, kNewestFormatVersion);
+  if (!payload) {
+    throw Error(sql_state::kDataCorrupted, "term history \"{}\" is missing", path.native());
+  }
+  ByteReader reader(*payload);
+  return decode(reader);
 }
 
 void TermHistory::encode(ByteWriter& writer) const {

@@ -4,6 +4,7 @@
 
 #include "common/bytes.h"
 #include "common/codec_fields.h"
+#include "common/file.h"
 #include "common/identifiers.h"
 
 namespace walshift::wal {
@@ -63,6 +64,13 @@ class TermHistory {
   Lsn find_common_end(Lsn end_lsn, const TermHistory& other, Lsn other_end_lsn) const;
 
   const std::vector<Entry>& get_entries() const { return entries_; }
+
+  // Returns the number of terms and records that start before `end_lsn`.
+  size_t count_entries_before(Lsn end_lsn) const;
+
+  // These use the file "terms" of a log's `directory`. load throws XX001 if it is missing.
+  void save(const Path& directory) const;
+  static TermHistory load(const Path& directory);
 
   // Uses the last cluster version, which any reader of this log must support.
   void encode(ByteWriter& writer) const;

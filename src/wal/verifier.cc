@@ -2,10 +2,12 @@
 
 #include "common/error.h"
 #include "wal/segment.h"
+#include "wal/sync_marker.h"
 
 namespace walshift::wal {
 
 void scan_log(const Path& directory, const std::function<void(const Record&)>& visit) {
+  const Lsn marked_lsn = SyncMarker::read_contents(directory).synced_lsn;
   // An open segment stays readable when a checkpoint removes it.
   std::vector<Segment> segments;
   for (const Lsn start_lsn : Segment::list_segments(directory)) {
@@ -19,8 +21,9 @@ void scan_log(const Path& directory, const std::function<void(const Record&)>& v
     }
   }
   for (size_t index = 0; index < segments.size(); ++index) {
-    const Lsn synced_lsn = index + 1 < segments.size() ? segments[index + 1].get_start_lsn()
-                                                       : segments[index].find_synced_lsn();
+    const Lsn synced_lsn = index + 1 < segments.size()
+                               ? segments[index + 1].get_start_lsn()
+                               : std::max(segments[index].find_synced_lsn(), marked_lsn);
     if (const Lsn end_lsn = segments[index].scan_records(visit); end_lsn < synced_lsn) {
       throw Error(sql_state::kDataCorrupted, "WAL from {} to {} is corrupt or missing",
                   format_lsn(end_lsn), format_lsn(synced_lsn));

@@ -9,7 +9,7 @@
 namespace walshift::wal {
 namespace {
 
-constexpr std::string_view kHistoryFileName = "terms";
+constexpr std::string_view kLossMarkerName = "lost_records";
 constexpr Duration kDiskFullRetryInterval = 200ms;
 constexpr Duration kSealDelay = 100ms;
 
@@ -22,29 +22,22 @@ std::shared_ptr<char[]> copy_to_block(std::string_view bytes, size_t offset) {
   return block;
 }
 
-// The version of this file is what makes an older binary refuse the directory.
-void save_history(const Path& directory, const TermHistory& history) {
-  std::string payload;
-  ByteWriter writer(payload);
-  history.encode(writer);
-  write_state_file(directory / kHistoryFileName, history.get_cluster_version(), payload);
-}
-
-TermHistory load_history(const Path& directory) {
-  const Path path = directory / kHistoryFileName;
-  const auto payload = read_state_file(path, kNewestFormatVersion);
-  if (!payload) {
-    throw Error(sql_state::kDataCorrupted, "term history \"{}\" is missing", path.native());
-  }
-  ByteReader reader(*payload);
-  return TermHistory::decode(reader);
-}
-
-std::unique_ptr<SegmentStore> open_segments(const WalOptions& options) {
+LogExtent prepare_log(const WalOptions& options) {
   if (!std::filesystem::exists(options.directory)) {
     Wal::initialize(options.directory, kFirstLsn, {});
   }
-  return std::make_unique<SegmentStore>(options.directory, options.segment_size);
+  const LogExtent extent = inspect_log(options.directory, options.redo_lsn);
+  if (extent.has_lost_records()) {
+    const std::string message = fmt::format(
+        "the WAL in \"{}\" is corrupt or missing at {}, but had reached {}",
+        options.directory.native(), format_lsn(extent.end_lsn), format_lsn(extent.synced_lsn));
+    if (extent.end_lsn < options.redo_lsn || !options.try_quarantine_records(extent.end_lsn)) {
+      throw Error(sql_state::kDataCorrupted, "{}", message);
+    }
+    log_warning("{}", message);
+    write_file_atomically(options.directory / kLossMarkerName, "");
+  }
+  return extent;
 }
 
 }  // namespace
@@ -54,22 +47,26 @@ void Wal::initialize(const Path& directory, Lsn start_lsn, TermHistory history) 
   std::filesystem::remove_all(temporary_directory);
   std::filesystem::create_directories(temporary_directory);
   history.truncate(start_lsn);
-  save_history(temporary_directory, history);
+  history.save(temporary_directory);
   Segment::create(temporary_directory, start_lsn);
   std::filesystem::rename(temporary_directory, directory);
   sync_directory(std::filesystem::absolute(directory).parent_path());
 }
 
-Wal::Wal(WalOptions options)
+Wal::Wal(const WalOptions& options) : Wal(options, prepare_log(options)) {}
+
+Wal::Wal(const WalOptions& options, const LogExtent& extent)
     : directory_(options.directory),
-      segments_(open_segments(options)),
-      saved_history_(load_history(directory_)),
-      tail_(std::make_unique<TailCache>(segments_->get_end_lsn(), options.tail_cache_size)),
+      segments_(std::make_unique<SegmentStore>(directory_, options.segment_size)),
+      saved_history_(load_term_history(directory_)),
+      sync_marker_(directory_),
+      tail_(std::make_unique<TailCache>(extent.end_lsn, options.tail_cache_size)),
       history_(saved_history_),
-      insert_watermark_(segments_->get_end_lsn()),
-      flush_watermark_(segments_->get_end_lsn()),
-      retention_(segments_->get_oldest_lsn()) {
-  history_.truncate(segments_->get_end_lsn());
+      insert_watermark_(extent.end_lsn),
+      flush_watermark_(extent.end_lsn),
+      retention_(extent.oldest_lsn) {
+  history_.truncate(extent.end_lsn);
+  truncate_files(extent.end_lsn);
   cluster_version_ = history_.get_cluster_version();
   flusher_ = std::thread([this] { run_flusher(); });
 }
@@ -229,9 +226,13 @@ void Wal::truncate(Lsn end_lsn) {
     insert_watermark_.rewind_to(end_lsn);
     flush_watermark_.rewind_to(end_lsn);
   }
-  if (end_lsn < segments_->get_end_lsn()) {
-    segments_->truncate(end_lsn);
-  }
+  truncate_files(std::min(end_lsn, segments_->get_end_lsn()));
+}
+
+void Wal::truncate_files(Lsn end_lsn) {
+  sync_marker_.write_contents(flush_watermark_.get_lsn(), saved_history_);
+  sync_marker_.sync();
+  segments_->truncate(end_lsn);
 }
 
 LogPosition Wal::get_position_unlocked(const runtime::Watermark& watermark) const {
@@ -270,9 +271,15 @@ FormatVersion Wal::get_cluster_version_at(Lsn end_lsn) const {
   return history_.get_cluster_version(end_lsn);
 }
 
-bool Wal::has_lost_durable_records() const { return segments_->has_lost_synced_records(); }
+bool Wal::has_lost_durable_records() const {
+  return std::filesystem::exists(directory_ / kLossMarkerName);
+}
 
-void Wal::clear_lost_durable_records() { segments_->clear_lost_synced_records(); }
+void Wal::clear_lost_durable_records() {
+  if (std::filesystem::remove(directory_ / kLossMarkerName)) {
+    sync_directory(directory_);
+  }
+}
 
 Batch Wal::read_batch(Lsn start_lsn, Lsn limit_lsn, size_t max_size) const {
   Batch batch = fetch_batch(start_lsn, limit_lsn, max_size);
@@ -410,7 +417,7 @@ void Wal::flush_pending_records() {
 
   // The history goes first: recovery drops the terms that it finds beyond the end of the log.
   if (changed_history) {
-    save_history(directory_, *changed_history);
+    changed_history->save(directory_);
     saved_history_ = *std::move(changed_history);
   }
   // A backlog becomes durable in bounded groups.
@@ -421,6 +428,7 @@ void Wal::flush_pending_records() {
   }
   runtime::pause_at_injection_point("wal_before_sync");
   segments_->sync();
+  sync_marker_.write_contents(segments_->get_end_lsn(), saved_history_);
   flush_watermark_.advance_to(segments_->get_end_lsn());
   lock.lock();
   const auto evicted_blocks = tail_->evict(segments_->get_end_lsn());

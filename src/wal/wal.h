@@ -8,8 +8,10 @@
 #include "common/file.h"
 #include "runtime/wait.h"
 #include "wal/batch.h"
+#include "wal/inspection.h"
 #include "wal/record.h"
 #include "wal/retention.h"
+#include "wal/sync_marker.h"
 #include "wal/term_history.h"
 
 namespace walshift::wal {
@@ -21,6 +23,11 @@ struct WalOptions {
   Path directory;
   size_t segment_size = size_t{16} << 20;
   size_t tail_cache_size = size_t{8} << 20;  // Flushed WAL that stays in memory for readers.
+  Lsn redo_lsn = kInvalidLsn;                // See inspect_log.
+
+  // Called if the synced records from `end_lsn` on are corrupt or missing. Returns whether it has
+  // copied their files, so that the log may be truncated there.
+  std::function<bool(Lsn end_lsn)> try_quarantine_records = [](Lsn) { return false; };
 };
 
 enum class AppendStatus {
@@ -43,7 +50,8 @@ class Wal {
   static void initialize(const Path& directory, Lsn start_lsn, TermHistory history);
 
   // Opens the log and truncates a torn tail. A missing directory becomes a log at kFirstLsn.
-  explicit Wal(WalOptions options);
+  // Throws XX001, and changes no file, if the log has lost synced records that are not quarantined.
+  explicit Wal(const WalOptions& options);
   ~Wal();
 
   // Appends the term-start record and accepts appends of `term` until end_term.
@@ -123,6 +131,9 @@ class Wal {
   void remove_unretained_segments();
 
  private:
+  Wal(const WalOptions& options, const LogExtent& extent);
+
+  void truncate_files(Lsn end_lsn);
   LogPosition get_position_unlocked(const runtime::Watermark& watermark) const;
   // `block`, unless null, already has the payload at its offset in the record.
   AppendResult append_unlocked(const RecordEncoder& encoder, std::shared_ptr<char[]> block,
@@ -140,6 +151,7 @@ class Wal {
   std::mutex flush_mutex_;
   const std::unique_ptr<SegmentStore> segments_;
   TermHistory saved_history_;
+  SyncMarker sync_marker_;
 
   mutable AdaptiveMutex mutex_;
   std::shared_ptr<runtime::Task> idle_flusher_;  // Set while the flusher waits for work.

@@ -1,5 +1,5 @@
-// A library for LD_PRELOAD that shifts one process's wall clock and delays or fails its syncs.
-// The driver changes the faults at run time through the file named by WALSHIFT_FAULT_FILE.
+// A library for LD_PRELOAD that shifts one process's wall clock, delays its syncs and fails its
+// I/O. The driver changes the faults at run time through the file named by WALSHIFT_FAULT_FILE.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -9,10 +9,13 @@
 #include <sys/time.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <cerrno>
 #include <cstdint>
+#include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <ctime>
 
 namespace {
@@ -22,6 +25,11 @@ struct ProcessFaults {
   std::atomic<int64_t> clock_offset_seconds;
   std::atomic<int64_t> sync_delay_ms;
   std::atomic<int64_t> sync_errno;
+  std::atomic<int64_t> write_errno;    // pwrite fails with this code, and writes nothing.
+  std::atomic<int64_t> written_errno;  // pwrite writes all bytes, and then fails with this code.
+  std::atomic<int64_t> failure_count;  // Of the calls that these codes have failed.
+  std::atomic<int64_t> max_failure_count;  // 0 for no limit.
+  std::array<char, 64> path_substring;     // Only files whose path contains it fail.
 };
 
 template <typename Function>
@@ -31,8 +39,8 @@ Function* find_original(const char* name) {
 
 // The allocator reads the clock before this library's constructor has run. It holds its own lock
 // then, so dlsym, which allocates, would deadlock.
-constinit const ProcessFaults kNoFaults{};
-constinit const ProcessFaults* faults = &kNoFaults;
+constinit ProcessFaults no_faults{};
+constinit ProcessFaults* faults = &no_faults;
 constinit int (*read_clock)(clockid_t, timespec*) = [](clockid_t clock, timespec* result) {
   return static_cast<int>(syscall(SYS_clock_gettime, clock, result));
 };
@@ -40,24 +48,39 @@ constinit int (*read_clock)(clockid_t, timespec*) = [](clockid_t clock, timespec
 [[gnu::constructor]] void initialize_library() {
   read_clock = find_original<int(clockid_t, timespec*)>("clock_gettime");
   const char* path = secure_getenv("WALSHIFT_FAULT_FILE");
-  const int descriptor = path == nullptr ? -1 : open(path, O_RDONLY | O_CLOEXEC);
-  const void* address = mmap(nullptr, sizeof(ProcessFaults), PROT_READ, MAP_SHARED, descriptor, 0);
+  const int descriptor = path == nullptr ? -1 : open(path, O_RDWR | O_CLOEXEC);
+  void* address =
+      mmap(nullptr, sizeof(ProcessFaults), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
   if (address == MAP_FAILED) {
     std::abort();
   }
   close(descriptor);
-  faults = static_cast<const ProcessFaults*>(address);
+  faults = static_cast<ProcessFaults*>(address);
+}
+
+// Sets errno and returns true if a call on `descriptor` must fail with `code`.
+bool inject_failure(int descriptor, int64_t code) {
+  if (code == 0) {
+    return false;
+  }
+  std::array<char, 32> link_path{};
+  std::array<char, 4096> path{};
+  std::snprintf(link_path.data(), link_path.size(), "/proc/self/fd/%d", descriptor);
+  if (readlink(link_path.data(), path.data(), path.size() - 1) < 0 ||
+      std::strstr(path.data(), faults->path_substring.data()) == nullptr ||
+      (faults->max_failure_count != 0 && faults->failure_count >= faults->max_failure_count)) {
+    return false;
+  }
+  ++faults->failure_count;
+  errno = static_cast<int>(code);
+  return true;
 }
 
 int run_sync(int (*original)(int), int descriptor) {
   for (int64_t elapsed_ms = 0; elapsed_ms < faults->sync_delay_ms; ++elapsed_ms) {
     usleep(1000);
   }
-  if (const int64_t code = faults->sync_errno; code != 0) {
-    errno = static_cast<int>(code);
-    return -1;
-  }
-  return original(descriptor);
+  return inject_failure(descriptor, faults->sync_errno) ? -1 : original(descriptor);
 }
 
 }  // namespace
@@ -73,6 +96,14 @@ int fsync(int descriptor) {
 int fdatasync(int descriptor) {
   static auto* original = find_original<int(int)>("fdatasync");
   return run_sync(original, descriptor);
+}
+
+ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
+  if (inject_failure(descriptor, faults->write_errno)) {
+    return -1;
+  }
+  const ssize_t result = syscall(SYS_pwrite64, descriptor, bytes, size, offset);
+  return inject_failure(descriptor, faults->written_errno) ? -1 : result;
 }
 
 int clock_gettime(clockid_t clock, timespec* result) noexcept {

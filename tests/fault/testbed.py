@@ -22,8 +22,27 @@ MAX_IDLE_WAL_SIZE = 34 * MIB
 class ProcessFaults(ctypes.Structure):
     """Shared with preload.cc."""
 
-    _fields_ = [(name, ctypes.c_int64)
-                for name in ("clock_offset_seconds", "sync_delay_ms", "sync_errno")]
+    _fields_ = [*((name, ctypes.c_int64) for name in (
+        "clock_offset_seconds", "sync_delay_ms", "sync_errno", "write_errno", "written_errno",
+        "failure_count", "max_failure_count")), ("path_substring", ctypes.c_char * 64)]
+
+    @classmethod
+    def create_file(cls, path):
+        """Returns the faults of the processes whose WALSHIFT_FAULT_FILE is `path`."""
+        path.write_bytes(bytes(cls()))
+        with path.open("r+b") as file:
+            return cls.from_buffer(mmap.mmap(file.fileno(), 0))
+
+    @contextlib.contextmanager
+    def fail_calls(self, errno_name, code, path_substring, max_failure_count=0):
+        self.path_substring = path_substring.encode()
+        self.failure_count, self.max_failure_count = 0, max_failure_count
+        setattr(self, errno_name, code)
+        try:
+            yield
+        finally:
+            self.sync_errno = self.write_errno = self.written_errno = self.max_failure_count = 0
+            self.path_substring = b""
 
 
 class Node(Server):
@@ -43,9 +62,7 @@ class Node(Server):
         self._local_node = local_node
         self._configuration_path = self.disk.with_suffix(".toml")
         self._fault_path = self.disk.with_suffix(".faults")
-        self._fault_path.write_bytes(bytes(ProcessFaults()))
-        with self._fault_path.open("r+b") as file:
-            self.faults = ProcessFaults.from_buffer(mmap.mmap(file.fileno(), 0))
+        self.faults = ProcessFaults.create_file(self._fault_path)
         self._http = HttpClient(local_node.http_address, self.disk.parent, timeout=2)
         text = self._configuration_path.read_text()
         self._configuration_path.write_text(

@@ -20,6 +20,7 @@ class Applier {
 
   // Writes the records applied so far. Returns false if the store already had them.
   bool write_batch(Lsn lsn);
+  size_t get_batch_size() const { return batch_.get_size(); }
 
   // Writes a part of the oldest overlay to its tables. No record may await write_batch.
   void drain_overlay_slice();

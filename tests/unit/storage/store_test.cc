@@ -8,6 +8,7 @@
 #include <random>
 #include <thread>
 
+#include "common/corruption.h"
 #include "common/crypto.h"
 #include "common/memory_budget.h"
 #include "runtime/event_loop.h"
@@ -367,6 +368,48 @@ TEST_F(StoreTest, ReadsAreCorrectWhileTheValueCacheEvicts) {
       write_key(MutationType::kPut, key, expected[index]);
     }
   }
+}
+
+TEST_F(StoreTest, AppliedLsnFollowsEveryBatch) {
+  for (int count = 0; count < 3; ++count) {
+    write_key(MutationType::kPut, "key", "value");
+    EXPECT_EQ(store->get_applied_lsn(), lsn);
+  }
+}
+
+TEST_F(StoreTest, FailedMergeIsNotDiskCorruption) {
+  clear_checksum_failure();
+  write_key(MutationType::kPut, "key", "value");
+  store->flush();
+  write_key(MutationType::kErase, "key");
+  const SnapshotPtr snapshot = store->create_snapshot();  // Keeps the flush from merging.
+  write_key(MutationType::kPatch, "key", "patch");
+  for (int flush_count = 0; flush_count < 2; ++flush_count) {
+    EXPECT_EQ(capture_sql_state([&] { read_key("key"); }), "XX001");
+    EXPECT_EQ(capture_sql_state([&] { scan_values(make_prefix_range("k")); }), "XX001");
+    EXPECT_FALSE(has_checksum_failure());
+    store->flush();
+  }
+}
+
+TEST_F(StoreTest, BatchRewritesBoundedBytesOfPatchedValues) {
+  constexpr size_t kKeyCount = 40;
+  constexpr size_t kKeysPerLimit = 4;
+  std::string expected(Store::kMaxRewrittenSize / kKeysPerLimit, 'x');
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    write_key(MutationType::kPut, fmt::format("k{}", index), expected);
+  }
+  for (char patch = 'a'; patch <= 'z'; ++patch) {
+    const uint64_t read_count = store->get_write_step_count();
+    for (size_t index = 0; index < kKeyCount; ++index) {
+      batch.add_mutation({MutationType::kPatch, ++lsn, fmt::format("k{}", index), {&patch, 1}});
+    }
+    store->write_batch(batch, lsn);
+    expected += patch;
+    ASSERT_LE(store->get_write_step_count() - read_count, kKeysPerLimit);
+  }
+  EXPECT_GE(store->get_write_step_count(), kKeyCount);
+  EXPECT_TRUE(scan_values(make_prefix_range("k")) == std::vector(kKeyCount, expected));
 }
 
 TEST_F(StoreTest, ExportedCheckpointHasItsAppliedLsn) {

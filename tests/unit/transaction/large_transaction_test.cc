@@ -66,6 +66,21 @@ TEST_F(LargeTransactionTest, LocksOnlyItsOwnRows) {
   EXPECT_THAT(scan_committed_items(), testing::IsSupersetOf(Items{{2, 2, 11}, {3, 3, 10}}));
 }
 
+TEST_F(LargeTransactionTest, OlderSnapshotReadsStorageThatWasDroppedUnderAnOverlay) {
+  is_drain_paused = true;
+  auto reader = begin_transaction(IsolationLevel::kRepeatableRead);
+  EXPECT_EQ(scan_items(*reader), items);
+  auto large = begin_transaction();
+  update_even_rows(*large);
+  catalog::Table truncated_table = table;
+  truncated_table.storage_id = 200;
+  put_table(*large, truncated_table);
+  large->commit();
+  RowValues values;
+  ASSERT_TRUE(reader->read_row(table, make_key(2), values));
+  EXPECT_EQ(make_item(values), items[2]);
+}
+
 TEST_F(LargeTransactionTest, SpilledInsertExcludesDuplicate) {
   auto large = begin_transaction();
   large->insert_row(table, make_row({-1, -1, 0}));

@@ -104,8 +104,11 @@ TEST_F(WalTest, RejectsAppendsOutsideTheOpenTerm) {
 
 TEST_F(WalTest, TruncatesATornTail) {
   append_durably("first");
+  const Path marker_path = get_wal_directory() / "synced";
+  const std::string marker = read_file(marker_path);
   append_durably("second");
   modify_segment("second", [](File& file, size_t offset) { file.truncate(offset + 2); });
+  write_file_atomically(marker_path, marker);  // The crash precedes the second sync.
   reopen();
   EXPECT_THAT(read_payloads(), ElementsAre("first"));
   EXPECT_FALSE(wal->has_lost_durable_records());
@@ -117,7 +120,9 @@ TEST_F(WalTest, RemembersCorruptionOfSyncedRecords) {
   append_durably("third");
   modify_segment("second", [](File& file, size_t offset) { file.write_at(offset, "X"); });
   EXPECT_THROW(scan_log(get_wal_directory(), [](const Record&) {}), Error);
-  reopen();
+  EXPECT_EQ(capture_sql_state([&] { reopen(); }), sql_state::kDataCorrupted);
+  wal.emplace(WalOptions{.directory = get_wal_directory(),
+                         .try_quarantine_records = [](Lsn) { return true; }});
   reopen();
   EXPECT_THAT(read_payloads(), ElementsAre("first"));
   EXPECT_TRUE(wal->has_lost_durable_records());

@@ -1,0 +1,84 @@
+"""A write or sync that fails for lack of space loses no commit, and leaves no record behind."""
+
+import contextlib
+import errno
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from bench.system import wait_until
+from tests.fault.testbed import ProcessFaults
+
+
+@pytest.fixture
+def restart_with_faults(monkeypatch, tmp_path):
+    """restart_with_faults(node) returns the ProcessFaults of the node's new process."""
+    def restart_node(node):
+        faults = ProcessFaults.create_file(tmp_path / "faults")
+        with monkeypatch.context() as patch:
+            patch.setenv("LD_PRELOAD", str(node.cluster.binary.with_name("libfault_preload.so")))
+            patch.setenv("WALSHIFT_FAULT_FILE", str(tmp_path / "faults"))
+            node.restart()
+        return faults
+
+    return restart_node
+
+
+@pytest.mark.parametrize("errno_name, path_substring", [
+    ("sync_errno", ".sst"), ("sync_errno", "MANIFEST"), ("written_errno", ".sst"),
+    ("written_errno", "MANIFEST"), ("written_errno", "/control"), ("written_errno", ".wal"),
+    ("write_errno", "/synced")])
+def test_checkpoint_is_durable_after_one_failure(node, restart_with_faults, errno_name,
+                                                 path_substring):
+    def try_statement(statement):
+        with contextlib.suppress(psycopg.errors.DiskFull):
+            node.execute(statement)
+            return True
+
+    def write_checkpoint():
+        for statement in ("INSERT INTO items SELECT md5(random()::text) "
+                          "FROM generate_series(1, 10000)", "CHECKPOINT"):
+            wait_until(lambda: try_statement(statement), statement)
+
+    faults = restart_with_faults(node)
+    node.execute("CREATE TABLE items (label text)")
+    write_checkpoint()
+    with faults.fail_calls(errno_name, errno.ENOSPC, path_substring, max_failure_count=1):
+        write_checkpoint()
+        assert faults.failure_count == 1
+    write_checkpoint()
+    node.kill()
+    node.start()
+    assert node.fetch_value("SELECT count(*) FROM items") == 30000
+
+
+def test_records_of_a_failed_write_do_not_return_in_the_next_term(start_cluster,
+                                                                  restart_with_faults):
+    cluster = start_cluster(3)
+    *others, node = cluster.nodes
+    faults = restart_with_faults(node)
+    cluster.switch_primary(node)
+    node.execute("CREATE TABLE items (label text PRIMARY KEY)")
+    [segment_path] = node.directory.glob("wal/*.wal")
+    old_history = (node.directory / "wal/terms").read_bytes()
+    with contextlib.closing(node.connect()) as session:
+        session.execute("BEGIN; INSERT INTO items VALUES ('never committed')")
+        with faults.fail_calls("written_errno", errno.ENOSPC, ".wal"):
+            cluster.kill(others)
+            session.pgconn.send_query(b"COMMIT")
+            wait_until(lambda: b"never committed" in segment_path.read_bytes(), "the failed write")
+            node.pause()
+            faults.write_errno = errno.ENOSPC
+            with ThreadPoolExecutor() as executor:  # Neither is ready without the other.
+                list(executor.map(cluster.start, others))
+            cluster.get_primary().execute("INSERT INTO items VALUES (repeat('c', 200))")
+            node.resume()
+            wait_until(lambda: (node.directory / "wal/terms").read_bytes() != old_history,
+                       "the new term's history")
+            node.kill()
+    node.start()
+    cluster.wait_for_replay()
+    for member in cluster.nodes:
+        assert member.execute("SELECT label FROM items") == [("c" * 200,)]
+    cluster.verify_wal()
