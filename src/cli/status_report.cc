@@ -18,13 +18,20 @@ std::string format_cell(const Json& entry, const char* key) {
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
-// Returns why the node is down, its first problem, or the slots that keep rich mode on.
+// Returns why the node is down, its first problem, an unfinished upgrade, or the slots that keep
+// rich mode on.
 std::string format_detail(const Json& node) {
   if (node.contains("error")) {
     return node["error"];
   }
   if (!node["problems"].empty()) {
     return "problem: " + format_cell(node["problems"][0], "code");
+  }
+  if (node["role"] != "recovering" &&
+      node.value("cluster_version", 0) < node.value("supported_version", 0)) {
+    return fmt::format("cluster version {} until all nodes support {}",
+                       format_cell(node, "cluster_version"),
+                       format_cell(node, "supported_version"));
   }
   auto names = node.value("slots", std::vector<std::string>());
   names.resize(std::min(names.size(), kMaxPrintedSlotCount));

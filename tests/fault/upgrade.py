@@ -1,6 +1,5 @@
 """A rolling upgrade from an older binary, and a rollback before it, under the history workload."""
 
-import functools
 import shutil
 import subprocess
 
@@ -11,33 +10,52 @@ from bench.system import run_command, wait_until
 from tests.fault.maintenance import print_write_gaps, run_operations
 from tests.fault.trial import check_history
 
-# It accepts control connections from higher ids and opens them to lower ones, and node4 cascades
-# from it.
-FIRST_UPGRADED_NODE = 2
+FIRST_LSN = "0/1000000"
+
+
+def format_serve_command(binary, node):
+    return [binary, "serve", "--config", node.directory.with_suffix(".toml")]
 
 
 class Upgrade:
     def __init__(self, cluster, new_binary):
         self._cluster = cluster
         self._old_binary, self._new_binary = cluster.binary, new_binary
-        self._node = cluster.nodes[FIRST_UPGRADED_NODE]
+        cluster.binary = new_binary
+        # node3 both opens and accepts control connections, and node4 cascades from it.
+        self._node = cluster.nodes[2]
         [self._old_version] = self._get_cluster_versions()
 
+    def list_operations(self):
+        return [self.upgrade_one_standby, self.reseed_from_old_node, self.promote_upgraded_node,
+                self.reseed_from_new_node, self.roll_back_standby, self.roll_back_primary,
+                self.upgrade_all_nodes, self.try_old_binary, self.kill_all_nodes]
+
     def upgrade_one_standby(self):
-        self._restart_node(self._new_binary)
+        self._restart_node(self._node, self._new_binary)
+
+    def reseed_from_old_node(self):
+        self._reseed_node(self._node, self._new_binary)
 
     def promote_upgraded_node(self):
         self._cluster.switch_primary(self._node)
 
+    def reseed_from_new_node(self):
+        """A seed comes from the standby with the lowest id."""
+        self._restart_node(self._cluster.nodes[0], self._new_binary)
+        self._reseed_node(self._cluster.nodes[1], self._old_binary)
+
+    def roll_back_standby(self):
+        self._restart_node(self._cluster.nodes[0], self._old_binary)
+
     def roll_back_primary(self):
         self._node.execute("CHECKPOINT")
         self._node.kill()
-        self._restart_node(self._old_binary)
+        self._restart_node(self._node, self._old_binary)
 
     def upgrade_all_nodes(self):
         if (versions := self._get_cluster_versions()) != {self._old_version}:
             raise Violation(f"the cluster versions are {versions} before the upgrade")
-        self._cluster.binary = self._new_binary
         self._cluster.restart_nodes()
         new_version = self._node.get_status()["supported_version"]
         wait_until(lambda: self._get_cluster_versions() == {new_version},
@@ -57,7 +75,7 @@ class Upgrade:
 
     def _check_old_binary_is_refused(self, version):
         directory = self._node.directory
-        command = [self._old_binary, "serve", "--config", directory.with_suffix(".toml")]
+        command = format_serve_command(self._old_binary, self._node)
         result = run_command(*command, check=False, timeout=60)
         if result.returncode != 1 or f"has format version {version}" not in result.stderr:
             raise Violation(f"the old binary did not refuse the directory: {result}")
@@ -76,20 +94,34 @@ class Upgrade:
         # A binary of version 1 does not report it.
         return {entry.get("cluster_version", 1) for entry in self._cluster.get_status().values()}
 
-    def _restart_node(self, binary):
-        self._cluster.binary = binary
-        self._node.restart()
+    def _reseed_node(self, node, binary):
+        def remove_first_segment():
+            for each in self._cluster.nodes:
+                each.execute("CHECKPOINT")
+            return all(entry["oldest_lsn"] != FIRST_LSN
+                       for entry in self._cluster.get_status().values())
+
+        wait_until(remove_first_segment, "the removal of the first WAL segment", 180)
+        node.kill()
+        shutil.rmtree(node.directory)
+        self._restart_node(node, binary)
+        if "installed the seed" not in node.read_log():
+            raise Violation(f"{node.name} recovered without a seed")
+
+    def _restart_node(self, node, binary):
+        """Runs `binary` directly: an older `cluster up` cannot read an upgraded node's status."""
+        node.stop()
+        with node.log_path.open("a") as log:
+            node.pid = subprocess.Popen(format_serve_command(binary, node), stderr=log).pid
+        self._cluster.wait_for_recovery()
 
 
 def run_upgrade(options):
-    """Upgrades one node of an older cluster, rolls it back, and then upgrades all nodes."""
+    """Upgrades two nodes of an older cluster, rolls them back, and then upgrades all nodes."""
     with start_walshift(options.old_binary, {"max_wal_size": "32MB"}) as cluster:
         upgrade = Upgrade(cluster, options.binary.resolve())
         history, order_commits = run_operations(
             cluster, [node.dsn for node in cluster.nodes], options,
-            {operation.__name__: functools.partial(operation, upgrade) for operation in (
-                Upgrade.upgrade_one_standby, Upgrade.promote_upgraded_node,
-                Upgrade.roll_back_primary, Upgrade.upgrade_all_nodes, Upgrade.try_old_binary,
-                Upgrade.kill_all_nodes)})
+            {operation.__name__: operation for operation in upgrade.list_operations()})
         check_history(history)
     print_write_gaps(history, order_commits)

@@ -112,6 +112,18 @@ TEST(CodecTest, RejectsWhatItDoesNotKnow) {
   }
 }
 
+TEST(CodecTest, AnyChangedByteIsDecodedOrGivesAnError) {
+  const Depot depot{.events = {Parcel{1}}, .largest = Parcel{}, .flags = {{"a", true}}};
+  for (const FormatVersion version : {kFormatVersion1, kFormatVersion2}) {
+    const std::string original = encode(depot, version);
+    for (size_t index = 0; index < original.size() * 256; ++index) {
+      std::string bytes = original;
+      bytes[index / 256] = static_cast<char>(index % 256);
+      EXPECT_NO_THROW(capture_sql_state([&] { decode<Depot>(bytes, "a depot"); }));
+    }
+  }
+}
+
 // XX001 would make a node replace its files.
 TEST(CodecTest, NewerVersionIsNotCorruption) {
   const std::string bytes = encode(Parcel(), kNewestFormatVersion + 1);
