@@ -1,5 +1,6 @@
 """After a loss of history or of files, a slot either decodes or is invalidated."""
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -33,6 +34,36 @@ def fill_segments(cluster, scope="cluster"):
 
 def list_segments(node):
     return sorted((node.directory / "wal").glob("*.wal"))
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_forced_primary_invalidates_every_slot(cluster, crashes):
+    primary = cluster.get_primary()
+    primary.execute(CREATE_TABLE)
+    create_slot(primary, "cluster")
+    cluster.wait_for_replay()
+    forced, survivor, _ = cluster.get_standbys()
+    for node in forced, survivor:
+        create_slot(node, "local", "local")
+    cluster.kill()
+    shutil.rmtree(primary.directory)
+    forced.start()
+    cluster.run_command("force-primary", "--to", forced.name, "--accept-data-loss")
+    forced.pid = forced.get_status()["pid"]
+    if crashes:
+        forced.kill()  # It has committed nothing, and an ordinary election follows.
+    cluster.start()
+    for scope in "cluster", "local":
+        create_slot(survivor, "new_" + scope, scope)
+    cluster.kill()
+    cluster.start()
+    insert_items(cluster.get_primary(), 2)
+    for node in cluster.nodes:
+        check_invalidation(node, "cluster", "history_lost")
+        assert peek_item_ids(node, "new_cluster") == [2]
+    for node in forced, survivor:
+        check_invalidation(node, "local", "history_lost")
+    assert peek_item_ids(survivor, "new_local") == [2]
 
 
 def test_standby_restores_a_missing_segment_from_a_peer(start_cluster):
