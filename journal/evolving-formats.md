@@ -34,6 +34,10 @@ Passing the version down from the record's LSN would have reached every reader. 
 starts with `FF 00`, an overlong varint, which version 1 never writes. My first choice was `80 00`, but
 0.1.0 would read that as a count of zero and start with no slots; it reads `FF 00` as 127 and fails.
 
+Encoding and decoding one acknowledgment took 108, 145 and 116 ns of CPU time in version 1 (46 bytes), and
+281, 269 and 363 ns in version 2 (36 bytes), alternated at -O2 on a loaded machine. A standby sends one for
+each sync, not for each commit, so I left it at that.
+
 An unknown record type or a newer version is 55000, not XX001. A node answers XX001 by quarantining its
 files and reseeding, and the peer's copy has the same record.
 

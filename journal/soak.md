@@ -80,5 +80,15 @@ From the code at cd7f510 and the runs' logs; nothing was rerun. The proposed cha
   accept 54001 at depth 20 under a sanitizer.
 
 Two proposals are now adopted. The recovery limit is 10 s again. A former primary shuts down the sockets
-of its remaining SQL sessions after 6 s, and the test no longer abandons a `CHECKPOINT`. The thread
-tolerances and the `UNION` case are unchanged.
+of its remaining SQL sessions after 6 s, and the test no longer abandons a `CHECKPOINT`. The `UNION`
+case is unchanged.
+
+## The thread tolerance is 2 again
+
+The I/O pool reuses its most recent thread, so the others end 10 s after a burst. Idle samples now wait
+11 s, all threads are one series again, and the self-test leaks one thread per sample. In one run of 20
+short rounds (32 faults, testing build, no order load, no extended workload), the medians by third were
+23, 23, 24 on one long-lived node and 24, 24, 24 on the other. A run of two hours has not been repeated.
+
+A series with fewer than nine samples used to print a line and pass, so a soak of eight rounds checked no
+process at all. It now fails the run.

@@ -56,6 +56,7 @@ PUBLIC_VOLATILE_FUNCTIONS = re.compile(r"""
     clock_timestamp | gen_random_uuid | random | pg_sleep | pg_(try_)?advisory_\w+
     | pg_(current|last)_wal_\w*lsn | pg_(database|indexes|relation|table|total_relation)_size
     | pg_export_snapshot | pg_is_in_recovery | pg_logical_emit_message | walshift_next_node_id
+    | walshift_cluster_version
     """, re.VERBOSE)
 
 UNSUPPORTED_REPLICATION_COMMANDS = ["BASE_BACKUP", "TIMELINE_HISTORY", "UPLOAD_MANIFEST"]
@@ -143,8 +144,8 @@ def test_peer_without_the_secret_is_refused(shared_node):
     configuration = tomllib.loads(shared_node.directory.with_suffix(".toml").read_text())
     host, port = configuration["members"][0]["peer_address"].split(":")
     # Node 2 asks node 1 for a seed, with a proof of zeros.
-    hello = struct.pack("<8sIQIIQB32x", b"WALSHIFT", 1, int(configuration["system_identifier"]),
-                        2, 1, 1, 2)
+    hello = struct.pack("<8sIQIIQB32xI", b"WALSHIFT", 1, int(configuration["system_identifier"]),
+                        2, 1, 1, 2, shared_node.get_status()["supported_version"])
     with socket.create_connection((host, port), timeout=60) as peer, peer.makefile("rb") as reader:
         peer.sendall(struct.pack("<I", len(hello)) + hello + struct.pack("<I32x", 32))
         assert len(reader.read()) == 4 + len(hello)  # Only the node's own hello.
