@@ -202,11 +202,13 @@ class PollingConsumer(Consumer):
         session.is_on_primary()
         try:
             with session.record(stream):
+                # The pause lets faults occur between the decoding and the response.
                 rows = session.execute(
                     "SELECT data FROM pg_logical_slot_get_binary_changes(%s, NULL, %s,"
-                    " 'proto_version', '1', 'publication_names', 'history')",
-                    stream.slot, random.choice([None, None, 20]))
-                self._parse_messages(None, stream, (bytes(data) for data, in rows))
+                    " 'proto_version', '1', 'publication_names', 'history')"
+                    " UNION ALL SELECT NULL FROM pg_sleep(%s)",
+                    stream.slot, random.choice([None, None, 20]), random.choice([0, 0.3]))
+                self._parse_messages(None, stream, (bytes(data) for data, in rows if data))
         finally:
             self._check_slot_error(stream)
 
