@@ -190,6 +190,9 @@ Lsn recover_copy(const Path& directory, Lsn redo_lsn) {
     throw Error(sql_state::kObjectNotInPrerequisiteState, "the node has no data");
   }
   const Lsn end_lsn = wal.get_flush_position().lsn;
+  if (wal.has_lost_durable_records()) {
+    throw Error(sql_state::kDataCorrupted, "the node's WAL is corrupt at {}", format_lsn(end_lsn));
+  }
   for (wal::Reader reader(wal, redo_lsn); reader.read_record(end_lsn);) {
   }
   const auto store = transaction::open_store({.directory = node::get_store_directory(directory)});

@@ -141,9 +141,7 @@ void force_primary(const Path& data_directory, std::string_view node_name, bool 
       highest_term = std::max(highest_term, member.value("term", Term{0}));
     }
     stop_node_processes({node});
-    replication::force_primary_at_next_start(
-        configuration.data_directory, server::get_member(configuration, configuration.node_name).id,
-        highest_term);
+    replication::force_primary_at_next_start(configuration.data_directory, highest_term);
   }
   start_cluster(data_directory, {}, node.get_qualified_name(), node.get_host());
   fmt::print("\n{} is forced. Start the members that are down only with empty data directories.\n",

@@ -61,8 +61,7 @@ void save_vote_file(const Path& directory, const consensus::DurableState& state)
   file.sync();
 }
 
-void force_primary_at_next_start(const Path& directory, NodeId /*node_id*/,
-                                 Term highest_known_term) {
+void force_primary_at_next_start(const Path& directory, Term highest_known_term) {
   const Term term = std::max(load_vote_file(directory).term, highest_known_term);
   if (std::filesystem::remove(directory / kUnrelatedLogMarkerName)) {
     sync_directory(directory);

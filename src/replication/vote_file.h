@@ -11,6 +11,6 @@ consensus::DurableState load_vote_file(const Path& directory);
 void save_vote_file(const Path& directory, const consensus::DurableState& state);
 
 // Makes the stopped node start as the primary without an election. This can lose commits.
-void force_primary_at_next_start(const Path& directory, NodeId node_id, Term highest_known_term);
+void force_primary_at_next_start(const Path& directory, Term highest_known_term);
 
 }  // namespace walshift::replication

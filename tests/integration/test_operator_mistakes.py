@@ -12,6 +12,7 @@ import pytest
 
 from bench.server import Server
 from bench.system import create_directory, is_process_running, run_command, wait_until
+from tests.integration.node_support import flip_bit
 
 NOBODY_ID = 65534
 CREATE_ORDERS = "CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1), (2)"
@@ -271,6 +272,20 @@ def test_survivor_is_backed_up_without_a_primary(start_cluster, machines):
     assert machines.get_primary("data").fetch_value(COUNT_ORDERS) == 3
 
 
+@pytest.mark.parametrize("pattern", ["store/*.sst", "wal/*.wal"])
+def test_corrupt_stopped_node_yields_no_backup(node, tmp_path, pattern):
+    node.execute(CREATE_ORDERS)
+    node.execute("CHECKPOINT")
+    node.execute("CREATE TABLE unflushed (id int)")
+    node.execute("INSERT INTO orders VALUES (3)")
+    node.stop()
+    for path in node.directory.glob(pattern):
+        flip_bit(path, max(10, path.read_bytes().find(b"unflushed")))
+    result = run_command(node.cluster.binary, "backup", "create", "--node-directory",
+                         node.directory, "--output-directory", tmp_path / "backup", check=False)
+    assert result.returncode == 1 and not (tmp_path / "backup").exists(), result.stdout
+
+
 def test_restarts_on_all_hosts_take_turns(machines):
     hosts = [1, 2, 3, 4]
     machines.start_fleet(hosts)
@@ -315,3 +330,23 @@ def test_root_leaves_no_files_in_the_directory_of_another_user(walshift_binary, 
         assert_refusal(run_command(machines.binary, "serve", "--config=data/cluster1/node1.toml",
                                    cwd=directory, check=False, timeout=60), "as the owner")
         assert {path.stat().st_uid for path in (directory / "data").rglob("*")} == {NOBODY_ID}
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="needs root")
+def test_read_only_configuration_creates_a_cluster_only_on_request(walshift_binary, base_port):
+    with create_directory("walshift-read-only-") as directory:
+        machines = Machines(shutil.copy(walshift_binary, directory), directory, base_port)
+        machines.run_command(1, "init", *machines.write_hosts_file([1]), check=True)
+        (directory / "1/cluster1/node1").mkdir()
+        for path in directory, *directory.rglob("*"):
+            os.chown(path, NOBODY_ID, NOBODY_ID)
+        (directory / "1/cluster1").chmod(0o500)
+        command = [machines.binary, "serve", "--config", directory / "1/cluster1/node1.toml"]
+        assert_refusal(run_command(*command, user=NOBODY_ID, check=False, timeout=60),
+                       "not known to be new")
+        for options in ["--create-cluster"], []:
+            with subprocess.Popen(command + options, user=NOBODY_ID) as process:
+                try:
+                    machines.get_primary(1).execute(CREATE_ORDERS if options else COUNT_ORDERS)
+                finally:
+                    process.terminate()
