@@ -35,6 +35,9 @@ Such a node must not acknowledge at once either, since it may have forgotten a l
 recovery of an empty disk, whose wait of 1.2 s is skipped when all voters have replied. In the simulator,
 four nodes commit within 700 ms of a power loss of all.
 
+With the rule removed, random faults on four nodes still passed 30 seeds. Half of the disk faults now
+first isolate the nodes that a commit does not need, and keep the primary down; those fail without it.
+
 ## Keeping commits
 
 A sync of the commit LSN per commit would double the syncs, and a mapped file in the data directory can

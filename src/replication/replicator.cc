@@ -361,6 +361,7 @@ class Replicator::Implementation final : private consensus::Environment {
     }
     if (consensus_.is_removed() && !std::exchange(is_removed_, true)) {
       log_warning("this node has been removed from the cluster");
+      WitnessFile::remove_file(options_);
       options_.on_removed();
     }
     if (const std::string_view cause = consensus_.get_stall_cause();

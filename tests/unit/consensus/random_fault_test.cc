@@ -67,6 +67,19 @@ class RandomFaultTest : public testing::TestWithParam<NodeId> {
   static void inject_disk_fault(SimulatedCluster& cluster, std::mt19937& random,
                                 std::map<NodeId, SimulatedDisk>& copies) {
     const NodeId id = pick_member(cluster, random);
+    // The worst case: commits that need this disk, and whose primary then stays down.
+    const NodeId primary_id = random() % 2 == 0 ? cluster.find_primary() : kNoNode;
+    if (primary_id != kNoNode) {
+      const std::vector<Member> members = cluster.get_committed_membership().members;
+      size_t lagging_count = members.size() - get_commit_quorum(members.size());
+      for (const Member& member : members) {
+        if (member.id != id && member.id != primary_id && lagging_count > 0) {
+          cluster.isolate_node(member.id);
+          --lagging_count;
+        }
+      }
+      cluster.run_for(100ms);
+    }
     SimulatedDisk disk = cluster.get_node(id).disk;
     const unsigned kind = random() % 6;
     if (kind == 0 || !copies.contains(id)) {
@@ -91,7 +104,7 @@ class RandomFaultTest : public testing::TestWithParam<NodeId> {
       disk.state.is_recovering = true;
       cluster.replace_disk(id, kind == 2 ? disk : copies[id]);
     }
-    const NodeId absent_id = pick_member(cluster, random);
+    const NodeId absent_id = primary_id != kNoNode ? primary_id : pick_member(cluster, random);
     for (NodeId other_id = 1; other_id <= cluster.get_node_count(); ++other_id) {
       if (other_id != absent_id && !cluster.get_node(other_id).consensus) {
         cluster.start_node(other_id);

@@ -4,6 +4,7 @@
 
 #include "common/corruption.h"
 #include "replication/commit_file.h"
+#include "replication/vote_file.h"
 #include "replication/wal_stream.h"
 #include "tests/unit/replication/test_cluster.h"
 
@@ -45,6 +46,18 @@ TEST_P(DivergenceTest, LogThatEndsInsideARecordOfThePrimaryIsAConflict) {
   EXPECT_FALSE(has_checksum_failure());
   diverged.stop();
   replicate_record("b");
+}
+
+TEST_F(ClusterTest, RunningMajorityKeepsItsCommitsFromAForcedPrimary) {
+  start_cluster();
+  TestNode& forced = get_node(4);
+  forced.stop();
+  replicate_record("a");
+  force_primary_at_next_start(forced.options.directory, 4, /*highest_known_term=*/0);
+  forced.start();
+  ASSERT_TRUE(wait_until([&] { return forced.replicator->get_catch_up_lsn().has_value(); }));
+  replicate_record("b");
+  EXPECT_THAT(forced.read_committed_payloads(), ElementsAre("a", "b"));
 }
 
 TEST_F(ClusterTest, CommitLsnSurvivesAReboot) {

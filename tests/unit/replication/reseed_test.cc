@@ -31,7 +31,7 @@ class ReseedTest : public ClusterTest {
 
   void complete_reseed() {
     recipient.start();
-    ASSERT_TRUE(wait_until([&] { return recipient.has_received_seed.load(); }));
+    ASSERT_TRUE(wait_until([&] { return recipient.is_reopen_required.load(); }));
     recipient.stop();
     recipient.start();
     replicate_record("a");

@@ -86,11 +86,11 @@ class TestNode final : public Listener {
   Options options;
   std::unique_ptr<wal::Wal> wal;
   std::unique_ptr<Replicator> replicator;
-  std::atomic<bool> has_received_seed = false;
+  std::atomic<bool> is_reopen_required = false;
 
  private:
   void on_leadership_changed(const Leadership&) override {}
-  void on_reopen_required() override { has_received_seed = true; }
+  void on_reopen_required() override { is_reopen_required = true; }
   void export_seed(const Path& output_directory, NodeId) override {
     std::filesystem::copy(options.directory / "store", output_directory / "store");
   }
