@@ -15,7 +15,6 @@
 #include "replication/vote_file.h"
 #include "slot/command.h"
 #include "storage/verification.h"
-#include "wal/reader.h"
 
 namespace walshift::cli {
 namespace {
@@ -185,15 +184,13 @@ void adopt_data(std::vector<NodeLayout> nodes) {
 // Opens a copy of a node's files, which removes what a crash left unfinished. Returns the end of
 // its WAL, and throws unless a restore could replay up to there.
 Lsn recover_copy(const Path& directory, Lsn redo_lsn) {
-  wal::Wal wal({.directory = node::get_wal_directory(directory)});
+  wal::Wal wal({.directory = node::get_wal_directory(directory), .redo_lsn = redo_lsn});
   if (wal.get_term_history().get_memberships().empty()) {
     throw Error(sql_state::kObjectNotInPrerequisiteState, "the node has no data");
   }
   const Lsn end_lsn = wal.get_flush_position().lsn;
   if (wal.has_lost_durable_records()) {
     throw Error(sql_state::kDataCorrupted, "the node's WAL is corrupt at {}", format_lsn(end_lsn));
-  }
-  for (wal::Reader reader(wal, redo_lsn); reader.read_record(end_lsn);) {
   }
   const auto store = transaction::open_store({.directory = node::get_store_directory(directory)});
   node::verify_recovery_state(wal, *store, redo_lsn);
