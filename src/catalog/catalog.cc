@@ -194,6 +194,13 @@ Relation Catalog::resolve_relation(std::string_view schema_name, std::string_vie
   return {};
 }
 
+std::string Catalog::format_table_name(const Table& table,
+                                       std::span<const std::string> search_path) const {
+  return resolve_relation("", table.name, search_path).table == &table
+             ? types::quote_identifier(table.name)
+             : format_qualified_name(table.schema_oid, table.name);
+}
+
 std::string Catalog::format_qualified_name(Oid schema_oid, std::string_view name) const {
   return types::quote_identifier(find_schema(schema_oid)->name) + '.' +
          types::quote_identifier(name);

@@ -71,11 +71,16 @@ class Catalog final : public types::EnumResolver {
   // qualifies a name that `search_path` does not find.
   types::TypeInfo get_type_info(Oid oid) const;
   std::string format_type(types::Type type, std::span<const std::string> search_path = {}) const;
+  // Like format_type, with a name that SQL reads back as the same type and modifier.
+  std::string format_exact_type(types::Type type,
+                                std::span<const std::string> search_path = {}) const;
 
   types::Value resolve_enum_label(Oid type, std::string_view label) const override;
 
   // Returns "schema.name" with the quotes that SQL needs. The schema must exist.
   std::string format_qualified_name(Oid schema_oid, std::string_view name) const;
+  // Omits the schema if `search_path` finds `table`.
+  std::string format_table_name(const Table& table, std::span<const std::string> search_path) const;
 
   // Returns the table or secondary index that is stored under `storage_id`.
   Relation find_storage_owner(StorageId storage_id) const;

@@ -78,6 +78,15 @@ std::string Catalog::format_type(types::Type type, std::span<const std::string> 
          get_type_info(type.oid).sql_name;
 }
 
+std::string Catalog::format_exact_type(types::Type type,
+                                       std::span<const std::string> search_path) const {
+  // Without a length, "character" would be read back as character(1).
+  if (types::get_scalar_type(type.oid) == types::kBpchar && type.typmod == types::kNoTypmod) {
+    return type.oid == types::kBpchar ? "bpchar" : "bpchar[]";
+  }
+  return format_type(type, search_path);
+}
+
 types::Value Catalog::resolve_enum_label(Oid type, std::string_view label) const {
   const Enum& definition = require_enum(*this, type);
   if (const EnumLabel* match = definition.find_label(label)) {

@@ -65,10 +65,6 @@ void throw_unknown_option(const PluginOption& option) {
               option.value.value_or("(null)"));
 }
 
-std::string format_column_type(const catalog::Catalog& catalog, types::Type type) {
-  return catalog.format_type(type, std::vector<std::string>{"public"});
-}
-
 bool is_number_type(Oid type) {
   return types::is_integer_type(type) || types::is_float_type(type) || type == types::kNumeric ||
          type == types::kOid;

@@ -93,9 +93,6 @@ bool parse_boolean_option(const PluginOption& option);
 [[noreturn]] void throw_invalid_option(const PluginOption& option);
 [[noreturn]] void throw_unknown_option(const PluginOption& option);
 
-// Returns the name that PostgreSQL gives `type` under its default search path.
-std::string format_column_type(const catalog::Catalog& catalog, types::Type type);
-
 // True for the types whose values the text plugins write without quotes, apart from boolean.
 bool is_number_type(Oid type);
 

@@ -118,7 +118,8 @@ class TestDecodingPlugin final : public OutputPlugin {
         if (!column.is_dropped) {
           labels.columns.emplace_back(
               &column, fmt::format(" {}[{}]:", types::quote_identifier(column.name),
-                                   format_column_type(*state_.catalog, column.type.oid)));
+                                   state_.catalog->format_type(column.type.oid,
+                                                               state_.environment.search_path)));
         }
       }
     }

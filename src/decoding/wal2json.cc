@@ -15,6 +15,7 @@ namespace {
 struct Field {
   const catalog::Column* column;
   std::string type_name;
+  std::optional<std::string> default_text;
 };
 using Fields = std::vector<Field>;
 
@@ -74,7 +75,10 @@ class Wal2jsonPlugin : public OutputPlugin {
       if (column.is_dropped) {
         continue;
       }
-      layout.columns.push_back({&column, format_type_name(column.type)});
+      layout.columns.push_back({&column, format_type_name(column.type),
+                                settings_.includes_defaults
+                                    ? state_.environment.format_default(*state_.catalog, column)
+                                    : std::nullopt});
       if (table.is_replica_identity_column(column.number)) {
         layout.identity.push_back(layout.columns.back());
       }
@@ -109,6 +113,10 @@ class Wal2jsonPlugin : public OutputPlugin {
       // bytea loses its "\x" prefix.
       json_.write_string(text.substr(type == types::kBytea ? 2 : 0));
     }
+  }
+
+  void write_default(const Field& field) {
+    field.default_text ? json_.write_string(*field.default_text) : json_.write_token("null");
   }
 
   void write_message_members(const transaction::LogicalMessage& message) {
@@ -149,7 +157,8 @@ class Wal2jsonPlugin : public OutputPlugin {
 
   std::string format_type_name(types::Type type) const {
     const std::string name = state_.catalog->get_type_info(type.oid).name;
-    const std::string sql_name = format_column_type(*state_.catalog, type);
+    const std::string sql_name =
+        state_.catalog->format_exact_type(type, state_.environment.search_path);
     // As in wal2json 2.5, include-typmod affects only format 1, and a plain name loses its quotes.
     return (settings_.includes_typmod || settings_.format_version == 2) &&
                    sql_name != '"' + name + '"'
@@ -202,6 +211,10 @@ class TransactionFormat final : public Wal2jsonPlugin {
         write_array("columnoptionals", layout.columns,
                     [&](const Field& field) { json_.write_boolean(!field.column->is_not_null); });
       }
+      if (settings_.includes_defaults) {
+        write_array("columndefaults", layout.columns,
+                    [&](const Field& field) { write_default(field); });
+      }
       write_array("columnvalues", layout.columns,
                   [&](const Field& field) { write_value(field, *change.new_row); });
     }
@@ -209,6 +222,9 @@ class TransactionFormat final : public Wal2jsonPlugin {
         change.table.replica_identity == catalog::ReplicaIdentity::kDefault) {
       json_.write_key("pk").begin_object();
       write_descriptions("pk", layout.primary_key, false);
+      if (!settings_.includes_types) {
+        write_array("pktypes", {}, [](const Field&) {});
+      }
       json_.end_object();
     }
     if (change.old_row != nullptr) {
@@ -363,6 +379,10 @@ class RowFormat final : public Wal2jsonPlugin {
       }
       if (includes_details && settings_.includes_positions) {
         json_.write_key("position").write_integer(field.column->number);
+      }
+      if (includes_details && settings_.includes_defaults) {
+        json_.write_key("default");
+        write_default(field);
       }
       json_.end_object();
     }

@@ -6,63 +6,80 @@
 #include <map>
 
 #include "decoding/output_plugin.h"
-#include "types/identifier.h"
-#include "types/text.h"
 
 namespace walshift::decoding {
 namespace {
 
 using Pattern = Wal2jsonSettings::Pattern;
 
-// Splits `text` at each `separator` that no backslash escapes.
-std::vector<std::string_view> split_escaped(std::string_view text, char separator) {
-  std::vector<std::string_view> parts;
-  size_t start = 0;
-  for (size_t index = 0; index < text.size(); index += text[index] == '\\' ? 2 : 1) {
-    if (text[index] == separator) {
-      parts.push_back(text.substr(start, index - start));
-      start = index + 1;
-    }
-  }
-  parts.push_back(text.substr(start));
-  return parts;
+constexpr std::string_view kSeparators = ", \t\n\r\v\f";
+
+[[noreturn]] void throw_invalid_list(const PluginOption& option) {
+  throw Error(sql_state::kInvalidName, "could not parse value \"{}\" for parameter \"{}\"",
+              *option.value, option.name)
+      .with_hint("Write a table as schema.table, and escape spaces and commas with a backslash.");
 }
 
-// Removes the backslashes, and the unescaped white space at both ends.
-std::string unescape_name(std::string_view text) {
+// Returns the index of the first of `characters` in `text` that no backslash escapes. The result is
+// at least text.size() if there is none.
+size_t find_unescaped(std::string_view text, std::string_view characters) {
+  size_t index = 0;
+  while (index < text.size() && characters.find(text[index]) == std::string_view::npos) {
+    index += text[index] == '\\' ? 2 : 1;
+  }
+  return index;
+}
+
+// Returns the elements of a list with commas. They keep their backslashes.
+std::vector<std::string_view> split_list(const PluginOption& option) {
+  std::vector<std::string_view> elements;
+  std::string_view text = option.value ? *option.value : std::string_view();
+  const auto skip_spaces = [&] {
+    text.remove_prefix(std::min(text.find_first_not_of(kSeparators.substr(1)), text.size()));
+  };
+  for (skip_spaces(); !text.empty(); skip_spaces()) {
+    if (!elements.empty()) {
+      if (!text.starts_with(',')) {
+        throw_invalid_list(option);
+      }
+      text.remove_prefix(1);
+      skip_spaces();
+    }
+    const size_t size = find_unescaped(text, kSeparators);
+    if (size == 0 || size > text.size()) {
+      throw_invalid_list(option);
+    }
+    elements.push_back(text.substr(0, size));
+    text.remove_prefix(size);
+  }
+  return elements;
+}
+
+std::optional<std::string> parse_name(std::string_view text) {
   std::string name;
-  size_t trimmed_size = 0;
-  types::Scanner scanner(text);
-  for (scanner.skip_spaces(); !scanner.is_at_end();) {
-    const bool is_escaped = scanner.consume('\\');
-    name += scanner.read_character();
-    if (is_escaped || !absl::ascii_isspace(name.back())) {
-      trimmed_size = name.size();
-    }
+  for (size_t index = 0; index < text.size(); ++index) {
+    name += text[text[index] == '\\' ? ++index : index];
   }
-  return name.substr(0, trimmed_size);
+  return text == "*" ? std::nullopt : std::optional(name);
 }
 
-std::vector<Pattern> parse_patterns(const PluginOption& option, bool is_qualified) {
+std::vector<Pattern> parse_tables(const PluginOption& option) {
   std::vector<Pattern> patterns;
-  if (!option.value || option.value->empty()) {
-    return patterns;
+  for (const std::string_view element : split_list(option)) {
+    const size_t period = find_unescaped(element, ".");
+    if (period >= element.size()) {
+      throw_invalid_list(option);
+    }
+    patterns.push_back(
+        {parse_name(element.substr(0, period)), parse_name(element.substr(period + 1))});
   }
-  for (const std::string_view element : split_escaped(*option.value, ',')) {
-    Pattern& pattern = patterns.emplace_back();
-    if (!is_qualified) {
-      pattern.push_back(unescape_name(element));
-      continue;
-    }
-    for (const std::string_view part : split_escaped(element, '.')) {
-      pattern.push_back(types::trim_spaces(part) == "*" ? std::nullopt
-                                                        : std::optional(unescape_name(part)));
-    }
-    if (pattern.size() != 2) {
-      throw Error(sql_state::kInvalidName,
-                  "\"{}\" in parameter \"{}\" is not of the form schema.table", element,
-                  option.name);
-    }
+  return patterns;
+}
+
+std::vector<Pattern> parse_prefixes(const PluginOption& option) {
+  std::vector<Pattern> patterns;
+  for (const std::string_view element : split_list(option)) {
+    patterns.push_back({std::string(element)});
   }
   return patterns;
 }
@@ -76,13 +93,12 @@ bool Wal2jsonSettings::NameFilter::accepts_name(
       return !expected || *expected == part;
     });
   };
-  return (included.empty() || std::ranges::any_of(included, matches_name)) &&
+  return (!included || std::ranges::any_of(*included, matches_name)) &&
          std::ranges::none_of(excluded, matches_name);
 }
 
 Wal2jsonSettings::Wal2jsonSettings(const PluginOptions& options) {
-  bool includes_defaults = false;
-  bool includes_domain_types = false;  // There are no domains, so it has no effect.
+  bool unused_flag = false;  // There are no domains or partitions.
   const std::map<std::string_view, bool*> flags = {
       {"include-transaction", &includes_transaction},
       {"include-xids", &includes_xids},
@@ -97,7 +113,8 @@ Wal2jsonSettings::Wal2jsonSettings(const PluginOptions& options) {
       {"include-not-null", &includes_not_null},
       {"include-pk", &includes_primary_key},
       {"include-default", &includes_defaults},
-      {"include-domain-data-type", &includes_domain_types},
+      {"include-domain-data-type", &unused_flag},
+      {"partition-root", &unused_flag},
       {"numeric-data-types-as-string", &has_numbers_as_strings},
       {"pretty-print", &is_pretty},
       {"write-in-chunks", &writes_in_chunks}};
@@ -105,33 +122,36 @@ Wal2jsonSettings::Wal2jsonSettings(const PluginOptions& options) {
     if (const auto flag = flags.find(option.name); flag != flags.end()) {
       *flag->second = parse_boolean_option(option);
     } else if (option.name == "format-version") {
-      if (!absl::SimpleAtoi(option.value.value_or(""), &format_version)) {
+      if (!absl::SimpleAtoi(option.value.value_or("2"), &format_version)) {
         throw_invalid_option(option);
       }
     } else if (option.name == "actions") {
-      actions = {};
-      for (const std::string& name : types::split_identifiers(option.value.value_or(""), ',')) {
+      actions = option.value ? catalog::PublishedActions() : actions;
+      for (const std::string_view name : split_list(option)) {
         if (!actions.add_action(name)) {
           throw_invalid_option(option);
         }
       }
     } else if (option.name == "add-tables") {
-      tables.included = parse_patterns(option, true);
+      tables.included = parse_tables(option);
     } else if (option.name == "filter-tables") {
-      tables.excluded = parse_patterns(option, true);
+      tables.excluded = parse_tables(option);
     } else if (option.name == "add-msg-prefixes") {
-      message_prefixes.included = parse_patterns(option, false);
+      // Unlike an empty add-tables, an empty list selects everything.
+      const std::vector<Pattern> prefixes = parse_prefixes(option);
+      message_prefixes.included = prefixes.empty() ? std::nullopt : std::optional(prefixes);
     } else if (option.name == "filter-msg-prefixes") {
-      message_prefixes.excluded = parse_patterns(option, false);
+      message_prefixes.excluded = parse_prefixes(option);
+    } else if (option.name == "filter-origins") {
+      split_list(option);  // No transaction has a replication origin.
+    } else if (option.name == "include-unchanged-toast") {
+      throw Error(sql_state::kInvalidName, "parameter \"{}\" was deprecated", option.name);
     } else {
       throw_unknown_option(option);
     }
   }
   if (format_version != 1 && format_version != 2) {
     throw_unsupported(fmt::format("format-version {}", format_version));
-  }
-  if (includes_defaults) {
-    throw_unsupported("option \"include-default\"");
   }
 }
 

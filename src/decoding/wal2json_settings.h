@@ -14,7 +14,7 @@ struct Wal2jsonSettings {
   using Pattern = std::vector<std::optional<std::string>>;
 
   struct NameFilter {
-    std::vector<Pattern> included;  // Empty includes every name.
+    std::optional<std::vector<Pattern>> included;  // nullopt includes every name.
     std::vector<Pattern> excluded;
 
     bool accepts_name(std::initializer_list<std::string_view> parts) const;
@@ -35,6 +35,7 @@ struct Wal2jsonSettings {
   bool includes_type_oids = false;
   bool includes_positions = false;
   bool includes_not_null = false;
+  bool includes_defaults = false;
   bool includes_primary_key = false;
   bool has_numbers_as_strings = false;
   bool is_pretty = false;

@@ -4,6 +4,7 @@
 #include "server/session/deferred_advances.h"
 #include "server/session/session.h"
 #include "sql/executor/row_filter.h"
+#include "sql/system/system_catalog.h"
 #include "transaction/database.h"
 
 namespace walshift::server {
@@ -52,9 +53,21 @@ SlotReader::SlotReader(Session& session, node::SlotService::Acquisition& acquisi
       end_lsn_(end_lsn),
       cursor_(session.get_node().get_wal(), acquisition_),
       decoder_(session.get_node().get_database().get_catalog_history(),
-               acquisition_.get_slot().plugin, options, sink,
-               {session.get_format_options(), sql::make_row_filter_compiler(session),
-                &session.get_node().get_wal()}) {}
+               acquisition_.get_slot().plugin, options, sink, make_environment(session)) {}
+
+decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
+  const auto format_default = [&session](const catalog::Catalog& catalog,
+                                         const catalog::Column& column) {
+    sql::DisplayOptions options = sql::make_display_options(catalog, session);
+    options.format_options.object_names = nullptr;  // A stream has no transaction.
+    return sql::display_default(column, options);
+  };
+  return {.format_options = session.get_format_options(),
+          .compile_row_filter = sql::make_row_filter_compiler(session),
+          .wal = &session.get_node().get_wal(),
+          .search_path = session.get_search_path(),
+          .format_default = format_default};
+}
 
 std::optional<wal::RecordType> SlotReader::decode_step(Lsn limit_lsn,
                                                        const DecodeFunction& decode_record) {

@@ -56,6 +56,7 @@ class SlotReader {
   bool has_binary_output() const { return decoder_.has_binary_output(); }
 
  private:
+  decoding::DecoderEnvironment make_environment(Session& session);
   void continue_transaction();
 
   node::SlotService::Acquisition& acquisition_;

@@ -194,7 +194,7 @@ class Deparser {
     const catalog::Catalog& catalog =
         renaming_.new_catalog != nullptr ? *renaming_.new_catalog : environment_.catalog;
     return (node["arg"]["sval"] ? operand : "(" + operand + ")") +
-           "::" + deparse_type(type, catalog);
+           "::" + catalog.format_exact_type(type);
   }
 
   const BindEnvironment& environment_;
@@ -207,15 +207,6 @@ class Deparser {
 std::string deparse_expression(const Node& expression, const BindEnvironment& environment,
                                const Renaming& renaming) {
   return Deparser(environment, renaming).format_node(expression);
-}
-
-std::string deparse_type(types::Type type, const catalog::Catalog& catalog,
-                         std::span<const std::string> search_path) {
-  // Without a length, "character" would be read back as character(1).
-  if (types::get_scalar_type(type.oid) == types::kBpchar && type.typmod == types::kNoTypmod) {
-    return type.oid == types::kBpchar ? "bpchar" : "bpchar[]";
-  }
-  return catalog.format_type(type, search_path);
 }
 
 std::string deparse_order(types::KeyOrder order) {

@@ -17,9 +17,9 @@ struct Renaming {
 std::string deparse_expression(const Node& expression, const BindEnvironment& environment,
                                const Renaming& renaming = {});
 
-// Returns the name of `type` for a cast, qualified unless `search_path` finds it.
-std::string deparse_type(types::Type type, const catalog::Catalog& catalog,
-                         std::span<const std::string> search_path = {});
+inline std::string deparse_type(types::Type type, const catalog::Catalog& catalog) {
+  return catalog.format_exact_type(type);
+}
 
 // Returns what follows a sort key, such as " DESC NULLS LAST", without the defaults.
 std::string deparse_order(types::KeyOrder order);

@@ -1,6 +1,7 @@
 #include "sql/functions/object_names.h"
 
 #include "catalog/catalog.h"
+#include "sql/functions/function_oids.h"
 #include "sql/session_context.h"
 #include "sql/virtual_table.h"
 #include "transaction/transaction.h"
@@ -35,8 +36,10 @@ Oid CatalogNameResolver::resolve_object_name(Oid alias_type, std::string_view na
     }
     throw Error(sql_state::kUndefinedTable, "relation \"{}\" does not exist", name);
   }
-  if (alias_type == types::kRegproc && names.back() == "array_in") {
-    return kArrayInputFunctionOid;
+  if (alias_type == types::kRegproc && names.size() <= 2) {
+    return resolve_function_name(
+        session_.get_functions(),
+        names.size() == 1 || names[0] == "pg_catalog" ? names.back() : name);
   }
   throw_unsupported(fmt::format("the {} name \"{}\"", types::format_type(alias_type), name));
 }
@@ -66,6 +69,9 @@ std::optional<std::string> CatalogNameResolver::find_object_name(Oid alias_type,
   }
   if (alias_type == types::kRegtype && catalog->find_enum(types::get_scalar_type(oid)) != nullptr) {
     return catalog->format_type(oid, session_.get_search_path());
+  }
+  if (alias_type == types::kRegproc) {
+    return find_function_name(session_.get_functions(), oid);
   }
   if (alias_type != types::kRegclass) {
     return std::nullopt;

@@ -6,9 +6,6 @@ namespace walshift::sql {
 
 class SessionContext;
 
-// The only function with an OID: drivers recognize array types by `typinput = 'array_in'::regproc`.
-inline constexpr Oid kArrayInputFunctionOid = 750;
-
 // Resolves object names and enum labels with the catalog of the current transaction and the search
 // path of `session`, which must outlive it. For the session's own task only.
 class CatalogNameResolver : public types::ObjectNameResolver, public types::EnumResolver {

@@ -4,8 +4,6 @@
 #include "sql/binder/deparse.h"
 #include "sql/functions/object_names.h"
 #include "sql/functions/registry.h"
-#include "sql/parser/lexer.h"
-#include "sql/parser/parser.h"
 #include "sql/system/relation_builder.h"
 #include "types/identifier.h"
 
@@ -22,6 +20,12 @@ catalog::Relation find_relation_argument(const FunctionCall& call) {
   return get_session_catalog(call.session).find_relation(get_oid_argument(call));
 }
 
+// The last argument selects the pretty format.
+DisplayOptions read_display_options(const FunctionCall& call) {
+  return make_display_options(get_session_catalog(call.session), call.session,
+                              call.arguments.back().get_bool());
+}
+
 std::string format_columns(const catalog::Table& table,
                            const std::vector<catalog::AttributeNumber>& columns) {
   return absl::StrJoin(
@@ -30,31 +34,11 @@ std::string format_columns(const catalog::Table& table,
 }
 
 std::string format_index_key(const catalog::Table& table, const catalog::Index& index,
-                             size_t position) {
+                             size_t position, const DisplayOptions& options) {
   if (const catalog::AttributeNumber column = index.columns[position]) {
     return quote_identifier(table.get_column(column).name);
   }
-  const std::string& text = index.elements[position].expression;
-  const auto expression = parse_expression(text);
-  const bool is_call = expression->has_type("FuncCall") || expression->has_type("CoalesceExpr") ||
-                       expression->has_type("MinMaxExpr");
-  return is_call ? text : '(' + text + ')';
-}
-
-// The pretty format omits the parentheses that a stored operator expression has around it.
-std::string_view format_stored_expression(std::string_view text, bool is_pretty) {
-  if (!is_pretty || !text.starts_with('(')) {
-    return text;
-  }
-  Lexer lexer(text);
-  int depth = 0;
-  Token token;
-  do {
-    token = lexer.read_token();
-    depth += token.text == "(" ? 1 : token.text == ")" ? -1 : 0;
-  } while (depth > 0 && token.kind != TokenKind::kEnd);
-  return token.text == ")" && token.text.end() == text.end() ? text.substr(1, text.size() - 2)
-                                                             : text;
+  return display_index_key(index.elements[position].expression, table, options);
 }
 
 std::string format_included_columns(const catalog::Table& table, const catalog::Index& index) {
@@ -74,11 +58,16 @@ Value get_index_definition(const FunctionCall& call) {
   }
   const auto position = static_cast<size_t>(call[1].get_integer());
   if (position == 0) {
-    return Value::from_text(format_index_definition(get_session_catalog(call.session), *table,
-                                                    *index, call[2].get_bool()));
+    return Value::from_text(format_index_definition(*table, *index, read_display_options(call)));
   }
-  return Value::from_text(
-      position > index->columns.size() ? "" : format_index_key(*table, *index, position - 1));
+  if (position <= index->columns.size()) {
+    return Value::from_text(
+        format_index_key(*table, *index, position - 1, read_display_options(call)));
+  }
+  const size_t included_index = position - 1 - index->columns.size();
+  return Value::from_text(included_index < index->included_columns.size()
+                              ? format_columns(*table, {index->included_columns[included_index]})
+                              : "");
 }
 
 std::string format_action(std::string_view event, catalog::ReferentialAction action) {
@@ -94,12 +83,9 @@ std::string format_foreign_key(const catalog::Table& table, const catalog::Forei
                                SessionContext& session) {
   const catalog::Catalog& catalog = get_session_catalog(session);
   const catalog::Table& parent = *catalog.find_table(key.parent_oid);
-  const bool is_visible =
-      catalog.resolve_relation("", parent.name, session.get_search_path()).table == &parent;
   return fmt::format(
       "FOREIGN KEY ({}) REFERENCES {}({}){}{}{}{}{}{}{}", format_columns(table, key.columns),
-      is_visible ? quote_identifier(parent.name)
-                 : catalog.format_qualified_name(parent.schema_oid, parent.name),
+      catalog.format_table_name(parent, session.get_search_path()),
       format_columns(parent, key.parent_columns), key.is_match_full ? " MATCH FULL" : "",
       format_action("UPDATE", key.update_action), format_action("DELETE", key.delete_action),
       key.delete_set_columns.empty()
@@ -127,14 +113,16 @@ Value get_constraint_definition(const FunctionCall& call) {
     return Value::from_text(format_foreign_key(*table, *key, call.session));
   }
   const auto check = std::ranges::find(table->checks, oid, &catalog::CheckConstraint::oid);
-  return Value::from_text(
-      fmt::format("CHECK ({}){}", format_stored_expression(check->expression, call[1].get_bool()),
-                  check->is_validated ? "" : " NOT VALID"));
+  return Value::from_text(fmt::format(
+      "CHECK ({}){}", display_expressions(check->expression, table, read_display_options(call)),
+      check->is_validated ? "" : " NOT VALID"));
 }
 
 Value get_view_definition(const FunctionCall& call) {
   const catalog::Table* table = find_relation_argument(call).table;
-  return table != nullptr && table->is_view() ? Value::from_text(table->view_query) : Value();
+  return table != nullptr && table->is_view()
+             ? Value::from_text(display_view(*table, read_display_options(call)))
+             : Value();
 }
 
 Value get_replica_identity_index(const FunctionCall& call) {
@@ -205,41 +193,22 @@ void add_absent_object_functions(FunctionRegistry& registry) {
 
 }  // namespace
 
-std::string format_visible_default(const catalog::Column& column, SessionContext& session) {
-  if (!has_visible_default(column)) {
-    return {};
-  }
-  const catalog::Catalog& catalog = get_session_catalog(session);
-  const std::string& text = column.default_expression;
-  const auto expression = parse_expression(text);
-  const bool has_enum_cast = is_user_type(column.type.oid) && expression->has_type("TypeCast");
-  if (const Node& literal = (has_enum_cast ? (*expression)["arg"] : *expression)["sval"]) {
-    return quote_literal(literal["sval"].get_string()) +
-           "::" + deparse_type(column.type.oid, catalog, session.get_search_path());
-  }
-  const Node& sequence_name = (*expression)["args"].at(0)["arg"]["sval"]["sval"];
-  if (!text.starts_with("nextval(") || !sequence_name) {
-    return text;
-  }
-  const FormatOptions& options = session.get_format_options();
-  const Value sequence = parse_text(sequence_name.get_string(), kRegclass, options);
-  return fmt::format("nextval({}::regclass)",
-                     quote_literal(format_text(sequence, kRegclass, options)));
-}
-
-std::string format_index_definition(const catalog::Catalog& catalog, const catalog::Table& table,
-                                    const catalog::Index& index, bool is_pretty) {
+std::string format_index_definition(const catalog::Table& table, const catalog::Index& index,
+                                    const DisplayOptions& options) {
+  const catalog::Catalog& catalog = options.environment.catalog;
   std::vector<std::string> keys;
   for (size_t position = 0; position < index.columns.size(); ++position) {
-    keys.push_back(format_index_key(table, index, position) +
+    keys.push_back(format_index_key(table, index, position, options) +
                    deparse_order(index.get_order(position)));
   }
-  return fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}{}{}{}",
-                     index.is_unique ? "UNIQUE " : "", quote_identifier(index.name),
-                     catalog.format_qualified_name(table.schema_oid, table.name),
-                     fmt::join(keys, ", "), format_included_columns(table, index),
-                     format_null_treatment(index), index.predicate.empty() ? "" : " WHERE ",
-                     format_stored_expression(index.predicate, is_pretty));
+  return fmt::format(
+      "CREATE {}INDEX {} ON {} USING btree ({}){}{}{}{}", index.is_unique ? "UNIQUE " : "",
+      quote_identifier(index.name),
+      catalog.format_table_name(table, options.is_pretty ? options.environment.search_path
+                                                         : std::span<const std::string>()),
+      fmt::join(keys, ", "), format_included_columns(table, index), format_null_treatment(index),
+      index.predicate.empty() ? "" : " WHERE ",
+      display_expressions(index.predicate, &table, options));
 }
 
 void add_catalog_functions(FunctionRegistry& registry) {
@@ -248,9 +217,12 @@ void add_catalog_functions(FunctionRegistry& registry) {
     registry.add_scalar(name, std::move(parameters), result_type, evaluate, Volatility::kStable);
   };
   const FunctionParameter is_pretty(kBool, "", Value::from_bool(false));
-  // A pg_node_tree value is already SQL text.
+  // A pg_node_tree value is SQL text.
   add_stable("pg_get_expr", {kPgNodeTree, kOid, is_pretty}, kText, [](const FunctionCall& call) {
-    return Value::from_text(format_stored_expression(call[0].get_text(), call[2].get_bool()));
+    return Value::from_text(display_expressions(
+        call[0].get_text(),
+        get_session_catalog(call.session).find_table(static_cast<Oid>(call[1].get_integer())),
+        read_display_options(call)));
   });
   add_stable("pg_get_indexdef", {kOid, {kInt4, "", Value::from_integer(0)}, is_pretty}, kText,
              get_index_definition);

@@ -1,6 +1,6 @@
 // The relations and functions that describe the built-in functions.
 
-#include "sql/functions/registry.h"
+#include "sql/functions/function_oids.h"
 #include "sql/system/relation_builder.h"
 
 namespace walshift::sql::system {
@@ -8,8 +8,6 @@ namespace {
 
 using namespace types;
 
-// Functions are numbered in the registry's order, in a range that PostgreSQL does not use.
-constexpr Oid kFirstFunctionOid = 7000;
 constexpr Oid kInternalLanguageOid = 12;
 
 void add_function_rows(const catalog::Catalog&, RowBuilder& rows) {
@@ -71,9 +69,9 @@ void add_function_catalogs(VirtualTableRegistry& tables, FunctionRegistry& funct
   const auto add_description = [&](const char* name, Oid result_type,
                                    Value (*describe)(const Function&)) {
     const auto evaluate = [describe, &functions](const FunctionCall& call) {
-      const std::vector<const Function*> list = functions.list_functions();
-      const auto index = static_cast<size_t>(call[0].get_integer() - kFirstFunctionOid);
-      return index < list.size() && !list[index]->is_operator() ? describe(*list[index]) : Value();
+      const Function* function =
+          find_function_by_oid(functions, static_cast<Oid>(call[0].get_integer()));
+      return function != nullptr ? describe(*function) : Value();
     };
     functions.add_scalar(name, {kOid}, result_type, evaluate, Volatility::kStable);
   };

@@ -1,6 +1,6 @@
 // The catalogs of types, and those whose contents no DDL changes.
 #include "sql/access/privileges.h"
-#include "sql/functions/object_names.h"
+#include "sql/functions/function_oids.h"
 #include "sql/system/relation_builder.h"
 
 namespace walshift::sql::system {
@@ -22,7 +22,7 @@ void add_type_row(const types::TypeInfo& type, RowBuilder& rows) {
                 {"typispreferred", type.is_preferred},
                 {"typelem", type.element_type},
                 {"typarray", type.array_type},
-                {"typinput", type.name.starts_with('_') ? kArrayInputFunctionOid : kInvalidOid},
+                {"typinput", get_input_function_oid(type)},
                 {"typstorage", get_type_storage(type)},
                 {"typcollation", get_type_collation(type)}});
 }

@@ -81,12 +81,13 @@ void add_column_rows(const Catalog& catalog, RowBuilder& rows) {
         continue;
       }
       const types::TypeInfo type = catalog.get_type_info(column.type.oid);
+      const auto default_text =
+          display_default(column, make_display_options(catalog, rows.get_session()));
       add_table_row(catalog, *table, rows);
       rows.update_last_row(
           {{"column_name", column.name},
            {"ordinal_position", column.number},
-           {"column_default", make_nullable(has_visible_default(column),
-                                            format_visible_default(column, rows.get_session()))},
+           {"column_default", make_nullable(default_text.has_value(), default_text.value_or(""))},
            {"is_nullable", column.is_not_null ? "NO" : "YES"},
            {"data_type", type.element_type != kInvalidOid ? "ARRAY" : type.sql_name},
            {"udt_name", type.name},

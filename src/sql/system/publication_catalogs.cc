@@ -80,7 +80,11 @@ void add_published_table_rows(const Catalog& catalog, RowBuilder& rows) {
                     {"schemaname", catalog.find_schema(table->schema_oid)->name},
                     {"tablename", table->name},
                     {"attnames", table->get_column_names(columns)},
-                    {"rowfilter", row_filter}});
+                    {"rowfilter", row_filter.is_null()
+                                      ? row_filter
+                                      : types::Value::from_text(display_expressions(
+                                            row_filter.get_text(), table,
+                                            make_display_options(catalog, rows.get_session())))}});
     }
   }
 }

@@ -108,16 +108,8 @@ types::Value make_grant_list(const catalog::Catalog& catalog, Oid object_oid);
 char get_type_storage(const types::TypeInfo& type);
 Oid get_type_collation(const types::TypeInfo& type);
 
-// PostgreSQL does not report the sequence of an identity column as a default.
-inline bool has_visible_default(const catalog::Column& column) {
-  return !column.default_expression.empty() && column.identity == catalog::Identity::kNone;
-}
-
-// Returns the default of `column` as PostgreSQL shows it, if it is a string or a sequence.
-std::string format_visible_default(const catalog::Column& column, SessionContext& session);
-
 // Returns the result of pg_get_indexdef.
-std::string format_index_definition(const catalog::Catalog& catalog, const catalog::Table& table,
-                                    const catalog::Index& index, bool is_pretty = false);
+std::string format_index_definition(const catalog::Table& table, const catalog::Index& index,
+                                    const DisplayOptions& options);
 
 }  // namespace walshift::sql::system

@@ -16,4 +16,14 @@ void add_system_catalog(VirtualTableRegistry& tables, FunctionRegistry& function
   system::add_catalog_functions(functions);
 }
 
+DisplayOptions make_display_options(const catalog::Catalog& catalog, SessionContext& session,
+                                    bool is_pretty) {
+  DisplayOptions options{
+      {catalog, session.get_functions(), &session.get_virtual_tables(), session.get_search_path()},
+      session.get_format_options(),
+      is_pretty};
+  options.format_options.enums = &catalog;
+  return options;
+}
+
 }  // namespace walshift::sql

@@ -64,6 +64,7 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
+  const DisplayOptions options = make_display_options(catalog, rows.get_session());
   const auto add_attribute = [&](Oid relation_oid, int number, const VirtualColumn& column) {
     const types::TypeInfo type = catalog.get_type_info(column.type.oid);
     rows.add_row({{"attrelid", relation_oid},
@@ -87,11 +88,12 @@ void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
       const bool has_type = !column.is_dropped || !types::is_user_type(column.type.oid);
       add_attribute(oid, column.number,
                     VirtualColumn{column.name, has_type ? column.type : types::kInt4});
-      rows.update_last_row({{"attnotnull", column.is_not_null},
-                            {"atthasdef", has_visible_default(column)},
-                            {"attidentity", column.identity},
-                            {"attisdropped", column.is_dropped},
-                            {"atttypid", column.is_dropped ? kInvalidOid : column.type.oid}});
+      rows.update_last_row(
+          {{"attnotnull", column.is_not_null},
+           {"atthasdef", find_visible_default(column, options.environment).has_value()},
+           {"attidentity", column.identity},
+           {"attisdropped", column.is_dropped},
+           {"atttypid", column.is_dropped ? kInvalidOid : column.type.oid}});
     }
     for (const catalog::Index* index : table->list_indexes()) {
       const std::vector<std::string> names = list_index_column_names(*table, *index);
@@ -106,12 +108,11 @@ void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_default_rows(const Catalog& catalog, RowBuilder& rows) {
+  const DisplayOptions options = make_display_options(catalog, rows.get_session());
   for (const auto& [oid, table] : catalog.list_tables()) {
     for (const catalog::Column& column : table->columns) {
-      if (has_visible_default(column)) {
-        rows.add_row({{"adrelid", oid},
-                      {"adnum", column.number},
-                      {"adbin", format_visible_default(column, rows.get_session())}});
+      if (const auto text = find_visible_default(column, options.environment)) {
+        rows.add_row({{"adrelid", oid}, {"adnum", column.number}, {"adbin", *text}});
       }
     }
   }
@@ -220,7 +221,8 @@ void add_view_rows(const Catalog& catalog, RowBuilder& rows) {
       rows.add_row({{"schemaname", catalog.find_schema(table->schema_oid)->name},
                     {"viewname", table->name},
                     {"viewowner", get_owner_name(catalog, oid)},
-                    {"definition", table->view_query}});
+                    {"definition",
+                     display_view(*table, make_display_options(catalog, rows.get_session()))}});
     }
   }
 }
@@ -241,10 +243,12 @@ void add_table_view_rows(const Catalog& catalog, RowBuilder& rows) {
 void add_index_view_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const auto& [oid, table] : catalog.list_tables()) {
     for (const catalog::Index* index : table->list_indexes()) {
-      rows.add_row({{"schemaname", catalog.find_schema(table->schema_oid)->name},
-                    {"tablename", table->name},
-                    {"indexname", index->name},
-                    {"indexdef", format_index_definition(catalog, *table, *index)}});
+      rows.add_row(
+          {{"schemaname", catalog.find_schema(table->schema_oid)->name},
+           {"tablename", table->name},
+           {"indexname", index->name},
+           {"indexdef", format_index_definition(
+                            *table, *index, make_display_options(catalog, rows.get_session()))}});
     }
   }
 }

@@ -1,0 +1,221 @@
+"""The text of generated defaults, constraints, indexes and views, compared with PostgreSQL's."""
+
+import itertools
+import random
+import re
+
+import pytest
+
+from tests.integration.sql_outcome import capture_outcome
+from tests.integration.test_decoding import LITERALS
+
+SCHEMA = """
+    CREATE TYPE mood AS ENUM ('sad', 'it''s', '');
+    CREATE SCHEMA depot;
+    CREATE TYPE depot.mood AS ENUM ('busy');
+    CREATE TYPE "Stage" AS ENUM ('in transit');
+    CREATE SEQUENCE numbers;
+    CREATE SEQUENCE depot."Numbers";
+    CREATE TABLE items (
+        id int PRIMARY KEY, small int2, big int8, price numeric(10, 2), ratio float8, note text,
+        code varchar(9), "user" char(3), flag bool, due date, seen timestamp, state mood,
+        tags text[], data jsonb);
+    CREATE TABLE depot.lines (id int, item_id int, amount int)"""
+
+# The productions of each kind of expression. The first string has its leaves.
+GRAMMAR = {
+    "integer": ["id|small|big|1|-2|3000000000", "({integer} + {integer})", "({integer} * 2)",
+                "({integer} - {integer})", "({integer} / {integer})", "({integer} % {integer})",
+                "(- id)", "abs({integer})", "length({text})", "({number})::int",
+                "coalesce({integer}, {integer})", "cardinality({array})",
+                "position({text} IN {text})"],
+    "number": ["price|ratio|1.5|-0.5|1e3", "({number} * {integer})", "({number} + {number})",
+               "round(price, 1)", "({integer})::numeric(8, 1)", "greatest({number}, {integer})",
+               "nullif({number}, 0)", "extract(year FROM {time})", "({text})::float8"],
+    "text": ["note|code|\"user\"|'it''s'::text", "({text} || 'a\\b')", "lower({text})",
+             "({text} || {text})", "({integer})::text", "({text})::varchar(3)", "(data ->> 'k')",
+             "coalesce({text}, '')", "trim({text})", "trim(LEADING 'x' FROM {text})",
+             "substring({text} FROM 2 FOR 3)", "left({text}, 2)", "tags[id]",
+             "CASE WHEN {boolean} THEN {text} END", "CASE code WHEN 'a' THEN 'b' ELSE {text} END"],
+    "time": ["due|seen|date '2024-1-2'", "({time} + interval '36 hours')", "({time})::date",
+             "date_trunc('day', seen)", "(due + 1)", "make_date(year => id, month => 1, day => 2)"],
+    "array": ["tags|ARRAY['a', 'b']|ARRAY[]::text[]|'{{x,y}}'::text[]", "tags[1:id]",
+              "string_to_array({text}, ',')", "(tags || {array})"],
+    "boolean": ["flag|true|(state = 'sad')|(state IN ('sad', ''))|(data ? 'k')",
+                "({integer} > {integer})", "({number} <= {integer})", "({text} <> '')",
+                "({text} = {text})", "({time} < {time})", "({time} >= '2024-01-01')",
+                "({boolean} AND {boolean})", "({boolean} OR {boolean})", "(NOT {boolean})",
+                "({text} IS NOT NULL)", "({boolean} IS NOT TRUE)", "({text} LIKE 'a%')",
+                "({text} NOT ILIKE 'a!%' ESCAPE '!')", "({text} ~ '^a')", "({integer} IN (1, 2))",
+                "({text} IN ('a', 'b'))", "({text} NOT IN ('a', note, 'b'))", "({text} IN ('a'))",
+                "({number} BETWEEN 0 AND {integer})", "(id NOT BETWEEN SYMMETRIC 1 AND big)",
+                "({text} = ANY ({array}))", "(id <> ALL ('{{1,2}}'))", "(tags @> {array})",
+                "({text} IS DISTINCT FROM {text})", "(id IS NOT DISTINCT FROM {integer})"],
+}
+DEFAULTS = [
+    "int8 DEFAULT 0", "int2 DEFAULT -1", "numeric(5, 2) DEFAULT 0", "numeric DEFAULT 1.50",
+    "float8 DEFAULT 1e10", "text DEFAULT 5", "bool DEFAULT FALSE", "int DEFAULT 1 + 2 * 3",
+    "timestamp DEFAULT now()", "timestamptz DEFAULT current_timestamp(3)",
+    "date DEFAULT current_date + 30", "timestamp DEFAULT (now() AT TIME ZONE 'utc')",
+    "timestamptz DEFAULT now() + '1 day'", "uuid DEFAULT gen_random_uuid()", "serial",
+    "text DEFAULT current_user", "int DEFAULT nextval('numbers')", "int[] DEFAULT ARRAY[1, 2]",
+    """text DEFAULT 'n' || nextval('depot."Numbers"')""", "int GENERATED ALWAYS AS IDENTITY",
+    "text DEFAULT NULL::varchar", "varchar(20) DEFAULT NULL::character varying",
+    "int8 DEFAULT NULL::int", "text DEFAULT 'NULL'", "text DEFAULT CAST(CAST(NULL AS text) AS text)",
+    "interval(3) DEFAULT NULL", "interval hour DEFAULT '1'", "bpchar DEFAULT 'x'",
+    "jsonb DEFAULT jsonb_build_object('a', 1)", "varchar(5)[] DEFAULT ARRAY[]::varchar[]",
+]
+VIEWS = [
+    "SELECT 1, 'a' AS b, NULL AS c",
+    "SELECT * FROM depot.lines WHERE amount > 0 ORDER BY 1 DESC, amount + 1 NULLS FIRST LIMIT 5",
+    "SELECT DISTINCT ON (lower(note)) id AS key FROM items ORDER BY lower(note), key OFFSET 1",
+    """SELECT i.id, sum(l.amount) FILTER (WHERE flag) AS total, count(*), count(DISTINCT code) c,
+       string_agg(code, ',' ORDER BY code) FROM items i LEFT JOIN depot.lines l ON l.item_id = i.id
+       GROUP BY i.id HAVING count(*) > 1 ORDER BY total""",
+    "SELECT due::text AS day, price * 2 AS p, max(code) FROM items GROUP BY day, 2",
+    "SELECT id, amount FROM items JOIN depot.lines USING (id) CROSS JOIN generate_series(1, 3) g",
+    "SELECT * FROM depot.lines a NATURAL LEFT JOIN depot.lines b, (VALUES (1, 'x'), (2, 'y')) v(k)",
+    """SELECT a.id FROM items a JOIN (items b FULL JOIN depot.lines c ON b.id = item_id)
+       ON a.id = amount, LATERAL (SELECT a.big) s, unnest(a.tags) WITH ORDINALITY u(tag, n)""",
+    """SELECT id, (SELECT max(id) FROM items) AS last, ARRAY(SELECT 1) AS ones FROM items
+       WHERE EXISTS (SELECT 1 FROM depot.lines WHERE item_id = items.id)
+       AND id IN (SELECT amount FROM depot.lines) AND big > ALL (SELECT 2)""",
+    """SELECT rank() OVER (PARTITION BY code ORDER BY id DESC), lag(note) OVER w, sum(big) OVER (
+       ORDER BY id ROWS BETWEEN 1 PRECEDING AND CURRENT ROW) FROM items
+       WINDOW w AS (ORDER BY due)""",
+    "SELECT id, 'a' AS kind FROM items UNION ALL SELECT amount, 'b' FROM depot.lines ORDER BY kind",
+    "SELECT 1 AS n UNION SELECT 2 EXCEPT (SELECT 3 INTERSECT SELECT 4) EXCEPT (SELECT 5 LIMIT 1)",
+    """WITH a AS (SELECT id FROM items), b(n) AS MATERIALIZED (SELECT count(*) FROM a)
+       SELECT * FROM a, b""",
+    """WITH RECURSIVE t(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM t WHERE n < 5)
+       SELECT n FROM t""",
+    "SELECT CASE WHEN flag THEN 1 END AS a, id, CASE id WHEN 1 THEN 2 END AS b FROM items",
+    "SELECT c.relname FROM pg_class c, information_schema.tables",
+]
+
+
+def generate_expression(generator, kind, depth):
+    leaves, *productions = GRAMMAR[kind]
+    template = generator.choice(productions if depth > 0 else leaves.split("|"))
+    return re.sub(r"{{|}}|{(\w+)}", lambda match: (
+        generate_expression(generator, match[1], generator.randrange(depth)) if match[1]
+        else match[0][0]), template)
+
+
+def generate_expressions(kinds, count):
+    generator = random.Random(1)
+    return [generate_expression(generator, kind, 3)
+            for kind in itertools.islice(itertools.cycle(kinds), count)]
+
+
+@pytest.fixture(scope="module")
+def sessions(shared_node, postgres):
+    with shared_node.connect() as session, postgres.connect() as reference:
+        for each in session, reference:
+            each.prepare_threshold = None
+            each.execute(f"{SCHEMA}; SET TimeZone = 'Asia/Tokyo'")
+        yield session, reference
+
+
+def read_definitions(session, statement, query):
+    with session.transaction(force_rollback=True):
+        session.execute(statement)
+        return [value for row in session.execute(query) for value in row]
+
+
+def check_definitions(sessions, statements, query, normalize=lambda value: value):
+    differences = []
+    for statement in statements:
+        actual, expected = (read_definitions(session, statement, query) for session in sessions)
+        differences += [f"{statement}\n  expected {normalize(right)!r}\n  actual   {left!r}"
+                        for left, right in itertools.zip_longest(actual, expected)
+                        if left != normalize(right)][:1]
+    assert not differences, "\n".join(sorted(differences, key=len))
+
+
+def test_defaults(sessions):
+    definitions = DEFAULTS + [
+        f"{type_name} DEFAULT {literal}{cast}" for type_name, texts in LITERALS.items()
+        for literal in ["NULL", *(f"'{text}'" for text in texts)]
+        for cast in ["", f"::{type_name}"]]
+    check_definitions(sessions, (f"CREATE TABLE t (a {each})" for each in definitions), """
+        SELECT column_default, pg_get_expr(adbin, adrelid), pg_get_expr(adbin, adrelid, true),
+               atthasdef, format_type(atttypid, atttypmod), atttypid::regtype::text, data_type,
+               udt_name, character_maximum_length, numeric_precision, numeric_precision_radix
+        FROM information_schema.columns, pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid
+        WHERE table_name = 't' AND attrelid = 't'::regclass AND attnum = 1""")
+
+
+def test_check_constraints(sessions):
+    check_definitions(sessions, (f"ALTER TABLE items ADD CONSTRAINT c CHECK ({expression})"
+                                 for expression in generate_expressions(["boolean"], 600)), """
+        SELECT pg_get_constraintdef(oid), pg_get_constraintdef(oid, true)
+        FROM pg_constraint WHERE conname = 'c'""")
+
+
+def test_indexes(sessions):
+    check_definitions(sessions, (
+        f"CREATE INDEX i ON items (({key}) DESC, id, (big + 1)) INCLUDE (note) WHERE {condition}"
+        for key, condition in zip(generate_expressions(GRAMMAR, 300),
+                                  generate_expressions(["boolean"], 300))
+        if not re.fullmatch(r"\(\w+\)::\w+", key)), """
+        SELECT pg_get_indexdef(indexrelid, 1, false), pg_get_indexdef(indexrelid, 4, true),
+               pg_get_expr(indexprs, indrelid), pg_get_expr(indpred, indrelid, true), indexdef,
+               pg_get_indexdef(indexrelid, 0, true)
+        FROM pg_index, pg_indexes WHERE indexrelid = 'i'::regclass AND indexname = 'i'""")
+
+
+def test_row_filters(sessions):
+    check_definitions(sessions, (f"CREATE PUBLICATION p FOR TABLE items WHERE ({condition})"
+                                 for condition in ["code IN ('a', 'b') AND price > 0", "flag"]), """
+        SELECT rowfilter, pg_get_expr(prqual, prrelid, true)
+        FROM pg_publication_tables, pg_publication_rel""")
+
+
+def check_view_definitions(sessions, statements):
+    def remove_qualifiers(text):
+        """Before version 16, PostgreSQL qualifies the columns of a query with one relation."""
+        match = re.search(r"\n   FROM (?:depot\.)?(\w+)(?=;|\n {1,2}[A-Z])", text)
+        if not match or sessions[1].info.server_version >= 160000:
+            return text
+        parts = re.split(r"(\( SELECT .*?\n {11}FROM [^)]*|WITH .*\n {8}\)|.*\nUNION.*)", text,
+                         flags=re.DOTALL)
+        parts[::2] = [re.sub(rf"\b{match[1]}\.", "", part) for part in parts[::2]]
+        return "".join(parts)
+
+    check_definitions(sessions, statements, """
+        SELECT definition, pg_get_viewdef('v', true) FROM pg_views WHERE viewname = 'v'""",
+                      remove_qualifiers)
+
+
+def test_views(sessions):
+    expressions = generate_expressions(GRAMMAR, 120)
+    check_view_definitions(sessions, (f"CREATE VIEW v AS {query}" for query in [
+        *VIEWS, *(f"SELECT 1 AS a, {expression} AS b FROM items" for expression in expressions)]))
+
+
+def test_views_show_current_names(sessions):
+    check_view_definitions(sessions, (f"""
+        CREATE VIEW v (first) AS {query}; ALTER TABLE items RENAME TO "Goods";
+        ALTER TABLE "Goods" RENAME TO goods; ALTER TABLE goods RENAME code TO "order";
+        ALTER TABLE depot.lines ADD extra int; SET LOCAL search_path = public, depot"""
+        for query in VIEWS))
+
+
+def test_view_definition_can_be_run(sessions):
+    query = "SELECT pg_get_viewdef('v')"
+    for view in [*VIEWS, "SELECT j.id FROM (items JOIN depot.lines USING (id)) j"]:
+        definition, = read_definitions(sessions[0], f"CREATE VIEW v AS {view}", query)
+        assert read_definitions(sessions[0], f"CREATE VIEW v AS {definition}", query) == [definition]
+
+
+def test_regproc(sessions):
+    names = [name for (name,) in sessions[0].execute("SELECT typname FROM pg_type")]
+    for query in [
+            f"""SELECT typname, typinput::text, typinput::oid, typinput::text::regproc = typinput
+                FROM pg_type WHERE typname = ANY ('{{{",".join(names)}}}') ORDER BY 1""",
+            """SELECT DISTINCT oid::regproc::text FROM pg_proc
+               WHERE proname IN ('now', 'abs', 'position') ORDER BY 1""",
+            *(f"SELECT '{name}'::regproc"
+              for name in ["now", "pg_catalog.array_in", "abs", "missing", "public.now", "-", "1"])]:
+        assert capture_outcome(sessions[0], query) == capture_outcome(sessions[1], query), query
