@@ -61,6 +61,9 @@ CatalogPtr Catalog::create_successor(std::span<const Change> changes, uint64_t v
   for (const Change& change : changes) {
     successor->apply_change(change);
   }
+  if (successor->publications_ != publications_ || publications_id_ == 0) {
+    successor->publications_id_ = successor->instance_id_;
+  }
   return successor;
 }
 

@@ -44,6 +44,9 @@ class Catalog final : public types::EnumResolver {
   // Differs between any two catalogs of this process, so it can validate a cache. Never 0.
   uint64_t get_instance_id() const { return instance_id_; }
 
+  // Increases with each change to a publication. Never 0, and valid only in this process.
+  uint64_t get_publications_id() const { return publications_id_; }
+
   const Schema* find_schema(Oid oid) const;
   const Schema* find_schema(std::string_view name) const;
   const Table* find_table(Oid oid) const;
@@ -129,6 +132,7 @@ class Catalog final : public types::EnumResolver {
 
   uint64_t version_ = 0;
   uint64_t instance_id_ = 0;
+  uint64_t publications_id_ = 0;
   std::shared_ptr<const Schemas> schemas_ = std::make_shared<Schemas>();
   std::shared_ptr<const Publications> publications_ = std::make_shared<Publications>();
   std::shared_ptr<const Roles> roles_ = std::make_shared<Roles>();

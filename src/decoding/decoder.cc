@@ -61,12 +61,12 @@ class Decoder::Implementation {
     // An interrupt must not end the stream inside a transaction.
     const runtime::InterruptDeferral deferral;
     transaction::CommitRecordReader reader(record.payload, true);
-    if (prepare_transaction(record, reader.get_header())) {
+    std::optional<Entry> entry = reader.read_entry();
+    if (prepare_transaction(record, reader.get_header(),
+                            entry && entry->type == EntryType::kFirstPublications)) {
       dry_run_->decode_transaction(record);
     }
     state_.change_lsn = record.start_lsn + 1;
-
-    std::optional<Entry> entry = reader.read_entry();
     if (entry && entry->type == EntryType::kMessage) {
       if (const auto message = transaction::decode_message(entry->value);
           !message.is_transactional) {
@@ -90,7 +90,8 @@ class Decoder::Implementation {
     if (!chunk_reader_->is_rich()) {
       throw_lean_transaction(record);
     }
-    if (prepare_transaction(record, chunk_reader_->get_header())) {
+    if (prepare_transaction(record, chunk_reader_->get_header(),
+                            !chunk_reader_->is_at_record_end())) {
       dry_run_->begin_chunked_transaction(record);
     }
     state_.is_output_reusable = false;
@@ -119,7 +120,9 @@ class Decoder::Implementation {
 
  private:
   // Returns true if the transaction needs a dry run.
-  bool prepare_transaction(const wal::Record& record, const transaction::CommitHeader& header) {
+  bool prepare_transaction(const wal::Record& record, const transaction::CommitHeader& header,
+                           bool has_publications) {
+    uses_recorded_publications_ = has_publications && state_.environment.is_cluster_slot;
     state_.is_output_reusable = true;
     state_.dependencies.described_table_oids.clear();
     state_.commit = header;
@@ -130,7 +133,8 @@ class Decoder::Implementation {
       // record has the definitions with which its rows were written.
       set_catalog(history_.get_catalog_at(record.start_lsn));
     }
-    return dry_run_ && plugin_->can_filter_fail(final_catalog != state_.catalog);
+    return dry_run_ &&
+           plugin_->can_filter_fail(final_catalog != state_.catalog || uses_recorded_publications_);
   }
 
   void commit_transaction() {
@@ -147,6 +151,16 @@ class Decoder::Implementation {
     }
   }
 
+  void replace_publications(std::string_view encoded) {
+    std::vector<catalog::Change> changes;
+    for (const auto& [oid, publication] : state_.catalog->get_publications()) {
+      changes.push_back(catalog::make_drop_change(oid));
+    }
+    ByteReader reader(encoded);
+    std::ranges::move(catalog::decode_changes(reader), std::back_inserter(changes));
+    set_catalog(state_.catalog->apply_changes(changes));
+  }
+
   void decode_entry(const Entry& entry) {
     switch (entry.type) {
       case EntryType::kPut:
@@ -157,6 +171,12 @@ class Decoder::Implementation {
         ByteReader reader(entry.value);
         return set_catalog(state_.catalog->apply_changes(catalog::decode_changes(reader)));
       }
+      case EntryType::kFirstPublications:
+      case EntryType::kLaterPublications:
+        if (uses_recorded_publications_) {
+          replace_publications(entry.value);
+        }
+        return;
       case EntryType::kInsert:
         return decode_row_change(ChangeKind::kInsert, entry);
       case EntryType::kUpdate:
@@ -199,9 +219,10 @@ class Decoder::Implementation {
   types::Row old_row_;
   types::Row new_row_;
   std::optional<transaction::ChunkReader> chunk_reader_;
+  bool uses_recorded_publications_ = false;  // In the current transaction.
 
   // A stream must not end inside a transaction, so a second decoder first evaluates the row
-  // filters.
+  // filters and column lists.
   DiscardingSink discarding_sink_;
   std::unique_ptr<Implementation> dry_run_;
 };

@@ -46,7 +46,10 @@ struct DecoderEnvironment {
   // Required if a publication has a row filter; see sql/executor/row_filter.h.
   std::function<RowFilter(const catalog::Catalog&, const catalog::Table&, std::string_view)>
       compile_row_filter;
-  const wal::Wal* wal = nullptr;                      // Required for chunked transactions.
+  const wal::Wal* wal = nullptr;  // Required for chunked transactions.
+  // Otherwise the publications of each commit apply to its whole transaction: writers do not learn
+  // of the slot's creation, so what they record could omit rows that the slot's snapshot lacks.
+  bool is_cluster_slot = true;
   std::vector<std::string> search_path = {"public"};  // For the names of types.
   // Required for wal2json's include-default; see sql/binder/display.h.
   std::function<std::optional<std::string>(const catalog::Catalog&, const catalog::Column&)>

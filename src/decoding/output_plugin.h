@@ -28,7 +28,7 @@ struct RowChange {
 struct StreamState {
   MessageSink& sink;
   DecoderEnvironment environment;
-  bool is_dry_run = false;  // Only the errors of row filters matter.
+  bool is_dry_run = false;  // Only the errors of publication filters matter.
   catalog::CatalogPtr catalog;
   transaction::CommitHeader commit;
   Lsn change_lsn = kInvalidLsn;  // Distinct for each change.
@@ -59,7 +59,7 @@ class OutputPlugin {
   // True if the client has the description of the table `table_oid` of `state.catalog`.
   virtual bool is_table_described(Oid /*table_oid*/) const { return true; }
 
-  // True if a row filter could throw in a transaction that starts with `state.catalog`.
+  // True if a publication filter could throw in a transaction that starts with `state.catalog`.
   virtual bool can_filter_fail(bool /*changes_catalog*/) const { return false; }
 
   virtual void begin_transaction() = 0;

@@ -85,12 +85,6 @@ Settings parse_settings(const PluginOptions& options) {
   return settings;
 }
 
-bool has_row_filter(const catalog::Publication& publication) {
-  return std::ranges::any_of(publication.tables, [](const catalog::PublicationTable& entry) {
-    return !entry.row_filter.empty();
-  });
-}
-
 class PgoutputPlugin final : public OutputPlugin {
  public:
   PgoutputPlugin(StreamState& state, const PluginOptions& options)
@@ -101,12 +95,10 @@ class PgoutputPlugin final : public OutputPlugin {
   void invalidate_caches() override {
     tables_.clear();
     publications_.clear();
-    has_row_filters_ = false;
     for (const std::string& name : settings_.publication_names) {
       if (const catalog::Publication* publication = state_.catalog->find_publication(name)) {
         publications_.push_back(publication);
         missing_publications_.erase(name);
-        has_row_filters_ |= has_row_filter(*publication);
       } else if (missing_publications_.insert(name).second) {
         // An error would make a slot that is older than its publication unusable.
         report_warning(Error(sql_state::kObjectNotInPrerequisiteState,
@@ -115,6 +107,7 @@ class PgoutputPlugin final : public OutputPlugin {
                            .with_hint("Create the publication if it does not exist."));
       }
     }
+    can_filter_fail_ = can_publications_fail(publications_, *state_.catalog);
   }
 
   bool is_table_described(Oid table_oid) const override {
@@ -123,7 +116,7 @@ class PgoutputPlugin final : public OutputPlugin {
   }
 
   bool can_filter_fail(bool changes_catalog) const override {
-    return has_row_filters_ || changes_catalog;
+    return can_filter_fail_ || changes_catalog;
   }
 
   // Begin is deferred, so that a transaction without published changes is not sent.
@@ -136,12 +129,19 @@ class PgoutputPlugin final : public OutputPlugin {
       return;
     }
     const catalog::Table& table = change->table;
+    if (change->old_row != nullptr && !table_state.filter.covers_identity()) {
+      state_.is_output_reusable = false;
+      table_state.is_relation_sent &= std::exchange(table_state.has_full_identity, true);
+    }
     send_begin_once();
     send_relation_once(table, table_state);
     output_ += "IUD"[static_cast<int>(change->kind)];
     writer_.write_big_endian(table.oid);
-    if (change->has_old_identity()) {
-      output_ += table.replica_identity == catalog::ReplicaIdentity::kFull ? 'O' : 'K';
+    if (change->old_row != nullptr && table_state.has_full_identity) {
+      output_ += 'O';
+      append_tuple(table_state.filter, *change->old_row);
+    } else if (change->has_old_identity()) {
+      output_ += 'K';
       append_tuple(table_state.filter, *change->old_row, &table);
     }
     if (change->new_row != nullptr) {
@@ -206,13 +206,19 @@ class PgoutputPlugin final : public OutputPlugin {
  private:
   struct TableState {
     PublicationFilter filter;
+    // Also set for a row that has no other identity, because it changed before it was published.
+    bool has_full_identity;
     bool is_relation_sent = false;
   };
 
   TableState& get_table_state(const catalog::Table& table) {
     auto entry = tables_.find(table.oid);
     if (entry == tables_.end()) {
-      entry = tables_.emplace(table.oid, TableState{{table, publications_, state_}}).first;
+      entry = tables_
+                  .emplace(table.oid,
+                           TableState{{table, publications_, state_},
+                                      table.replica_identity == catalog::ReplicaIdentity::kFull})
+                  .first;
     }
     return entry->second;
   }
@@ -241,10 +247,12 @@ class PgoutputPlugin final : public OutputPlugin {
     writer_.write_big_endian(table.oid);
     append_string(state_.catalog->find_schema(table.schema_oid)->name);
     append_string(table.name);
-    writer_.write_fixed(table.replica_identity);
+    writer_.write_fixed(table_state.has_full_identity ? catalog::ReplicaIdentity::kFull
+                                                      : table.replica_identity);
     writer_.write_big_endian<uint16_t>(table_state.filter.get_columns().size());
     for (const catalog::Column* column : table_state.filter.get_columns()) {
-      writer_.write_fixed(table.is_replica_identity_column(column->number));
+      writer_.write_fixed(table_state.has_full_identity ||
+                          table.is_replica_identity_column(column->number));
       append_string(column->name);
       writer_.write_big_endian(column->type.oid);
       writer_.write_big_endian(column->type.typmod);
@@ -310,7 +318,7 @@ class PgoutputPlugin final : public OutputPlugin {
   const Settings settings_;
   ByteWriter writer_{output_};
   bool is_begin_sent_ = false;
-  bool has_row_filters_ = false;
+  bool can_filter_fail_ = false;
   std::vector<const catalog::Publication*> publications_;
   std::set<std::string> missing_publications_;
   absl::flat_hash_map<Oid, TableState> tables_;

@@ -308,6 +308,9 @@ std::optional<Lsn> SlotService::append_status_record(Term term, bool is_on) {
 }
 
 std::optional<Lsn> SlotService::append_slot_record(Term term, std::string_view payload) {
+  if (slot::decode_command(payload).operation == slot::Operation::kCreate) {
+    database_.announce_slot_creation(term);
+  }
   return get_end_lsn(wal_.append(wal::RecordType::kSlot, payload, term));
 }
 

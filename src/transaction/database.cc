@@ -97,6 +97,7 @@ Lsn Database::replace_snapshot(Lsn lsn) {
   snapshot_lsns_.insert(lsn);
   snapshot_.swap(snapshot);  // The previous one is released after the mutex.
   catalog_version_ = snapshot_->catalog->get_version();
+  publications_id_ = snapshot_->catalog->get_publications_id();
   has_overlays_ = !snapshot_->overlays.empty();
   if (!snapshot_->overlays.empty()) {
     chunked_commit_lsn_ = snapshot_->overlays.back().commit_lsn;
@@ -118,6 +119,12 @@ void Database::change_term(Term term) {
 std::shared_ptr<PrimaryState> Database::find_primary_state(Term term) const {
   const std::lock_guard guard(mutex_);
   return primary_state_->get_term() == term ? primary_state_ : nullptr;
+}
+
+void Database::announce_slot_creation(Term term) {
+  if (const std::shared_ptr<PrimaryState> state = find_primary_state(term)) {
+    state->get_publication_events().announce_slot_creation();
+  }
 }
 
 SnapshotPtr Database::get_snapshot() const {

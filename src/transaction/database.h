@@ -63,6 +63,9 @@ class Database {
 
   SpillDirectory& get_spill_directory() { return spill_directory_; }
 
+  // The primary of `term` calls this before it appends the record that creates a slot.
+  void announce_slot_creation(Term term);
+
   // The last `lsn` given to publish. During redo, get_snapshot can be ahead of it.
   const runtime::Watermark& get_applied_watermark() const { return applied_watermark_; }
   SnapshotPtr get_snapshot() const;
@@ -103,6 +106,7 @@ class Database {
   runtime::Watermark applied_watermark_;
   const runtime::Watermark* commit_watermark_ = &applied_watermark_;
   std::atomic<uint64_t> catalog_version_ = 0;          // Of snapshot_.
+  std::atomic<uint64_t> publications_id_ = 0;          // Of snapshot_.
   std::atomic<Lsn> chunked_commit_lsn_ = kInvalidLsn;  // Of the latest overlay so far.
   std::atomic<bool> has_overlays_ = false;             // Of snapshot_.
 

@@ -9,12 +9,13 @@ void throw_term_ended(Term term) {
       .with_hint("Retry the transaction on the current primary.");
 }
 
-std::optional<Lsn> PrimaryState::append_record(wal::RecordType type, std::string_view payload) {
-  const wal::AppendResult result = wal_.append(type, payload, term_);
+std::optional<Lsn> PrimaryState::append_record(wal::RecordType type, std::string_view payload,
+                                               wal::AppendCondition condition) {
+  const wal::AppendResult result = wal_.append(type, payload, term_, condition);
   if (result.status == wal::AppendStatus::kWrongTerm) {
     throw_term_ended(term_);
   }
-  if (result.status == wal::AppendStatus::kRejectedByBarrier) {
+  if (result.status != wal::AppendStatus::kAppended) {
     return std::nullopt;
   }
   return result.end_lsn;

@@ -8,6 +8,7 @@
 #include "runtime/wait.h"
 #include "transaction/counters.h"
 #include "transaction/key_update_log.h"
+#include "transaction/publication_events.h"
 #include "transaction/workspace.h"
 #include "wal/wal.h"
 
@@ -35,9 +36,12 @@ class PrimaryState {
   LockTable& get_lock_table() { return lock_table_; }
   Counters& get_counters() { return counters_; }
   KeyUpdateLog& get_key_update_log() { return key_update_log_; }
+  PublicationEvents& get_publication_events() { return publication_events_; }
 
-  // Returns the end LSN, or nullopt if the barrier rejects it. Throws 40001 if the term has ended.
-  std::optional<Lsn> append_record(wal::RecordType type, std::string_view payload);
+  // Returns the end LSN, or nullopt if the barrier or `condition` rejects it. Throws 40001 if the
+  // term has ended.
+  std::optional<Lsn> append_record(wal::RecordType type, std::string_view payload,
+                                   wal::AppendCondition condition = {});
 
   // Waits until the appended record is committed and published. Throws 40001 if it never will be.
   void wait_until_visible(Lsn end_lsn,
@@ -62,6 +66,7 @@ class PrimaryState {
   SpilledLocks spilled_locks_{lock_table_};
   Counters counters_;
   KeyUpdateLog key_update_log_{spill_directory_};
+  PublicationEvents publication_events_;
   runtime::Watermark resolved_watermark_;  // Records up to it are published or lost.
   std::atomic<Lsn> term_end_lsn_ = kMaxLsn;
 

@@ -89,6 +89,9 @@ std::string Transaction::export_snapshot() {
 
 void Transaction::set_snapshot(SnapshotPtr snapshot) {
   if (snapshot->catalog != committed_catalog_) {
+    if (publications_.first_id != 0 && publications_.first_catalog == nullptr) {
+      publications_.first_catalog = committed_catalog_;
+    }
     committed_catalog_ = snapshot->catalog;
     catalog_ = nullptr;
   }
@@ -236,6 +239,7 @@ void Transaction::change_catalog(std::span<const catalog::Change> changes) {
 
 void Transaction::log_truncation(const Truncation& truncation) {
   check_writable("TRUNCATE TABLE");
+  track_publications();
   add_keyless_write(EntryType::kTruncate, encode_truncation(truncation));
 }
 
@@ -327,6 +331,9 @@ void Transaction::rollback_to_savepoint(const Savepoint& savepoint) {
     return;
   }
   workspace_->rollback_to_savepoint(savepoint);
+  if (publications_.last_id != publications_.first_id) {
+    publications_.last_id = 0;  // Their entry may be gone.
+  }
   view_.write_count = std::min(view_.write_count, savepoint.write_count);
   if (catalog_changes_.size() > savepoint.catalog_change_count) {
     catalog_changes_.resize(savepoint.catalog_change_count);
@@ -341,12 +348,13 @@ Lsn Transaction::append_commit_record() {
   }
   if (const std::shared_ptr<Spill>& spill = workspace_->get_spill()) {
     workspace_->spill_memory();
-    return append_chunked_transaction(*primary_state_, *spill, [this] { return get_xid(); });
+    return append_chunked_transaction(*primary_state_, *spill, [this](std::string_view prefix) {
+      return append_rich_record(wal::RecordType::kCommit, prefix);
+    });
   }
-  const WriteSet& write_set = workspace_->get_write_set();
-  std::string payload;
   if (!database_.wal_.get_log_logical_info()) {
-    write_set.encode_lean_entries(payload);
+    std::string payload;
+    workspace_->get_write_set().encode_lean_entries(payload);
     if (payload.empty()) {
       return kInvalidLsn;
     }
@@ -355,11 +363,8 @@ Lsn Transaction::append_commit_record() {
             primary_state_->append_record(wal::RecordType::kLeanTransaction, payload)) {
       return *end_lsn;
     }
-    payload.clear();
   }
-  encode_header({get_xid(), get_wall_time()}, payload);
-  write_set.encode_rich_entries(payload);
-  return *primary_state_->append_record(wal::RecordType::kRichTransaction, payload);
+  return append_rich_record(wal::RecordType::kRichTransaction);
 }
 
 void Transaction::wait_for_commit(Lsn end_lsn) {
@@ -393,7 +398,7 @@ void Transaction::release_locks_early(Lsn end_lsn) noexcept {
 Lsn Transaction::commit() {
   const absl::Cleanup release_resources = [this] { rollback(); };
   view_.snapshot = nullptr;
-  const Lsn end_lsn = append_commit_record();
+  const Lsn end_lsn = announce_and_append_commit();
   if (end_lsn == kInvalidLsn) {
     workspace_ = nullptr;
     wait_for_dependencies();
@@ -417,6 +422,7 @@ void Transaction::rollback() {
   view_ = {};
   exported_snapshots_.clear();
   catalog_changes_.clear();
+  publications_ = {};
 }
 
 }  // namespace walshift::transaction

@@ -11,6 +11,7 @@
 #include "transaction/record/commit_record.h"
 #include "transaction/scan.h"
 #include "transaction/snapshot.h"
+#include "wal/record.h"
 
 namespace walshift::transaction {
 
@@ -294,6 +295,12 @@ class Transaction {
   bool add_index_entry(const IndexEntry& entry);
   void remove_index_entry(const IndexEntry& entry);
 
+  // transaction_publications.cc. A write calls track_publications before it adds its entries.
+  void track_publications();
+  void track_publications(const catalog::Table& table, catalog::RowOperation operation);
+  Lsn announce_and_append_commit();
+  Lsn append_rich_record(wal::RecordType type, std::string_view prefix = {});
+
   // transaction_ddl.cc
   void check_table_unchanged(const catalog::Table& table);
 
@@ -310,6 +317,14 @@ class Transaction {
   catalog::CatalogPtr committed_catalog_;
   std::vector<catalog::Change> catalog_changes_;
   catalog::CatalogPtr catalog_;  // committed_catalog_ with catalog_changes_, built on demand.
+
+  // The committed publications at the first and at the last change of a row.
+  struct {
+    uint64_t first_id = 0;
+    uint64_t last_id = 0;
+    catalog::CatalogPtr first_catalog;  // Null while committed_catalog_ has `first_id`.
+    bool has_omitted_entry = false;     // The cluster version did not permit kLaterPublications.
+  } publications_;
 
   // The end of the latest commit whose pending version this transaction has seen.
   Lsn dependency_lsn_ = kInvalidLsn;

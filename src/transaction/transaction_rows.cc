@@ -100,6 +100,7 @@ void Transaction::add_row(const catalog::Table& table, const RowValues& values, 
 
 void Transaction::insert_row(const catalog::Table& table, const RowValues& values) {
   check_writable("INSERT");
+  track_publications();
   add_row(table, values, EntryType::kInsert);
 }
 
@@ -114,6 +115,7 @@ Transaction::LockedKey Transaction::prepare_row_write(const LockedRow& row) {
 
 void Transaction::update_row(const catalog::Table& table, const LockedRow& row,
                              const RowValues& new_values) {
+  track_publications(table, catalog::RowOperation::kUpdate);
   const LockedKey old = prepare_row_write(row);
   WriteSet& write_set = workspace_->get_write_set();
   const std::string_view new_row = encode_row(*workspace_, new_values);
@@ -158,6 +160,7 @@ void Transaction::update_row(const catalog::Table& table, const LockedRow& row,
 }
 
 void Transaction::delete_row(const catalog::Table& table, const LockedRow& row) {
+  track_publications(table, catalog::RowOperation::kDelete);
   const LockedKey old = prepare_row_write(row);
   workspace_->get_write_set().add_write(
       {EntryType::kDelete, table.oid, old.key, std::nullopt, old.value});

@@ -97,7 +97,8 @@ void Wal::end_term() {
   open_term_ = 0;
 }
 
-AppendResult Wal::append(RecordType type, std::string_view payload, Term term) {
+AppendResult Wal::append(RecordType type, std::string_view payload, Term term,
+                         AppendCondition condition) {
   const RecordEncoder encoder(type, payload);
   auto block =
       payload.size() > kMaxLockedCopySize ? copy_to_block(payload, kRecordHeaderSize) : nullptr;
@@ -111,6 +112,9 @@ AppendResult Wal::append(RecordType type, std::string_view payload, Term term) {
     throw Error(sql_state::kDiskFull, "cannot write WAL: the disk of \"{}\" is full",
                 directory_.native())
         .with_hint("Free disk space; writes then resume without a restart.");
+  }
+  if (condition.counter != nullptr && *condition.counter != condition.expected_count) {
+    return {AppendStatus::kConditionFailed};
   }
   if (is_barrier_raised_ &&
       (type == RecordType::kLeanTransaction || type == RecordType::kLeanBegin)) {

@@ -33,7 +33,14 @@ struct WalOptions {
 enum class AppendStatus {
   kAppended,
   kRejectedByBarrier,  // Encode the transaction again, rich.
-  kWrongTerm,          // This node is not the primary of the given term.
+  kConditionFailed,
+  kWrongTerm,  // This node is not the primary of the given term.
+};
+
+// Holds while `counter`, if set, has `expected_count`.
+struct AppendCondition {
+  const std::atomic<uint64_t>* counter = nullptr;
+  uint64_t expected_count = 0;
 };
 
 struct AppendResult {
@@ -60,7 +67,8 @@ class Wal {
 
   // An appended record is committed once the node has applied its end_lsn and
   // contains({term, end_lsn}) still holds; otherwise a later primary has replaced it.
-  [[nodiscard]] AppendResult append(RecordType type, std::string_view payload, Term term);
+  [[nodiscard]] AppendResult append(RecordType type, std::string_view payload, Term term,
+                                    AppendCondition condition = {});
 
   // Appends whole records from an upstream node. Returns false, with no effect, unless the log
   // ends at `previous` and no term of this node is open. Throws XX001 for a bad checksum.

@@ -265,17 +265,6 @@ def test_output_equals_postgres(servers, plugins, plugin, options):
         assert actual_message == expected_message, f"\n{actual_message}\n{expected_message}"
 
 
-def test_table_published_during_a_write_transaction_is_delivered(node):
-    node.execute("CREATE TABLE t (a int); CREATE PUBLICATION p")
-    node.execute("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
-    with node.connect(autocommit=False) as writer:
-        writer.execute("INSERT INTO t VALUES (1)")
-        node.execute("ALTER PUBLICATION p ADD TABLE t")
-        writer.execute("INSERT INTO t VALUES (2)")
-    messages = peek_changes(node, "s", "proto_version=1 publication_names=p")
-    assert bytes(message[0] for message in messages) == b"BRIIC"
-
-
 def test_backlog_across_ddl_decodes_identically_on_all_restarted_nodes(cluster):
     primary = cluster.get_primary()
     for statement in ["CREATE TABLE t (a int)",

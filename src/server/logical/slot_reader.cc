@@ -65,6 +65,7 @@ decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
   return {.format_options = session.get_format_options(),
           .compile_row_filter = sql::make_row_filter_compiler(session),
           .wal = &session.get_node().get_wal(),
+          .is_cluster_slot = acquisition_.get_slot().scope == slot::Scope::kCluster,
           .search_path = session.get_search_path(),
           .format_default = format_default};
 }

@@ -5,10 +5,10 @@ namespace walshift::transaction {
 ChunkReader::ChunkReader(const wal::Wal& wal, const wal::Record& commit_record)
     : begin_lsn_(wal::split_chunked_payload(commit_record.payload).begin_lsn),
       limit_lsn_(commit_record.start_lsn),
-      records_(wal, begin_lsn_) {
-  const std::string_view body = wal::split_chunked_payload(commit_record.payload).body;
-  header_ = CommitRecordReader(body, !body.empty()).get_header();
-}
+      commit_body_(wal::split_chunked_payload(commit_record.payload).body),
+      entries_(commit_body_, !commit_body_.empty()),
+      header_(entries_.get_header()),
+      records_(wal, begin_lsn_) {}
 
 std::optional<Entry> ChunkReader::read_entry() {
   while (true) {

@@ -11,6 +11,7 @@ class ChunkReader {
  public:
   // `commit_record` has the type kCommit, and need not outlive the reader.
   ChunkReader(const wal::Wal& wal, const wal::Record& commit_record);
+  ChunkReader(const ChunkReader&) = delete;
 
   bool is_rich() const { return header_.xid != 0; }
 
@@ -21,15 +22,19 @@ class ChunkReader {
   // throws no interrupt.
   std::optional<Entry> read_entry();
 
+  // True between two records. The entries of the commit record come before those of the chunks.
+  bool is_at_record_end() const { return entries_.is_at_end(); }
+
   // A position inside the chunk of the last entry, which increases with each entry.
   Lsn get_entry_lsn() const { return entry_lsn_; }
 
  private:
   const Lsn begin_lsn_;
   const Lsn limit_lsn_;
-  CommitHeader header_;
+  const std::string commit_body_;
+  CommitRecordReader entries_;
+  const CommitHeader header_;
   wal::Reader records_;
-  CommitRecordReader entries_{{}, false};
   Lsn entry_lsn_ = kInvalidLsn;
 };
 

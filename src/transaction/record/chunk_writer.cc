@@ -80,7 +80,7 @@ class ChunkWriter {
 }  // namespace
 
 Lsn append_chunked_transaction(PrimaryState& state, const Spill& spill,
-                               const std::function<Xid()>& get_xid) {
+                               const std::function<Lsn(std::string_view)>& append_rich_commit) {
   // As in PostgreSQL, statement_timeout does not apply to a commit.
   runtime::Task::get_current().set_statement_deadline(kNoDeadline);
   wal::Wal& wal = state.get_wal();
@@ -97,11 +97,9 @@ Lsn append_chunked_transaction(PrimaryState& state, const Spill& spill,
   try {
     ChunkWriter(state, begin_lsn, is_rich).append_chunks(spill);
     runtime::pause_at_injection_point("chunked_commit_before_commit");
-    std::string payload = wal::start_chunked_payload(begin_lsn);
-    if (is_rich) {
-      encode_header({get_xid(), get_wall_time()}, payload);
-    }
-    return *state.append_record(wal::RecordType::kCommit, payload);
+    const std::string prefix = wal::start_chunked_payload(begin_lsn);
+    return is_rich ? append_rich_commit(prefix)
+                   : *state.append_record(wal::RecordType::kCommit, prefix);
   } catch (...) {
     // If the term has ended, the next term-start record aborts the transaction.
     std::ignore = wal.append(wal::RecordType::kAbort, wal::start_chunked_payload(begin_lsn),

@@ -21,6 +21,8 @@ unsigned get_field_mask(EntryType type) {
     case EntryType::kCatalogChange:
     case EntryType::kTruncate:
     case EntryType::kMessage:
+    case EntryType::kFirstPublications:
+    case EntryType::kLaterPublications:
       return kValue;
     case EntryType::kInsert:
       return kTableOid | kKey | kValue;
@@ -52,6 +54,8 @@ std::optional<storage::MutationType> get_mutation_type(EntryType type) {
     case EntryType::kCatalogChange:
     case EntryType::kTruncate:
     case EntryType::kMessage:
+    case EntryType::kFirstPublications:
+    case EntryType::kLaterPublications:
       break;
   }
   return std::nullopt;

@@ -34,6 +34,12 @@ enum class EntryType : uint8_t {
   kDelete,     // table_oid, key, old_row
   kTruncate,   // value (see decode_truncation)
   kMessage,    // value (see decode_message)
+
+  // From format 2. The value (catalog::encode_changes) has all publications for the entries after
+  // it. The first kind directly follows the header. Without it the second kind has no effect, and
+  // the publications of the commit apply.
+  kFirstPublications,
+  kLaterPublications,
 };
 
 // Returns nullopt for an entry that changes no key.
@@ -82,6 +88,7 @@ class CommitRecordReader {
 
   // Returns nullopt after the last entry.
   std::optional<Entry> read_entry();
+  bool is_at_end() const { return reader_.is_at_end(); }
 
  private:
   ByteReader reader_;

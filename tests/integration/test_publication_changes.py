@@ -1,0 +1,149 @@
+"""Publications that change while a transaction writes, and publications that disagree."""
+
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import psycopg2
+import pytest
+
+from bench.system import wait_until
+from tests.integration.slot_support import (both_scopes, connect_with_scope, hold_injection_point,
+                                            open_cursor)
+from tests.integration.sql_outcome import capture_outcome
+from tests.integration.test_decoding import normalize_pgoutput, peek_changes
+
+SCHEMA = """
+    DROP PUBLICATION IF EXISTS p, q, renamed;
+    DROP SCHEMA IF EXISTS shop CASCADE;
+    CREATE SCHEMA shop;
+    CREATE TABLE shop.t (id int PRIMARY KEY, a int NOT NULL, b int);
+    CREATE TABLE shop.keyless (id int, a int NOT NULL, b int);
+    INSERT INTO shop.keyless VALUES (100, 0, 0);
+    CREATE PUBLICATION q"""
+CREATE_SLOT = "SELECT FROM pg_create_logical_replication_slot('{}', 'pgoutput', true)"
+OPTIONS = "proto_version=1 publication_names=p,q"
+
+# Each has the initial definition of p, and two changes.
+CHANGES = [
+    ("", "ADD TABLE {}", "DROP TABLE {}"),
+    ("FOR TABLE {}", "DROP TABLE {}", "ADD TABLE {}"),
+    ("FOR TABLE {} WHERE (id % 2 = 0)", "SET TABLE {} WHERE (id % 2 = 1)", "SET TABLE {}"),
+    ("FOR TABLE {}", "SET TABLE {} WHERE (a > 0)", "SET TABLE {} (a)"),
+    ("FOR TABLE {} (id, a)", "SET TABLE {} (id, b)", "SET TABLE {}"),
+    ("FOR TABLE {} WITH (publish = 'insert')", "SET (publish = 'update, delete')",
+     "SET (publish = 'truncate')"),
+    ("FOR ALL TABLES WITH (publish = '')", "SET (publish = 'insert, update')",
+     "SET (publish = 'delete')"),
+    ("", "ADD TABLES IN SCHEMA shop", "DROP TABLES IN SCHEMA shop"),
+    ("", "RENAME TO renamed; CREATE PUBLICATION p FOR ALL TABLES",
+     "SET (publish = ''); DROP PUBLICATION p; CREATE PUBLICATION p FOR TABLE {} (id)"),
+]
+
+
+def list_writes(table, first_id):
+    """A write that is refused leaves the transaction usable."""
+    writes = [f"INSERT INTO {table} SELECT {first_id} + i, 0, 0 FROM generate_series(0, 3) i",
+              *(f"UPDATE {table} SET a = 1, b = 2 WHERE id = {first_id + i}" for i in (0, 1)),
+              f"DELETE FROM {table} WHERE id = {first_id + 2}"]
+    return [("writer", statement) for write in writes
+            for statement in ["SAVEPOINT s", f"{write}; SAVEPOINT s", "ROLLBACK TO s"]]
+
+
+def run_steps(server, setup, steps):
+    """Returns the outcome of each step, followed by the decoded messages."""
+    with server.connect() as admin, server.connect() as writer:
+        sessions = {"admin": admin, "writer": writer}
+        admin.execute(f"{SCHEMA}; {setup}")
+        admin.execute(CREATE_SLOT.format("s"))
+        outcomes = [(statement, capture_outcome(sessions[name], statement))
+                    for name, statement in steps]
+        try:
+            return outcomes + normalize_pgoutput(peek_changes(admin, "s", OPTIONS))
+        except psycopg.Error as error:
+            return [*outcomes, error.sqlstate, error.diag.message_primary]
+        finally:
+            admin.execute("SELECT pg_drop_replication_slot('s')")
+
+
+@pytest.fixture(scope="module", params=["8MB", "1kB"], ids=["record", "chunks"])
+def publisher(request, start_shared_cluster):
+    return start_shared_cluster(1, {"transaction_spill_threshold": request.param}).nodes[0]
+
+
+@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"])
+@pytest.mark.parametrize("table", ["shop.t", "shop.keyless"])
+def test_change_applies_to_the_writes_after_it(publisher, postgres, begin, table):
+    # Under REPEATABLE READ, the writer's own DDL would get 40001.
+    for (definition, *changes), last_session in itertools.product(
+            CHANGES, ["admin", "writer"] if begin == "BEGIN" else ["admin"]):
+        first, second = (f"ALTER PUBLICATION p {change.format(table)}" for change in changes)
+        steps = [("writer", begin), *list_writes(table, 10), ("admin", first),
+                 ("writer", f"INSERT INTO {table} VALUES (0, 0, 0); ROLLBACK TO s"),
+                 *list_writes(table, 20), (last_session, second), *list_writes(table, 30),
+                 ("writer", f"TRUNCATE {table}; COMMIT; BEGIN"), *list_writes(table, 40),
+                 ("writer", "COMMIT")]
+        setup = f"CREATE PUBLICATION p {definition.format(table)}"
+        assert run_steps(publisher, setup, steps) == run_steps(postgres, setup, steps), changes
+
+
+def test_column_lists_must_agree(publisher, postgres):
+    definitions = ["FOR TABLE shop.t (id, a)", "FOR TABLE shop.t (id, b) WITH (publish = 'delete')",
+                   "FOR TABLE shop.t (b, a, id)", "FOR TABLE shop.t", "FOR ALL TABLES",
+                   "FOR TABLES IN SCHEMA shop", "FOR TABLE shop.keyless (a)"]
+    steps = [("writer", "INSERT INTO shop.t VALUES (1, 2, 3)")]
+    for first, second in itertools.product(definitions[:3], definitions):
+        setup = f"DROP PUBLICATION q; CREATE PUBLICATION p {first}; CREATE PUBLICATION q {second}"
+        assert run_steps(publisher, setup, steps) == run_steps(postgres, setup, steps), setup
+
+
+def test_error_for_column_lists_precedes_the_transaction(publisher):
+    publisher.execute(f"{SCHEMA}; CREATE PUBLICATION p FOR ALL TABLES;"
+                      " ALTER PUBLICATION q ADD TABLE shop.t (id)")
+    with open_cursor(publisher) as stream, pytest.raises(psycopg2.Error, match="column lists"):
+        stream.execute("CREATE_REPLICATION_SLOT refused TEMPORARY LOGICAL pgoutput")
+        publisher.execute("INSERT INTO shop.keyless VALUES (1, 1); INSERT INTO shop.t VALUES (1, 1)")
+        stream.start_replication("refused", options=dict(o.split("=") for o in OPTIONS.split()))
+        wait_until(stream.read_message, "the error")
+
+
+def test_change_between_encoding_and_append_is_noticed(node):
+    node.execute(f"{SCHEMA}; CREATE PUBLICATION p")
+    with node.connect() as admin, node.connect() as writer, ThreadPoolExecutor() as executor:
+        admin.execute(CREATE_SLOT.format("old"))
+        writer.execute("BEGIN; INSERT INTO shop.t VALUES (1, 1)")
+        admin.execute("ALTER PUBLICATION p ADD TABLE shop.t")
+        with hold_injection_point(node, "commit_after_rich_encoding") as wait_for_hits:
+            commit = executor.submit(writer.execute, "COMMIT")
+            wait_for_hits()
+            admin.execute(CREATE_SLOT.format("new"))
+        commit.result()
+        assert bytes(message[0] for message in peek_changes(admin, "new", OPTIONS)) == b"BRIC"
+
+
+@both_scopes
+def test_new_slot_gets_the_rows_that_its_snapshot_lacks(publisher, scope):
+    publisher.execute(SCHEMA)
+    with connect_with_scope(publisher, scope) as admin:
+        with publisher.connect(autocommit=False) as writer:
+            writer.execute("INSERT INTO shop.t VALUES (1, 1); DELETE FROM shop.keyless")
+            admin.execute("CREATE PUBLICATION p FOR ALL TABLES")
+            admin.execute(CREATE_SLOT.format(scope))
+        assert bytes(message[0] for message in peek_changes(admin, scope, OPTIONS)) == b"BRIRDC"
+
+
+def test_subscriber_that_adds_a_table_during_a_write_converges(node, postgres):
+    """PostgreSQL would instead delay the copy until the transaction ends."""
+    node.execute(f"{SCHEMA}; INSERT INTO shop.keyless VALUES (101, 0, 0)")
+    postgres.execute(f"{SCHEMA}; TRUNCATE shop.keyless")
+    postgres.execute(f"""CREATE SUBSCRIPTION s CONNECTION 'host=127.0.0.1 port={node.port}
+                         user=postgres password={node.password}' PUBLICATION q""")
+    with node.connect(autocommit=False) as writer:
+        writer.execute("""INSERT INTO shop.keyless VALUES (1, 1, 1);
+                          UPDATE shop.keyless SET a = 5 WHERE id = 100;
+                          DELETE FROM shop.keyless WHERE id = 101""")
+        node.execute("ALTER PUBLICATION q ADD TABLE shop.keyless")
+        postgres.execute("ALTER SUBSCRIPTION s REFRESH PUBLICATION")
+        wait_until(lambda: postgres.fetch_value("SELECT srsubstate = 'r' FROM pg_subscription_rel"))
+    wait_until(lambda: postgres.execute("TABLE shop.keyless ORDER BY 1") == [(1, 1, 1), (100, 5, 0)])
+    postgres.execute("DROP SUBSCRIPTION s")
