@@ -14,6 +14,7 @@ from pathlib import Path
 
 import psycopg
 
+from bench import stalled_consumers
 from bench.checker import Violation
 from bench.cluster import Cluster, start_walshift
 from bench.program import add_count_option, create_parser, print_progress, run_program
@@ -213,6 +214,32 @@ def run_key_updates(cluster: Cluster, _: int) -> None:
         reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM parcels")
         for _ in range(1000):
             writer.execute("UPDATE parcels SET depot_id = depot_id + 1")
+
+
+def stall_consumers(cluster: Cluster, session_count: int,
+                    consumer_type: type[stalled_consumers.Consumer]) -> None:
+    """Only the last consumer reads at first, and then the first one too."""
+    primary = cluster.get_primary()
+    stalled_consumers.create_documents_table(primary)
+    options = {"format-version": "2", "add-tables": "*.documents", "include-transaction": "off"}
+    with stalled_consumers.open_consumers(primary, consumer_type, session_count, "wal2json",
+                                          options) as consumers:
+        stalled_consumers.insert_documents(primary, 30, 4 * MIB)
+        stalled_consumers.insert_end_marker(primary)
+        for consumer in consumers:
+            consumer.request_changes()
+        if len({stalled_consumers.read_to_end_marker(consumers[index]) for index in (-1, 0)}) != 1:
+            raise Violation("a consumer that had stalled received other changes")
+
+
+@add_scenario(session_count=100)
+def run_stalled_streams(cluster: Cluster, session_count: int) -> None:
+    stall_consumers(cluster, session_count, stalled_consumers.StreamConsumer)
+
+
+@add_scenario(session_count=100)
+def run_stalled_decoding_functions(cluster: Cluster, session_count: int) -> None:
+    stall_consumers(cluster, session_count, stalled_consumers.FunctionConsumer)
 
 
 @contextlib.contextmanager

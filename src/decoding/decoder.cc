@@ -13,9 +13,6 @@ namespace {
 using transaction::Entry;
 using transaction::EntryType;
 
-// The entries that one call of continue_transaction decodes, in bytes.
-constexpr size_t kStepSize = 256 << 10;
-
 class DiscardingSink final : public MessageSink {
   void write_message(Lsn, Xid, std::string_view, bool) override {}
 };
@@ -86,7 +83,7 @@ class Decoder::Implementation {
   }
 
   void begin_chunked_transaction(const wal::Record& record) {
-    chunk_reader_.emplace(*state_.environment.wal, record);
+    chunk_reader_.emplace(*state_.environment.wal, record, state_.environment.read_limiter);
     if (!chunk_reader_->is_rich()) {
       throw_lean_transaction(record);
     }
@@ -99,12 +96,13 @@ class Decoder::Implementation {
     plugin_->begin_transaction();
   }
 
+  // Decodes one chunk.
   void continue_transaction() {
     const runtime::InterruptDeferral deferral;
     if (dry_run_ && dry_run_->is_inside_transaction()) {
       return dry_run_->continue_transaction();
     }
-    for (size_t size = 0; size < kStepSize;) {
+    do {
       const std::optional<Entry> entry = chunk_reader_->read_entry();
       if (!entry) {
         commit_transaction();
@@ -113,8 +111,19 @@ class Decoder::Implementation {
       }
       state_.change_lsn = chunk_reader_->get_entry_lsn();
       decode_entry(*entry);
-      size += entry->key.size() + entry->value.size() + entry->old_row.size();
       runtime::yield_if_due();
+    } while (!chunk_reader_->is_at_record_end());
+  }
+
+  void release_memory() {
+    old_row_.clear();
+    new_row_.clear();
+    plugin_->release_memory();
+    if (chunk_reader_) {
+      chunk_reader_->release_memory();
+    }
+    if (dry_run_) {
+      dry_run_->release_memory();
     }
   }
 
@@ -227,6 +236,14 @@ class Decoder::Implementation {
   std::unique_ptr<Implementation> dry_run_;
 };
 
+void MessageSink::write_long_message(Lsn lsn, Xid xid, OutputQueue& blocks) {
+  std::string bytes;
+  while (!blocks.is_empty()) {
+    blocks.take_block(bytes);
+  }
+  write_message(lsn, xid, bytes, /*is_metadata=*/false);
+}
+
 void check_plugin_exists(std::string_view plugin_name) { get_plugin_factory(plugin_name); }
 
 Decoder::Decoder(const catalog::History& history, std::string_view plugin_name,
@@ -249,6 +266,8 @@ void Decoder::decode_record(const wal::Record& record) {
 void Decoder::continue_transaction() { implementation_->continue_transaction(); }
 
 bool Decoder::is_inside_transaction() const { return implementation_->is_inside_transaction(); }
+
+void Decoder::release_memory() { implementation_->release_memory(); }
 
 const OutputDependencies* Decoder::get_output_dependencies() const {
   const StreamState& state = implementation_->get_state();

@@ -9,12 +9,14 @@
 
 #include "catalog/history.h"
 #include "common/identifiers.h"
+#include "decoding/output_queue.h"
 #include "types/format.h"
 #include "wal/record.h"
 
 namespace walshift::wal {
+class ReadLimiter;
 class Wal;
-}
+}  // namespace walshift::wal
 
 namespace walshift::decoding {
 
@@ -34,6 +36,9 @@ class MessageSink {
   // message that only describes the next one; XLogData carries LSN 0 for it.
   virtual void write_message(Lsn lsn, Xid xid, std::string_view bytes, bool is_metadata) = 0;
 
+  // Like write_message, for a message that consists of all of `blocks`. Empties that queue.
+  virtual void write_long_message(Lsn lsn, Xid xid, OutputQueue& blocks);
+
   virtual void report_warning(const Error& /*warning*/) {}
 };
 
@@ -50,6 +55,9 @@ struct DecoderEnvironment {
   // Otherwise the publications of each commit apply to its whole transaction: writers do not learn
   // of the slot's creation, so what they record could omit rows that the slot's snapshot lacks.
   bool is_cluster_slot = true;
+  // These bound the decoder's memory.
+  wal::ReadLimiter* read_limiter = nullptr;
+  transaction::SpillDirectory* spill_directory = nullptr;
   std::vector<std::string> search_path = {"public"};  // For the names of types.
   // Required for wal2json's include-default; see sql/binder/display.h.
   std::function<std::optional<std::string>(const catalog::Catalog&, const catalog::Column&)>
@@ -83,6 +91,9 @@ class Decoder {
   void decode_record(const wal::Record& record);
   void continue_transaction();
   bool is_inside_transaction() const;
+
+  // Frees the buffers that records and rows have grown. The sink must not call it.
+  void release_memory();
 
   // Returns the dependencies of the last transaction's output. Returns null if that transaction
   // changed the stream state or gave a warning, so that every stream must decode it itself.

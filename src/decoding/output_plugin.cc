@@ -35,6 +35,11 @@ void OutputPlugin::send_output(bool is_metadata) {
   output_.clear();
 }
 
+void OutputPlugin::release_memory() {
+  output_.shrink_to_fit();
+  std::string().swap(value_text_);
+}
+
 void OutputPlugin::report_warning(const Error& warning) {
   state_.is_output_reusable = false;
   state_.sink.report_warning(warning);

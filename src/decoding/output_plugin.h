@@ -68,6 +68,8 @@ class OutputPlugin {
   virtual void write_logical_message(const transaction::LogicalMessage& message) = 0;
   virtual void commit_transaction() = 0;
 
+  void release_memory();
+
  protected:
   // Sends `output_` as one message at `state.change_lsn`, and clears it.
   void send_output(bool is_metadata = false);

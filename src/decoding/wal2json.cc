@@ -189,11 +189,11 @@ class TransactionFormat final : public Wal2jsonPlugin {
     output_ += settings_.is_pretty ? "\t" : "";
     json_.end_array();
     json_.end_object();
-    send_output();
-    if (reservation_.get_size() >= MemoryReservation::kGranularity) {
-      output_.shrink_to_fit();
+    if (message_start_.is_empty()) {
+      return send_output();
     }
-    reservation_.release_all();
+    queue_output();
+    state_.sink.write_long_message(state_.change_lsn, state_.commit.xid, message_start_);
   }
 
  private:
@@ -299,19 +299,31 @@ class TransactionFormat final : public Wal2jsonPlugin {
       return;
     }
     output_ += settings_.is_pretty ? "\n" : "";
-    // The sink makes a copy of the message.
-    if (output_.size() > types::kMaxValueSize ||
-        !reservation_.try_add_bytes(2 * output_.size() - reservation_.get_size())) {
+    if (output_.size() >= kBlockSize) {
+      queue_output();
+    }
+  }
+
+  void queue_output() {
+    for (size_t offset = 0; offset < output_.size(); offset += kBlockSize) {
+      message_start_.add_block(std::string_view(output_).substr(offset, kBlockSize));
+    }
+    output_.clear();
+    // A SQL function returns the message as one value, and the session copies that.
+    if (message_start_.get_size() > std::min(types::kMaxValueSize, get_work_memory_limit() / 2) ||
+        (message_start_.is_over_limit() && get_reserved_work_memory() > get_work_memory_limit())) {
       throw Error(sql_state::kProgramLimitExceeded,
                   "the transaction that ends at {} is too large for one wal2json message: "
                   "it exceeds {} bytes",
-                  format_lsn(state_.end_lsn), output_.size())
+                  format_lsn(state_.end_lsn), message_start_.get_size())
           .with_hint(
               "Use the option write-in-chunks or format-version 2. The slot is still valid.");
     }
   }
 
-  MemoryReservation reservation_;
+  static constexpr size_t kBlockSize = 32 << 10;
+
+  OutputQueue message_start_{state_.environment.spill_directory};  // What precedes output_.
   bool is_chunked_ = false;
   bool has_changes_ = false;
 };

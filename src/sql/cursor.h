@@ -37,6 +37,9 @@ class Cursor {
   // Returns one value per result column, valid until the next fetch_row.
   virtual std::span<const types::Value> get_row() const = 0;
 
+  // Invalidates the result of get_row, and frees its values unless later rows may need them.
+  virtual void discard_row() {}
+
   // Returns the CommandComplete tag. For a SELECT it counts the rows fetched so far.
   virtual std::string get_command_tag() const = 0;
 };

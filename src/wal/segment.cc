@@ -87,12 +87,15 @@ Segment::Segment(const Path& directory, Lsn start_lsn, File::Mode mode)
   check_format_version(path, format_version, kFormatVersion);
 }
 
-Batch Segment::read_records(Lsn start_lsn, size_t max_size) const {
+Batch Segment::read_records(Lsn start_lsn, size_t max_size, size_t max_record_size) const {
   const uint64_t offset = get_offset(start_lsn);
   auto bytes =
       std::make_shared<std::string>(read_bytes(offset, std::max(max_size, kRecordHeaderSize)));
   const size_t first_size = peek_record_size(*bytes);
   if (first_size > bytes->size() && offset + first_size <= file_.get_size()) {
+    if (first_size > max_record_size) {
+      return {.start_lsn = start_lsn, .unread_record_size = first_size};
+    }
     *bytes = read_bytes(offset, first_size);
   }
   bytes->resize(measure_valid_records(*bytes, start_lsn));

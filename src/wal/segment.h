@@ -38,8 +38,8 @@ class Segment {
   Segment(const Path& directory, Lsn start_lsn, File::Mode mode);
 
   // Returns the valid records from `start_lsn`: at most `max_size` bytes, or one larger record.
-  // The batch is empty if no valid record starts there.
-  Batch read_records(Lsn start_lsn, size_t max_size) const;
+  // The batch is empty if no valid record starts there, or if that exceeds `max_record_size`.
+  Batch read_records(Lsn start_lsn, size_t max_size, size_t max_record_size = SIZE_MAX) const;
 
   // Calls `visit` for each record up to the first invalid one, and returns the end of the last.
   // `start_lsn` defaults to that of the segment.

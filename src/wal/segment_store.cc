@@ -70,7 +70,7 @@ void SegmentStore::truncate(Lsn end_lsn) {
   end_lsn_ = synced_lsn_ = end_lsn;
 }
 
-Batch SegmentStore::read_records(Lsn start_lsn, size_t max_size) const {
+Batch SegmentStore::read_records(Lsn start_lsn, size_t max_size, size_t max_record_size) const {
   std::unique_lock lock(mutex_);
   const auto next = start_lsns_.upper_bound(start_lsn);
   if (next == start_lsns_.begin()) {
@@ -84,7 +84,8 @@ Batch SegmentStore::read_records(Lsn start_lsn, size_t max_size) const {
   lock.unlock();
   Batch batch;
   try {
-    batch = Segment(directory_, segment_lsn, File::Mode::kRead).read_records(start_lsn, max_size);
+    batch = Segment(directory_, segment_lsn, File::Mode::kRead)
+                .read_records(start_lsn, max_size, max_record_size);
   } catch (const Error& error) {
     lock.lock();
     if (error.get_state() != sql_state::kUndefinedFile || !start_lsns_.contains(segment_lsn)) {
@@ -92,7 +93,7 @@ Batch SegmentStore::read_records(Lsn start_lsn, size_t max_size) const {
     }
     throw Error(sql_state::kDataCorrupted, "retained WAL is missing: {}", error.what());
   }
-  if (batch.bytes.empty()) {
+  if (batch.bytes.empty() && batch.unread_record_size == 0) {
     throw Error(sql_state::kDataCorrupted, "WAL record at {} is corrupt", format_lsn(start_lsn));
   }
   return batch;

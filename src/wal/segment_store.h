@@ -26,8 +26,8 @@ class SegmentStore {
   // Durably removes what follows `end_lsn`, also what a failed write has left there.
   void truncate(Lsn end_lsn);
 
-  // Reads at least one record, and at most `max_size` bytes if more. Throws 58P01 or XX001.
-  Batch read_records(Lsn start_lsn, size_t max_size) const;
+  // Like Segment::read_records, but throws 58P01 or XX001 if there is no valid record.
+  Batch read_records(Lsn start_lsn, size_t max_size, size_t max_record_size = SIZE_MAX) const;
 
   void remove_unretained_segments(RetentionRegistry& retention);
 

@@ -285,13 +285,14 @@ void Wal::clear_lost_durable_records() {
   }
 }
 
-Batch Wal::read_batch(Lsn start_lsn, Lsn limit_lsn, size_t max_size) const {
-  Batch batch = fetch_batch(start_lsn, limit_lsn, max_size);
+Batch Wal::read_batch(Lsn start_lsn, Lsn limit_lsn, size_t max_size, size_t max_record_size) const {
+  Batch batch = fetch_batch(start_lsn, limit_lsn, max_size, max_record_size);
   batch.bytes = limit_records(batch.bytes, max_size);
   return batch;
 }
 
-Batch Wal::fetch_batch(Lsn start_lsn, Lsn limit_lsn, size_t disk_read_size) const {
+Batch Wal::fetch_batch(Lsn start_lsn, Lsn limit_lsn, size_t disk_read_size,
+                       size_t max_record_size) const {
   std::unique_lock lock(mutex_);
   limit_lsn = std::min(limit_lsn, tail_->get_end_lsn());
   if (start_lsn >= limit_lsn) {
@@ -304,8 +305,8 @@ Batch Wal::fetch_batch(Lsn start_lsn, Lsn limit_lsn, size_t disk_read_size) cons
   if (!batch) {
     try {
       runtime::run_blocking([&] {
-        batch = segments_->read_records(start_lsn,
-                                        std::min(disk_read_size, file_limit_lsn - start_lsn));
+        batch = segments_->read_records(
+            start_lsn, std::min(disk_read_size, file_limit_lsn - start_lsn), max_record_size);
       });
     } catch (const Error& error) {
       if (error.get_state() == sql_state::kDataCorrupted && truncation_count == truncation_count_) {

@@ -123,7 +123,9 @@ class Wal {
   // at most `max_size` bytes, but at least one record if there is any. Both LSNs are record
   // boundaries. WAL that has left memory is read through the I/O pool. Throws 58P01 if it was
   // removed and XX001 if it is corrupt. For committed WAL only, which truncation cannot touch.
-  Batch read_batch(Lsn start_lsn, Lsn limit_lsn, size_t max_size) const;
+  // A first record that exceeds `max_record_size` is not read from disk.
+  Batch read_batch(Lsn start_lsn, Lsn limit_lsn, size_t max_size,
+                   size_t max_record_size = SIZE_MAX) const;
 
   // Like read_batch, for WAL that may be uncommitted. Returns nullopt if the log does not contain
   // `previous`, or was truncated during the call.
@@ -149,7 +151,8 @@ class Wal {
   // Adds to history_ what it keeps of `record`, which is about to be appended.
   void update_history_unlocked(const Record& record);
   void publish_insertion_unlocked(runtime::WakeupList& wakeups);
-  Batch fetch_batch(Lsn start_lsn, Lsn limit_lsn, size_t disk_read_size) const;
+  Batch fetch_batch(Lsn start_lsn, Lsn limit_lsn, size_t disk_read_size,
+                    size_t max_record_size = SIZE_MAX) const;
   void run_flusher();
   void flush_pending_records();
 

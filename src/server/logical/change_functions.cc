@@ -1,4 +1,3 @@
-#include "common/memory_budget.h"
 #include "node/node.h"
 #include "server/logical/registration.h"
 #include "server/logical/slot_reader.h"
@@ -15,8 +14,12 @@ using types::Value;
 
 // A result up to this size is decoded before its first row is returned, and so is consumed whole
 // even under LIMIT, as in PostgreSQL. A larger one is decoded in batches of this size and consumed
-// with the last. A batch also ends when work memory runs out.
+// with the last.
 constexpr size_t kMaxBufferedSize = size_t{16} << 20;
+
+// A large row exists as queued bytes, as a value, and in the connection's buffer, for bytea in hex.
+constexpr size_t kRowCopyCount = 4;
+runtime::MemoryPool row_pool("a decoded change");
 
 struct Variant {
   bool is_consuming;
@@ -66,27 +69,52 @@ class ChangeGenerator final : private decoding::MessageSink {
     limit_lsn_ = session_.get_node().get_database().get_applied_watermark().get_lsn();
   }
 
-  bool read_row(types::Row& row) {
-    if (unread_rows_.is_at_end() && reader_) {
-      decode_batch();
-      unread_rows_ = ByteReader(batch_);
+  ~ChangeGenerator() override {
+    if (!row_memory_.expired()) {
+      session_.get_row_memory().reset();
     }
+  }
+
+  bool read_row(types::Row& row) {
+    session_.get_row_memory().reset();
     if (unread_rows_.is_at_end()) {
-      return false;
+      if (batch_.is_empty() && reader_) {
+        decode_batch();
+        end_block();
+      }
+      if (batch_.is_empty()) {
+        return false;
+      }
+      read_block_.clear();
+      batch_.take_block(read_block_);
+      unread_rows_ = ByteReader(read_block_);
     }
     row.resize(3);
     row[0] = Value::from_lsn(unread_rows_.read_fixed<Lsn>());
     row[1] = Value::from_integer(unread_rows_.read_fixed<uint32_t>());
-    row[2] = Value::from_bytes(unread_rows_.read_string());
+    const size_t size = unread_rows_.read_varint();
+    row[2] = size <= unread_rows_.get_remaining().size()
+                 ? Value::from_bytes(unread_rows_.read_bytes(size))
+                 : read_long_data(size);
     return true;
   }
 
  private:
+  Value read_long_data(size_t size) {
+    const size_t max_size = runtime::MemoryPool::get_capacity() + get_work_memory_limit() / 2;
+    row_memory_ = session_.get_row_memory() =
+        row_pool.acquire_memory({std::min(kRowCopyCount * size, max_size)});
+    std::string data;
+    data.reserve(size);
+    while (data.size() < size) {
+      batch_.take_block(data);
+    }
+    return Value::from_bytes(data);
+  }
+
   void decode_batch() {
-    batch_.clear();
-    reservation_.release_all();
-    while (batch_.size() < kMaxBufferedSize &&
-           reservation_.try_add_bytes(batch_.size() - reservation_.get_size())) {
+    while (batch_.get_size() < kMaxBufferedSize && !batch_.is_over_limit()) {
+      block_size_ = DecodingMemory::get_buffer_size();
       runtime::check_interrupts();
       const bool is_at_limit = row_count_ >= max_row_count_;
       if ((is_at_limit && !reader_->is_inside_transaction()) || !reader_->decode_step(limit_lsn_)) {
@@ -101,16 +129,40 @@ class ChangeGenerator final : private decoding::MessageSink {
         return;
       }
     }
+    reader_->release_memory();
   }
 
   void write_message(Lsn lsn, Xid xid, std::string_view bytes, bool) override {
+    write_row_header(lsn, xid, bytes.size());
+    if (bytes.size() <= block_size_) {
+      write_block_ += std::exchange(bytes, {});
+    }
+    if (!bytes.empty() || write_block_.size() >= block_size_) {
+      end_block();
+    }
+    batch_.add_block(bytes);
+  }
+
+  void write_long_message(Lsn lsn, Xid xid, decoding::OutputQueue& blocks) override {
+    write_row_header(lsn, xid, blocks.get_size());
+    for (end_block(); !blocks.is_empty(); end_block()) {
+      blocks.take_block(write_block_);
+    }
+  }
+
+  void write_row_header(Lsn lsn, Xid xid, size_t data_size) {
     // Before the slot is advanced past the message.
-    types::check_value_size(bytes.size());
-    ByteWriter writer(batch_);
+    types::check_value_size(data_size);
+    ByteWriter writer(write_block_);
     writer.write_fixed(lsn);
     writer.write_fixed(static_cast<uint32_t>(xid));
-    writer.write_string(bytes);
+    writer.write_varint(data_size);
     ++row_count_;
+  }
+
+  void end_block() {
+    batch_.add_block(write_block_);
+    write_block_.clear();
   }
 
   void report_warning(const Error& warning) override {
@@ -122,9 +174,13 @@ class ChangeGenerator final : private decoding::MessageSink {
   Lsn limit_lsn_ = kInvalidLsn;
   int64_t max_row_count_ = std::numeric_limits<int64_t>::max();
   int64_t row_count_ = 0;
-  std::string batch_;  // The LSN, xid and data of each row.
-  ByteReader unread_rows_{batch_};
-  MemoryReservation reservation_;
+  // The LSN, xid, data size and data of each row. Long data has blocks of its own.
+  decoding::OutputQueue batch_{&session_.get_node().get_database().get_spill_directory()};
+  size_t block_size_ = 0;
+  std::string write_block_;
+  std::string read_block_;
+  ByteReader unread_rows_{read_block_};
+  std::weak_ptr<runtime::MemoryPool::Grant> row_memory_;
   DeferredAdvances::AcquisitionPtr acquisition_;
   std::optional<SlotReader> reader_;  // Empty after the last batch.
 };

@@ -86,7 +86,7 @@ const OutputCache::Entry* OutputCache::find_entry(Lsn start_lsn, WallTime now) {
 
 void OutputCache::add_entry(Lsn start_lsn, const decoding::OutputDependencies& dependencies,
                             std::string_view bytes, WallTime now) {
-  if (seek_entry(start_lsn)) {
+  if (seek_entry(start_lsn) || get_reserved_work_memory() > get_work_memory_limit() / 2) {
     return;
   }
   // Allocated and freed outside the lock.

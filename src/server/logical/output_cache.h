@@ -35,6 +35,9 @@ class OutputCache {
   void add_entry(Lsn start_lsn, const decoding::OutputDependencies& dependencies,
                  std::string_view bytes, WallTime now);
 
+  // Invalidates the last entry, so that a stalled stream does not keep its block in memory.
+  void release_block() { block_ = nullptr; }
+
  private:
   struct Block;
   struct SharedState;

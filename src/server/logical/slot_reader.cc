@@ -66,16 +66,33 @@ decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
           .compile_row_filter = sql::make_row_filter_compiler(session),
           .wal = &session.get_node().get_wal(),
           .is_cluster_slot = acquisition_.get_slot().scope == slot::Scope::kCluster,
+          .read_limiter = &cursor_.get_memory(),
+          .spill_directory = &session.get_node().get_database().get_spill_directory(),
           .search_path = session.get_search_path(),
           .format_default = format_default};
 }
 
 std::optional<wal::RecordType> SlotReader::decode_step(Lsn limit_lsn,
                                                        const DecodeFunction& decode_record) {
+  std::optional<wal::RecordType> type = wal::RecordType::kCommit;
   if (is_inside_transaction()) {
     continue_transaction();
-    return wal::RecordType::kCommit;
+  } else {
+    type = decode_next_record(limit_lsn, decode_record);
   }
+  if (cursor_.get_memory().has_reserved_record()) {
+    release_memory();
+  }
+  return type;
+}
+
+void SlotReader::release_memory() {
+  decoder_.release_memory();
+  cursor_.release_memory();
+}
+
+std::optional<wal::RecordType> SlotReader::decode_next_record(Lsn limit_lsn,
+                                                              const DecodeFunction& decode_record) {
   const auto record = cursor_.read_record(limit_lsn);
   if (!record || record->end_lsn > end_lsn_) {
     return std::nullopt;

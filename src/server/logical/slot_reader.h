@@ -2,6 +2,7 @@
 
 #include "decoding/decoder.h"
 #include "node/slot_service.h"
+#include "server/logical/decoding_memory.h"
 #include "wal/reader.h"
 
 namespace walshift::server {
@@ -13,7 +14,7 @@ class Session;
 class SlotCursor {
  public:
   SlotCursor(const wal::Wal& wal, node::SlotService::Acquisition& acquisition)
-      : acquisition_(acquisition), reader_(wal, acquisition.get_slot().restart_lsn) {}
+      : acquisition_(acquisition), reader_(wal, acquisition.get_slot().restart_lsn, &memory_) {}
 
   // Like wal::Reader::read_record. Throws 55000 once the slot is unusable.
   std::optional<wal::Record> read_record(Lsn limit_lsn);
@@ -24,8 +25,15 @@ class SlotCursor {
     return {lsn, open_transaction_lsns_.empty() ? lsn : open_transaction_lsns_.front()};
   }
 
+  DecodingMemory& get_memory() { return memory_; }
+  void release_memory() {
+    reader_.release_memory();
+    memory_.release_record();
+  }
+
  private:
   node::SlotService::Acquisition& acquisition_;
+  DecodingMemory memory_;
   wal::Reader reader_;
   std::vector<Lsn> open_transaction_lsns_;  // The begin records, ascending.
 };
@@ -49,6 +57,11 @@ class SlotReader {
       Lsn limit_lsn, const DecodeFunction& decode_record = &decoding::Decoder::decode_record);
   bool is_inside_transaction() const { return decoder_.is_inside_transaction(); }
 
+  // Frees the buffers. Call it between steps, before a wait for the client.
+  void release_memory();
+  // For a sink that must wait for its client inside a step: lets other consumers decode meanwhile.
+  void release_grant() { cursor_.get_memory().release_record(); }
+
   // Both return a record boundary: each transaction before it was passed to the sink or skipped.
   slot::SlotPosition get_position() const { return position_; }
   Lsn get_lsn() const { return position_.lsn; }
@@ -57,6 +70,8 @@ class SlotReader {
 
  private:
   decoding::DecoderEnvironment make_environment(Session& session);
+  std::optional<wal::RecordType> decode_next_record(Lsn limit_lsn,
+                                                    const DecodeFunction& decode_record);
   void continue_transaction();
 
   node::SlotService::Acquisition& acquisition_;

@@ -6,11 +6,11 @@
 #include <atomic>
 #include <deque>
 
-#include "common/memory_budget.h"
 #include "node/node.h"
 #include "protocol/backend_messages.h"
 #include "server/logical/output_cache.h"
 #include "server/logical/slot_reader.h"
+#include "server/session/queued_output.h"
 #include "server/session/session.h"
 #include "transaction/database.h"
 
@@ -26,7 +26,8 @@ constexpr char kKeepalive = 'k';
 constexpr char kStatusUpdate = 'r';
 constexpr char kHotStandbyFeedback = 'h';
 
-constexpr size_t kFlushThreshold = 128 << 10;
+// A stream queues the output of one record up to this size, and then waits for its client.
+constexpr size_t kMaxQueuedSize = 256 << 20;
 
 // The WAL that is decoded between two checks for input, and the most by which restart_lsn trails.
 constexpr Lsn kBatchSize = 256 << 10;
@@ -57,12 +58,11 @@ std::atomic<int> stream_count = 0;
 bool is_termination(const Error& error) { return error.get_state() == sql_state::kAdminShutdown; }
 
 // Sends the buffered output and `error`, and closes the connection.
-void send_final_output(protocol::Connection& connection, const Error& error) {
-  runtime::Socket& socket = connection.get_socket();
+void send_final_output(runtime::Socket& socket, QueuedOutput& output, const Error& error) {
   const absl::Cleanup shut_down_socket = [&] { socket.shut_down(); };
   const TimePoint deadline = make_deadline(kFinalOutputTimeout);
-  protocol::write_error(connection.get_output(), error);
-  while (!connection.try_flush()) {
+  protocol::write_error(output.get_buffer(), error);
+  while (!output.try_flush()) {
     socket.wait_writable(deadline, runtime::Interrupts::kNone);
   }
   // Feedback that arrives after the close would reset the connection and discard the kernel's
@@ -88,9 +88,10 @@ std::vector<std::string> describe_output_format(const std::string& plugin_name,
 
 class WalSender final : private decoding::MessageSink {
  public:
-  WalSender(Session& session, const ReplicationCommand& command)
+  WalSender(Session& session, const ReplicationCommand& command, QueuedOutput& output)
       : session_(session),
         connection_(session.get_connection()),
+        output_(output),
         status_(session.get_status().stream),
         applied_watermark_(session.get_node().get_database().get_applied_watermark()),
         timeout_(session.get_settings().get_duration(Setting::kWalSenderTimeout)),
@@ -107,13 +108,17 @@ class WalSender final : private decoding::MessageSink {
   }
 
   ~WalSender() override {
+    if (unwritten_size_ != 0) {
+      connection_.get_socket()
+          .shut_down();  // The client would read an error as part of that message.
+    }
     --stream_count;
     status_.is_streaming = false;
     submit_advance();
   }
 
   void run_stream() {
-    protocol::write_copy_response(connection_.get_output(), BackendType::kCopyBothResponse,
+    protocol::write_copy_response(output_.get_buffer(), BackendType::kCopyBothResponse,
                                   protocol::Format::kText, 0);
     // Input that arrived with the command no longer makes the socket ready.
     read_client_messages();
@@ -122,6 +127,10 @@ class WalSender final : private decoding::MessageSink {
         runtime::check_interrupts();
       }
       const bool is_caught_up = decode_batch();
+      // The client cannot answer a keepalive before it has read the queue.
+      if (output_.is_backlogged()) {
+        flush_output();
+      }
       const TimePoint next_timer = run_timers();
       const TimePoint previous_reply_time = last_reply_time_;
       flush_output();
@@ -131,48 +140,81 @@ class WalSender final : private decoding::MessageSink {
         read_client_messages();
       }
     }
-    protocol::write_empty_message(connection_.get_output(), BackendType::kCopyDone);
+    protocol::write_empty_message(output_.get_buffer(), BackendType::kCopyDone);
   }
 
  private:
   bool is_transaction_partly_sent() const { return last_message_position_ == reader_.get_lsn(); }
 
   void write_message(Lsn lsn, Xid, std::string_view bytes, bool is_metadata) override {
+    write_header(is_metadata ? kInvalidLsn : lsn, bytes.size());
+    write_bytes(bytes);
+  }
+
+  void write_long_message(Lsn lsn, Xid, decoding::OutputQueue& blocks) override {
+    write_header(lsn, blocks.get_size());
+    for (std::string block; !blocks.is_empty(); block.clear()) {
+      blocks.take_block(block);
+      write_bytes(block);
+    }
+  }
+
+  // Starts the XLogData message whose data has `size` bytes.
+  void write_header(Lsn lsn, size_t size) {
     last_message_position_ = reader_.get_lsn();
     has_transaction_output_ = true;
-    {
-      protocol::MessageWriter writer(connection_.get_output(), BackendType::kCopyData);
-      writer.write_fixed(kXLogData);
-      const Lsn encoded_lsn = swap_bytes(is_metadata ? kInvalidLsn : lsn);
-      const uint64_t header[] = {encoded_lsn, encoded_lsn, swap_bytes<uint64_t>(batch_time_)};
-      writer.write_bytes({reinterpret_cast<const char*>(header), sizeof(header)});
-      writer.write_bytes(bytes);
+    const uint64_t fields[] = {swap_bytes(lsn), swap_bytes(lsn), swap_bytes<uint64_t>(batch_time_)};
+    ByteWriter writer(output_.get_buffer());
+    writer.write_fixed(BackendType::kCopyData);
+    writer.write_big_endian<uint32_t>(sizeof(uint32_t) + 1 + sizeof(fields) + size);
+    writer.write_fixed(kXLogData);
+    writer.write_bytes({reinterpret_cast<const char*>(fields), sizeof(fields)});
+    unwritten_size_ = size;
+  }
+
+  void write_bytes(std::string_view bytes) {
+    const size_t remaining_size = unwritten_size_ - bytes.size();
+    if (std::string& buffer = output_.get_buffer(); buffer.size() + bytes.size() < buffer_size_) {
+      buffer += bytes;
+      unwritten_size_ = remaining_size;
+      return;
     }
-    if (connection_.get_unsent_size() >= kFlushThreshold) {
-      is_transaction_buffered_ = false;
-      // Not after the flush: if this is the commit, its confirmation would exceed
-      // reader_.get_lsn().
-      read_client_messages();
-      flush_output();
-      runtime::pause_at_injection_point("stream_after_flush");
+    is_transaction_buffered_ = false;
+    // Not after the write: if this is the commit, its confirmation would exceed reader_.get_lsn().
+    read_client_messages();
+    output_.write_bytes(bytes, buffer_size_);
+    unwritten_size_ = remaining_size;
+    if (output_.is_over_limit() ||
+        output_.get_unsent_size() > (is_terminating_ ? kMaxFinalOutputSize : kMaxQueuedSize)) {
+      reader_.release_grant();
+      wait_for_client();
     }
+    runtime::pause_at_injection_point("stream_after_flush");
   }
 
   void report_warning(const Error& warning) override {
-    session_.send_notice(sql::NoticeSeverity::kWarning, warning);
+    std::string notice;
+    session_.write_notice(notice, sql::NoticeSeverity::kWarning, warning);
+    output_.write_bytes(notice, buffer_size_);
+  }
+
+  // Not for use inside a step of the reader.
+  void flush_output() {
+    if (!output_.try_flush()) {
+      reader_.release_memory();
+      output_cache_.release_block();
+      wait_for_client();
+    }
   }
 
   // A termination only ends the wait: it stays pending and is thrown between transactions.
-  void flush_output() {
-    const size_t unsent_size = connection_.get_unsent_size();
-    output_reservation_.release_all();
-    if (is_terminating_ && unsent_size <= kMaxFinalOutputSize &&
-        output_reservation_.try_add_bytes(unsent_size)) {
+  void wait_for_client() {
+    if (is_terminating_ && output_.get_unsent_size() <= kMaxFinalOutputSize &&
+        !output_.is_over_limit()) {
       return;
     }
-    output_reservation_.force_add_bytes(unsent_size);
     try {
-      if (!connection_.try_flush()) {
+      if (!output_.try_flush()) {
         wait_for_flush();
       }
     } catch (const Error& error) {
@@ -184,11 +226,15 @@ class WalSender final : private decoding::MessageSink {
 
   // Reads while it waits, because a client that is blocked in sending feedback does not read.
   void wait_for_flush() {
-    const TimePoint start_time = get_monotonic_time();
+    TimePoint progress_time;
+    size_t unsent_size = SIZE_MAX;
     do {
+      if (std::exchange(unsent_size, output_.get_unsent_size()) > output_.get_unsent_size()) {
+        progress_time = get_monotonic_time();
+      }
       runtime::Task::get_current().check_interrupts(runtime::Interrupts::kFatalOnly);
       const TimePoint deadline =
-          timeout_ > 0s ? std::max(start_time, last_reply_time_) + timeout_ : kNoDeadline;
+          timeout_ > 0s ? std::max(progress_time, last_reply_time_) + timeout_ : kNoDeadline;
       if (get_monotonic_time() >= deadline) {
         connection_.get_socket().shut_down();
         throw_timeout();
@@ -199,7 +245,7 @@ class WalSender final : private decoding::MessageSink {
       } else if (connection_.get_socket().wait_ready(/*is_write_pending=*/true, deadline)) {
         read_client_messages();
       }
-    } while (!connection_.try_flush());
+    } while (!output_.try_flush());
   }
 
   // A stream adopts no other reloaded setting, because its output format must not change.
@@ -248,6 +294,7 @@ class WalSender final : private decoding::MessageSink {
   // Returns true if it reached the end of the applied WAL.
   bool decode_batch() {
     batch_time_ = get_wall_time();
+    buffer_size_ = DecodingMemory::get_buffer_size();
     const Lsn limit_lsn = applied_watermark_.get_lsn();
     const Lsn batch_end_lsn = reader_.get_lsn() + kBatchSize;
     Lsn record_start_lsn = reader_.get_lsn();
@@ -262,7 +309,7 @@ class WalSender final : private decoding::MessageSink {
       has_unreported_transaction_ |=
           *type == wal::RecordType::kRichTransaction || *type == wal::RecordType::kCommit;
       update_restart_points(std::exchange(record_start_lsn, reader_.get_lsn()));
-      if (reader_.get_lsn() >= batch_end_lsn) {
+      if (reader_.get_lsn() >= batch_end_lsn || output_.is_backlogged()) {
         break;
       }
     }
@@ -294,10 +341,11 @@ class WalSender final : private decoding::MessageSink {
       decoder.decode_record(record);
       return;
     }
-    std::string& output = connection_.get_output();
+    std::string& output = output_.get_buffer();
     if (const OutputCache::Entry* entry = output_cache_.find_entry(record.start_lsn, batch_time_);
         entry != nullptr && decoder.can_reuse_output(entry->dependencies)) {
-      output += entry->bytes;
+      unwritten_size_ = entry->bytes.size();
+      write_bytes(entry->bytes);
       has_transaction_output_ = true;
       return;
     }
@@ -354,7 +402,7 @@ class WalSender final : private decoding::MessageSink {
     reported_lsn_ = reader_.get_lsn();
     // The end of a backlog is reported promptly, also if only slot records remain.
     has_unreported_transaction_ &= reported_lsn_ < applied_watermark_.get_lsn();
-    protocol::MessageWriter writer(connection_.get_output(), BackendType::kCopyData);
+    protocol::MessageWriter writer(output_.get_buffer(), BackendType::kCopyData);
     writer.write_fixed(kKeepalive);
     writer.write_big_endian(is_transaction_partly_sent() ? confirmed_lsn_ : reported_lsn_);
     writer.write_big_endian(batch_time_);
@@ -417,9 +465,11 @@ class WalSender final : private decoding::MessageSink {
 
   Session& session_;
   protocol::Connection& connection_;
+  QueuedOutput& output_;
   StreamStatus& status_;
   const runtime::Watermark& applied_watermark_;
-  MemoryReservation output_reservation_;
+  size_t buffer_size_ = DecodingMemory::get_buffer_size();
+  size_t unwritten_size_ = 0;  // Of the message whose header was written last.
   uint64_t node_settings_version_ = 0;
   Duration timeout_;  // Zero disables it.
   node::SlotService::Acquisition acquisition_;
@@ -452,11 +502,16 @@ class WalSender final : private decoding::MessageSink {
 }  // namespace
 
 void stream_changes(Session& session, const ReplicationCommand& command) {
+  protocol::Connection& connection = session.get_connection();
+  QueuedOutput output(connection, session.get_node().get_database().get_spill_directory());
   try {
-    WalSender(session, command).run_stream();
+    WalSender(session, command, output).run_stream();
+    if (output.is_backlogged()) {
+      output.flush();
+    }
   } catch (const Error& error) {
-    if (is_termination(error) && session.get_connection().get_unsent_size() != 0) {
-      send_final_output(session.get_connection(), error);
+    if (output.is_backlogged() || (is_termination(error) && output.get_unsent_size() != 0)) {
+      send_final_output(connection.get_socket(), output, error);
     }
     throw;
   }

@@ -254,7 +254,7 @@ std::optional<std::string> Portal::send_rows(Session& session, uint64_t max_row_
       protocol::MessageWriter writer(connection.get_output(), BackendType::kDataRow);
       write_row_fields(writer, *row, *columns, result_formats_, session.get_format_options());
     }
-    connection.flush_if_full();
+    session.flush_row(*cursor_);
     if (++row_count == max_row_count) {
       return std::nullopt;
     }

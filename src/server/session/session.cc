@@ -4,7 +4,9 @@
 
 #include "node/node.h"
 #include "server/session/deferred_advances.h"
+#include "server/session/queued_output.h"
 #include "sql/access/privileges.h"
+#include "transaction/database.h"
 #include "types/text.h"
 
 namespace walshift::server {
@@ -280,11 +282,33 @@ void Session::send_ready_for_query() {
   }
 }
 
+void Session::flush_row(sql::Cursor& cursor) {
+  if (row_memory_ == nullptr) {
+    return connection_.flush_if_full();
+  }
+  constexpr size_t kBlockSize = 64 << 10;
+  cursor.discard_row();
+  QueuedOutput output(connection_, get_node().get_database().get_spill_directory());
+  try {
+    output.write_bytes(std::exchange(connection_.get_output(), {}), kBlockSize);
+    row_memory_.reset();
+    output.flush();
+  } catch (const Error&) {
+    connection_.get_socket().shut_down();  // The output can end inside the row.
+    throw;
+  }
+}
+
 void Session::send_notice(sql::NoticeSeverity severity, const Error& notice) {
+  write_notice(connection_.get_output(), severity, notice);
+}
+
+void Session::write_notice(std::string& output, sql::NoticeSeverity severity,
+                           const Error& notice) const {
   const bool is_warning = severity == sql::NoticeSeverity::kWarning;
   const std::string& threshold = settings_.get_text(Setting::kClientMinMessages);
   if (threshold != "error" && (is_warning || threshold != "warning")) {
-    protocol::write_notice(connection_.get_output(), is_warning ? "WARNING" : "NOTICE", notice);
+    protocol::write_notice(output, is_warning ? "WARNING" : "NOTICE", notice);
   }
 }
 

@@ -151,6 +151,16 @@ class Session final : public sql::SessionContext {
   WallTime get_statement_start_time() const override { return status_.statement_start_time; }
   void send_notice(sql::NoticeSeverity severity, const Error& notice) override;
 
+  // Like send_notice, into another buffer.
+  void write_notice(std::string& output, sql::NoticeSeverity severity, const Error& notice) const;
+
+  // A function that returns a large row keeps the row's grant here.
+  runtime::MemoryPool::GrantPtr& get_row_memory() { return row_memory_; }
+
+  // Bounds the output buffer after a row of `cursor` was added to it. Before it waits for the
+  // client, it frees a row that has a grant.
+  void flush_row(sql::Cursor& cursor);
+
  private:
   // Returns the value of the setting "role" for `name`. Its number is the OID, or 0 for "none".
   SettingValue resolve_role(const catalog::Catalog& catalog, const std::string& name) const;
@@ -160,6 +170,7 @@ class Session final : public sql::SessionContext {
 
   const ServerContext& server_;
   protocol::Connection& connection_;
+  runtime::MemoryPool::GrantPtr row_memory_;
   SessionStatus status_;
   bool is_statement_active_ = false;
 

@@ -204,7 +204,7 @@ uint64_t copy_to_client(Session& session, PreparedStatement& query, const CopyOp
   uint64_t row_count = 0;
   for (; cursor->fetch_row(); ++row_count) {
     write_row(cursor->get_row());
-    session.get_connection().flush_if_full();
+    session.flush_row(*cursor);
   }
   if (options.format == CopyFormat::kBinary) {
     MessageWriter writer(output, BackendType::kCopyData);

@@ -27,6 +27,7 @@ class QueryCursor final : public Cursor {
     bool locks_rows;
     bool reads_tables;
     PlanStatistics* statistics;
+    const Query& query;
   };
 
   QueryCursor(Source source, types::Row parameters, SessionContext& session)
@@ -51,6 +52,14 @@ class QueryCursor final : public Cursor {
     }
     row_count_ += has_row ? 1 : 0;
     return has_row;
+  }
+
+  void discard_row() override {
+    const Query& query = source_.query;
+    if (query.from && query.from->kind == FromKind::kFunction && query.row_functions.empty()) {
+      execution_.clear_variables(list_variables(query.from->variables));
+      execution_.clear_variables(list_variables(source_.outputs));
+    }
   }
 
   std::span<const types::Value> get_row() const override { return row_; }
@@ -233,7 +242,7 @@ std::unique_ptr<Cursor> StatementPlan::execute_body(const PlanPtr& self, types::
   }
   return std::make_unique<QueryCursor>(
       QueryCursor::Source{self, root_, subplans_, variable_count_, outputs_, locks_rows_,
-                          !table_locks_.empty(), statistics},
+                          !table_locks_.empty(), statistics, std::get<Query>(bound_.body)},
       std::move(parameters), session);
 }
 

@@ -2,13 +2,14 @@
 
 namespace walshift::transaction {
 
-ChunkReader::ChunkReader(const wal::Wal& wal, const wal::Record& commit_record)
+ChunkReader::ChunkReader(const wal::Wal& wal, const wal::Record& commit_record,
+                         wal::ReadLimiter* limiter)
     : begin_lsn_(wal::split_chunked_payload(commit_record.payload).begin_lsn),
       limit_lsn_(commit_record.start_lsn),
       commit_body_(wal::split_chunked_payload(commit_record.payload).body),
       entries_(commit_body_, !commit_body_.empty()),
       header_(entries_.get_header()),
-      records_(wal, begin_lsn_) {}
+      records_(wal, begin_lsn_, limiter) {}
 
 std::optional<Entry> ChunkReader::read_entry() {
   while (true) {

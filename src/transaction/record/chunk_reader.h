@@ -10,7 +10,8 @@ namespace walshift::transaction {
 class ChunkReader {
  public:
   // `commit_record` has the type kCommit, and need not outlive the reader.
-  ChunkReader(const wal::Wal& wal, const wal::Record& commit_record);
+  ChunkReader(const wal::Wal& wal, const wal::Record& commit_record,
+              wal::ReadLimiter* limiter = nullptr);
   ChunkReader(const ChunkReader&) = delete;
 
   bool is_rich() const { return header_.xid != 0; }
@@ -24,6 +25,9 @@ class ChunkReader {
 
   // True between two records. The entries of the commit record come before those of the chunks.
   bool is_at_record_end() const { return entries_.is_at_end(); }
+
+  // Requires is_at_record_end.
+  void release_memory() { records_.release_memory(); }
 
   // A position inside the chunk of the last entry, which increases with each entry.
   Lsn get_entry_lsn() const { return entry_lsn_; }

@@ -1,0 +1,35 @@
+#include "server/session/queued_output.h"
+
+namespace walshift::server {
+
+void QueuedOutput::write_bytes(std::string_view bytes, size_t buffer_size) {
+  for (size_t offset = 0; offset < bytes.size(); offset += buffer_size) {
+    if ((get_buffer() += bytes.substr(offset, buffer_size)).size() >= buffer_size) {
+      try_flush();
+    }
+  }
+}
+
+bool QueuedOutput::try_flush() {
+  while (connection_.try_flush()) {
+    if (!queue_.is_empty()) {
+      queue_.take_block(connection_.get_output());
+    } else if (!tail_.empty()) {
+      connection_.get_output() = std::exchange(tail_, {});
+    } else {
+      is_backlogged_ = false;
+      return true;
+    }
+  }
+  queue_.add_block(std::exchange(tail_, {}));
+  is_backlogged_ = true;
+  return false;
+}
+
+void QueuedOutput::flush() {
+  while (!try_flush()) {
+    connection_.flush();
+  }
+}
+
+}  // namespace walshift::server
