@@ -46,22 +46,24 @@ void OutputPlugin::report_warning(const Error& warning) {
 }
 
 std::string_view OutputPlugin::format_value(const types::Value& value, Oid type) {
+  if (type == types::kText || type == types::kVarchar) {
+    return value.get_text();
+  }
   value_text_.clear();
   types::append_text(value_text_, value, type, state_.environment.format_options);
   return value_text_;
 }
 
-bool parse_boolean_option(const PluginOption& option) {
+bool parse_boolean_option(const PluginOption& option, SqlState error_state) {
   const std::optional<bool> value = option.value ? types::parse_bool(*option.value) : true;
   if (!value) {
-    throw_invalid_option(option);
+    throw_invalid_option(option, error_state);
   }
   return *value;
 }
 
-void throw_invalid_option(const PluginOption& option) {
-  throw Error(sql_state::kInvalidParameterValue,
-              "could not parse value \"{}\" for parameter \"{}\"", option.value.value_or(""),
+void throw_invalid_option(const PluginOption& option, SqlState state) {
+  throw Error(state, "could not parse value \"{}\" for parameter \"{}\"", option.value.value_or(""),
               option.name);
 }
 

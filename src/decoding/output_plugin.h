@@ -76,7 +76,7 @@ class OutputPlugin {
 
   void report_warning(const Error& warning);
 
-  // Returns the text format of `value`, valid until the next call.
+  // Returns the text format of `value`, valid until the next call or a change to `value`.
   std::string_view format_value(const types::Value& value, Oid type);
 
   StreamState& state_;
@@ -90,9 +90,11 @@ std::unique_ptr<OutputPlugin> make_pgoutput(StreamState& state, const PluginOpti
 std::unique_ptr<OutputPlugin> make_test_decoding(StreamState& state, const PluginOptions& options);
 std::unique_ptr<OutputPlugin> make_wal2json(StreamState& state, const PluginOptions& options);
 
-// An option without a value is true. These throw 22023.
-bool parse_boolean_option(const PluginOption& option);
-[[noreturn]] void throw_invalid_option(const PluginOption& option);
+// An option without a value is true.
+bool parse_boolean_option(const PluginOption& option,
+                          SqlState error_state = sql_state::kInvalidParameterValue);
+[[noreturn]] void throw_invalid_option(const PluginOption& option,
+                                       SqlState state = sql_state::kInvalidParameterValue);
 [[noreturn]] void throw_unknown_option(const PluginOption& option);
 
 // True for the types whose values the text plugins write without quotes, apart from boolean.

@@ -47,24 +47,24 @@ Settings parse_settings(const PluginOptions& options) {
     }
     const std::string value = option.value.value_or("");
     if (option.name == "proto_version") {
-      if (!absl::SimpleAtoi(value, &version)) {
+      if (!absl::SimpleAtoi(value, &version) || version < 0) {
         throw_invalid_option(option);
       }
     } else if (option.name == "publication_names") {
       settings.publication_names = types::split_identifiers(value, ',');
     } else if (option.name == "binary") {
-      settings.is_binary = parse_boolean_option(option);
+      settings.is_binary = parse_boolean_option(option, sql_state::kSyntaxError);
     } else if (option.name == "messages") {
-      settings.includes_messages = parse_boolean_option(option);
+      settings.includes_messages = parse_boolean_option(option, sql_state::kSyntaxError);
     } else if (option.name == "streaming") {
       // This permits uncommitted transactions in the stream; the WAL has none.
       if (absl::EqualsIgnoreCase(value, "parallel")) {
         required_version = 4;
-      } else if (parse_boolean_option(option)) {
+      } else if (parse_boolean_option(option, sql_state::kSyntaxError)) {
         required_version = 2;
       }
     } else if (option.name == "two_phase") {
-      if (parse_boolean_option(option)) {
+      if (parse_boolean_option(option, sql_state::kSyntaxError)) {
         throw_unsupported("two-phase decoding");
       }
     } else if (option.name == "origin") {

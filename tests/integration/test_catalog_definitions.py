@@ -30,8 +30,8 @@ GRAMMAR = {
                 "coalesce({integer}, {integer})", "cardinality({array})",
                 "position({text} IN {text})"],
     "number": ["price|ratio|1.5|-0.5|1e3", "({number} * {integer})", "({number} + {number})",
-               "round(price, 1)", "({integer})::numeric(8, 1)", "greatest({number}, {integer})",
-               "nullif({number}, 0)", "extract(year FROM {time})", "({text})::float8"],
+               "round(price, 1)", "({integer})::numeric(40, 1)", "greatest({number}, {integer})",
+               "nullif({number}, 0)", "extract(year FROM {time})", "note::float8"],
     "text": ["note|code|\"user\"|'it''s'::text", "({text} || 'a\\b')", "lower({text})",
              "({text} || {text})", "({integer})::text", "({text})::varchar(3)", "(data ->> 'k')",
              "coalesce({text}, '')", "trim({text})", "trim(LEADING 'x' FROM {text})",
@@ -167,7 +167,7 @@ def test_indexes(sessions):
 
 def test_row_filters(sessions):
     check_definitions(sessions, (f"CREATE PUBLICATION p FOR TABLE items WHERE ({condition})"
-                                 for condition in ["code IN ('a', 'b') AND price > 0", "flag"]), """
+                                 for condition in ["note IN ('a', 'b') AND price > 0", "flag"]), """
         SELECT rowfilter, pg_get_expr(prqual, prrelid, true)
         FROM pg_publication_tables, pg_publication_rel""")
 

@@ -55,7 +55,7 @@ def run_steps(server, setup, steps):
     with server.connect() as admin, server.connect() as writer:
         sessions = {"admin": admin, "writer": writer}
         admin.execute(f"{SCHEMA}; {setup}")
-        admin.execute(CREATE_SLOT.format("s"))
+        admin.execute("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
         outcomes = [(statement, capture_outcome(sessions[name], statement))
                     for name, statement in steps]
         try:
@@ -74,15 +74,15 @@ def publisher(request, start_shared_cluster):
 @pytest.mark.parametrize("begin", ["BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"])
 @pytest.mark.parametrize("table", ["shop.t", "shop.keyless"])
 def test_change_applies_to_the_writes_after_it(publisher, postgres, begin, table):
-    # Under REPEATABLE READ, the writer's own DDL would get 40001.
+    # Under REPEATABLE READ, the writer's own DDL or TRUNCATE would get 40001.
     for (definition, *changes), last_session in itertools.product(
             CHANGES, ["admin", "writer"] if begin == "BEGIN" else ["admin"]):
         first, second = (f"ALTER PUBLICATION p {change.format(table)}" for change in changes)
         steps = [("writer", begin), *list_writes(table, 10), ("admin", first),
                  ("writer", f"INSERT INTO {table} VALUES (0, 0, 0); ROLLBACK TO s"),
                  *list_writes(table, 20), (last_session, second), *list_writes(table, 30),
-                 ("writer", f"TRUNCATE {table}; COMMIT; BEGIN"), *list_writes(table, 40),
-                 ("writer", "COMMIT")]
+                 ("writer", f"TRUNCATE {table}" if begin == "BEGIN" else "SELECT"),
+                 ("writer", "COMMIT AND CHAIN"), *list_writes(table, 40), ("writer", "COMMIT")]
         setup = f"CREATE PUBLICATION p {definition.format(table)}"
         assert run_steps(publisher, setup, steps) == run_steps(postgres, setup, steps), changes
 

@@ -101,9 +101,8 @@ class ChangeGenerator final : private decoding::MessageSink {
 
  private:
   Value read_long_data(size_t size) {
-    const size_t max_size = runtime::MemoryPool::get_capacity() + get_work_memory_limit() / 2;
     row_memory_ = session_.get_row_memory() =
-        row_pool.acquire_memory({std::min(kRowCopyCount * size, max_size)});
+        wait_for_memory(row_pool, kRowCopyCount * size, runtime::Interrupts::kAll);
     std::string data;
     data.reserve(size);
     while (data.size() < size) {
@@ -180,7 +179,7 @@ class ChangeGenerator final : private decoding::MessageSink {
   std::string write_block_;
   std::string read_block_;
   ByteReader unread_rows_{read_block_};
-  std::weak_ptr<runtime::MemoryPool::Grant> row_memory_;
+  std::weak_ptr<void> row_memory_;
   DeferredAdvances::AcquisitionPtr acquisition_;
   std::optional<SlotReader> reader_;  // Empty after the last batch.
 };

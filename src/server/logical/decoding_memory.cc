@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <atomic>
 
+#include "common/memory_budget.h"
+
 namespace walshift::server {
 namespace {
 
@@ -16,6 +18,15 @@ std::atomic<size_t> consumer_count = 0;
 runtime::MemoryPool record_pool("logical decoding", 1, /*stall_timeout=*/Duration::max());
 
 }  // namespace
+
+std::shared_ptr<void> wait_for_memory(runtime::MemoryPool& pool, size_t size,
+                                      runtime::Interrupts interrupts) {
+  const size_t granted_size = std::min(size, runtime::MemoryPool::get_capacity());
+  auto memory = std::make_shared<std::pair<runtime::MemoryPool::GrantPtr, MemoryReservation>>();
+  memory->first = pool.acquire_memory({.size = granted_size, .interrupts = interrupts});
+  memory->second.force_add_bytes(size - granted_size);
+  return memory;
+}
 
 DecodingMemory::DecodingMemory() { ++consumer_count; }
 
@@ -31,17 +42,12 @@ void DecodingMemory::reserve_record(size_t record_size) {
     return;
   }
   release_record();
-  const size_t size = kCopyCount * record_size;
-  const size_t granted_size = std::min(size, runtime::MemoryPool::get_capacity());
-  grant_ =
-      record_pool.acquire_memory({.size = granted_size, .interrupts = runtime::Interrupts::kNone});
-  excess_.force_add_bytes(size - granted_size);
+  grant_ = wait_for_memory(record_pool, kCopyCount * record_size, runtime::Interrupts::kNone);
   record_size_ = record_size;
 }
 
 void DecodingMemory::release_record() {
   record_size_ = 0;
-  excess_.release_all();
   grant_.reset();
 }
 

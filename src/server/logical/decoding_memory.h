@@ -1,10 +1,16 @@
 #pragma once
 
-#include "common/memory_budget.h"
+#include <memory>
+
 #include "runtime/memory_pool.h"
 #include "wal/reader.h"
 
 namespace walshift::server {
+
+// Waits for `size` bytes of `pool`, which the result holds. What exceeds the pool's capacity is
+// charged to work memory even past its limit, so that other sessions cannot make decoding fail.
+std::shared_ptr<void> wait_for_memory(runtime::MemoryPool& pool, size_t size,
+                                      runtime::Interrupts interrupts);
 
 // One consumer's share of the memory for decoding (journal/consumer-memory.md). Its buffers shrink
 // as the node gains consumers. For a record that exceeds them, it waits for a grant from a pool
@@ -30,8 +36,7 @@ class DecodingMemory final : public wal::ReadLimiter {
 
  private:
   size_t record_size_ = 0;
-  runtime::MemoryPool::GrantPtr grant_;
-  MemoryReservation excess_;  // What exceeds the largest grant that cannot be refused.
+  std::shared_ptr<void> grant_;
 };
 
 }  // namespace walshift::server

@@ -155,7 +155,7 @@ class Session final : public sql::SessionContext {
   void write_notice(std::string& output, sql::NoticeSeverity severity, const Error& notice) const;
 
   // A function that returns a large row keeps the row's grant here.
-  runtime::MemoryPool::GrantPtr& get_row_memory() { return row_memory_; }
+  std::shared_ptr<void>& get_row_memory() { return row_memory_; }
 
   // Bounds the output buffer after a row of `cursor` was added to it. Before it waits for the
   // client, it frees a row that has a grant.
@@ -170,7 +170,7 @@ class Session final : public sql::SessionContext {
 
   const ServerContext& server_;
   protocol::Connection& connection_;
-  runtime::MemoryPool::GrantPtr row_memory_;
+  std::shared_ptr<void> row_memory_;
   SessionStatus status_;
   bool is_statement_active_ = false;
 

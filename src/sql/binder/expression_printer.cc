@@ -67,6 +67,21 @@ bool are_in_one_family(Oid left, Oid right) {
          (is_instant(left) && is_instant(right));
 }
 
+// True if PostgreSQL's version of `function` takes `type` as the argument at `index`.
+bool accepts_without_cast(const Function& function, size_t index, Oid type) {
+  return function.parameters[std::min(index, function.parameters.size() - 1)].type == types::kAny ||
+         (type == types::kBpchar && function.name.ends_with("length") &&
+          function.name != "bit_length");
+}
+
+// False for the casts that PostgreSQL does through text, or by changing only the type.
+bool has_cast_function(Oid source, Oid target) {
+  return source == types::kBool || source == types::kBpchar || source == types::kName ||
+         target == types::kName ||
+         !(types::is_string_type(source) || types::is_string_type(target) ||
+           types::is_array_type(source));
+}
+
 }  // namespace
 
 bool has_column_reference(const Node& node) {
@@ -152,16 +167,16 @@ Fragment Printer::make_cast(Fragment operand, types::Type type) const {
   if (operand.type == type) {
     return operand;
   }
+  // A cast without a function needs parentheses if its operand does. A modifier adds a second cast.
+  const bool has_modifier = type.typmod != types::kNoTypmod;
+  const bool has_function = has_cast_function(operand.type.oid, type.oid);
+  if (has_modifier && !has_function && operand.type.oid != type.oid) {
+    operand.text = enclose_operand(operand, Form::kCall);
+  }
   const std::string text = operand.form == Form::kConstant && operand.type == types::Type(type.oid)
                                ? operand.unlabeled_text
                                : enclose_unless_pretty(enclose_operand(operand, Form::kCall));
-  // PostgreSQL treats a cast that calls no function like its operand.
-  const Oid source = operand.type.oid;
-  const bool calls_function = type.typmod != types::kNoTypmod || source == types::kBool ||
-                              source == types::kBpchar || source == types::kName ||
-                              type.oid == types::kName ||
-                              !(types::is_string_type(source) || types::is_string_type(type.oid) ||
-                                types::is_array_type(source));
+  const bool calls_function = has_modifier || has_function;
   const BindEnvironment& environment = options_.environment;
   return {
       .text = text + "::" + environment.catalog.format_exact_type(type, environment.search_path),
@@ -543,7 +558,7 @@ Fragment Printer::print_function_call(const Node& node) {
     names.push_back(argument.has_type("NamedArgExpr") ? argument["name"].get_string() : "");
   }
   types::Type result_type;
-  std::vector<types::Type> argument_types(arguments.size());
+  std::vector<types::Type> argument_types = list_fragment_types(arguments);
   if (is_window_function(name)) {
     std::vector<Expression> placeholders;
     for (const Fragment& argument : arguments) {
@@ -559,8 +574,10 @@ Fragment Printer::print_function_call(const Node& node) {
         node["func_variadic"].get_boolean());
     result_type = resolved.result_type.oid;
     for (size_t i = 0; i < resolved.argument_sources.size(); ++i) {
-      if (resolved.argument_sources[i] != ResolvedFunction::kDefaultArgument) {
-        argument_types[resolved.argument_sources[i]] = resolved.argument_types[i];
+      if (const int source = resolved.argument_sources[i];
+          source != ResolvedFunction::kDefaultArgument &&
+          !accepts_without_cast(*resolved.function, i, arguments[source].type.oid)) {
+        argument_types[source] = resolved.argument_types[i];
       }
     }
   }
@@ -574,10 +591,18 @@ Fragment Printer::print_function_call(const Node& node) {
   if (std::optional<std::string> text = print_sql_syntax(node, arguments)) {
     return {.text = *std::move(text), .type = result_type, .calls_function = true};
   }
+  // A sort key that repeats an argument shares its cast.
+  const auto print_key = [&](const Node& key_node) {
+    const Fragment key = print_typed(key_node);
+    const size_t index =
+        std::ranges::find(arguments, key.text, &Fragment::text) - arguments.begin();
+    return format_key(index < arguments.size() ? coerce_fragment(key, argument_types[index].oid)
+                                               : key);
+  };
   std::string text = fmt::format(
       "{}({}{}{}{})", types::quote_identifier(name), node["agg_distinct"] ? "DISTINCT " : "",
       node["agg_star"] ? "*" : join_texts(texts), node["agg_order"] ? " ORDER BY " : "",
-      print_sort_keys(node["agg_order"]));
+      print_sort_keys(node["agg_order"], print_key));
   if (node["agg_filter"]) {
     text += " FILTER (WHERE " + print_typed(node["agg_filter"], types::kBool).text + ')';
   }

@@ -67,7 +67,10 @@ std::string Printer::print_query(const Node& node, ResultColumns columns) {
   const ScopedValue current_scope(scope_, &scope);
   const ScopedValue relation_names(relation_names_, relation_names_);
   const ScopedValue qualifies_columns(qualifies_columns_, true);
-  std::string text = print_with_clause(node["withClause"]);
+  for (const auto& table : bind_with_clause(node["withClause"], scope)) {
+    common_table_names_.push_back(table->name);
+  }
+  std::string text;
   if (node["larg"]) {
     std::vector<types::Type> result_types;
     for (const OutputColumn& output : outputs) {
@@ -94,21 +97,19 @@ std::string Printer::print_query(const Node& node, ResultColumns columns) {
     text += break_line(1) + "LIMIT " +
             (limit["isnull"] ? "ALL" : print_typed(limit, types::kInt8).text);
   }
-  return text;
+  // Printed last, because the query's own relations have priority in keeping their names.
+  scope.relations.clear();
+  return print_with_clause(node["withClause"]) + text;
 }
 
 std::string Printer::print_with_clause(const Node& node) {
   if (!node) {
     return "";
   }
-  bind_with_clause(node, *scope_);
   const std::string end = break_line();
   const ScopedValue indentation(indentation_, indentation_ + kQueryIndentation);
   const std::vector<ScopeCommonTable> tables = scope_->common_tables;
   std::vector<std::string> texts;
-  for (const Node& table : node["ctes"]) {
-    common_table_names_.push_back(table["ctename"].get_string());
-  }
   for (const Node& table : node["ctes"]) {
     // Without RECURSIVE, a query sees only the earlier ones.
     const ScopedValue visible_tables(
@@ -152,8 +153,9 @@ std::string Printer::print_set_operation(const Node& node, ResultColumns columns
             format_set_operator(*operations[index]);
     if (const Node& right = (*operations[index])["rarg"];
         right["larg"] && !has_query_modifiers(right)) {
+      const std::string end = break_line() + ')';
       const ScopedValue indentation(indentation_, indentation_ + kQueryIndentation);
-      text += '(' + break_line() + print_set_operation(right, columns) + ')';
+      text += '(' + break_line() + print_set_operation(right, columns) + end;
     } else {
       text += break_line() + print_set_operand(right, columns);
     }

@@ -69,6 +69,8 @@ void assign_type_limits(types::Type type, RowBuilder& rows) {
   } else if (type.typmod != types::kNoTypmod && type.oid == types::kNumeric) {
     assign_precision(types::get_numeric_precision(type.typmod), 10,
                      types::get_numeric_scale(type.typmod));
+  } else if (type.oid == types::kNumeric) {
+    rows.update_last_row({{"numeric_precision_radix", 10}});
   } else if (type.typmod != types::kNoTypmod && types::is_string_type(type.oid)) {
     rows.update_last_row({{"character_maximum_length", type.typmod - types::kTypmodOffset}});
   }
