@@ -90,6 +90,7 @@ VIEWS = [
     """WITH RECURSIVE t(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM t WHERE n < 5)
        SELECT n FROM t""",
     "SELECT CASE WHEN flag THEN 1 END AS a, id, CASE id WHEN 1 THEN 2 END AS b FROM items",
+    "SELECT id AS big, big AS id FROM items ORDER BY 1",
     "SELECT c.relname FROM pg_class c, information_schema.tables",
 ]
 
@@ -180,7 +181,7 @@ def check_view_definitions(sessions, statements):
             return text
         parts = re.split(r"(\( SELECT .*?\n {11}FROM [^)]*|WITH .*\n {8}\)|.*\nUNION.*)", text,
                          flags=re.DOTALL)
-        parts[::2] = [re.sub(rf"\b{match[1]}\.", "", part) for part in parts[::2]]
+        parts[::2] = [re.sub(rf"\b{match[1]}\.(?!id;)", "", part) for part in parts[::2]]
         return "".join(parts)
 
     check_definitions(sessions, statements, """

@@ -200,6 +200,7 @@ std::string Printer::print_select(const Node& node, ResultColumns columns) {
 
   Fragments outputs;
   std::vector<std::string> names;
+  std::vector<std::string> aliases;
   std::string targets;
   const auto add_output = [&](const Fragment& output, const std::string& own_name) {
     const std::string name =
@@ -212,9 +213,10 @@ std::string Printer::print_select(const Node& node, ResultColumns columns) {
     targets += is_implied ? output.text : output.text + " AS " + name;
     outputs.push_back(output);
     names.push_back(own_name);
+    aliases.push_back(is_implied ? "" : name);
   };
   for (const Node& target : node["targetList"]) {
-    if (is_star_expansion(target["val"])) {
+    if (target["val"].has_type("ColumnRef") && is_star_expansion(target["val"])) {
       for (const OutputColumn& column : bind_columns(target["val"], *scope_)) {
         add_output(make_column(column), column.name);
       }
@@ -232,7 +234,10 @@ std::string Printer::print_select(const Node& node, ResultColumns columns) {
         index < names.size() &&
         !(prefers_input && key["fields"] &&
           std::ranges::count(scope_->list_columns(), names[index], &OutputColumn::name) > 0);
-    return format_key(is_output ? outputs[index] : print_typed(key));
+    const std::string text = format_key(is_output ? outputs[index] : print_typed(key));
+    const bool is_hidden_by_alias =
+        !prefers_input && !qualifies_columns_ && std::ranges::count(aliases, text) > 0;
+    return is_hidden_by_alias ? quote_identifier(relation_names_[0]) + '.' + text : text;
   };
   const auto print_keys = [&](const Node& keys, bool prefers_input) {
     std::vector<std::string> texts;
