@@ -61,7 +61,7 @@ DEFAULTS = [
     "text DEFAULT current_user", "int DEFAULT nextval('numbers')", "int[] DEFAULT ARRAY[1, 2]",
     """text DEFAULT 'n' || nextval('depot."Numbers"')""", "int GENERATED ALWAYS AS IDENTITY",
     "text DEFAULT NULL::varchar", "varchar(20) DEFAULT NULL::character varying",
-    "int8 DEFAULT NULL::int", "text DEFAULT 'NULL'", "text DEFAULT CAST(CAST(NULL AS text) AS text)",
+    "int8 DEFAULT NULL::int", "text DEFAULT 'NULL'", "text DEFAULT CAST(NULL::text AS text)",
     "interval(3) DEFAULT NULL", "interval hour DEFAULT '1'", "bpchar DEFAULT 'x'",
     "jsonb DEFAULT jsonb_build_object('a', 1)", "varchar(5)[] DEFAULT ARRAY[]::varchar[]",
 ]
@@ -196,18 +196,18 @@ def test_views(sessions):
 
 
 def test_views_show_current_names(sessions):
-    check_view_definitions(sessions, (f"""
-        CREATE VIEW v (first) AS {query}; ALTER TABLE items RENAME TO "Goods";
-        ALTER TABLE "Goods" RENAME TO goods; ALTER TABLE goods RENAME code TO "order";
+    changes = """
+        ALTER TABLE items RENAME TO goods; ALTER TABLE goods RENAME code TO "order";
         ALTER TABLE depot.lines ADD extra int; SET LOCAL search_path = public, depot"""
-        for query in VIEWS))
+    check_view_definitions(
+        sessions, (f"CREATE VIEW v (first) AS {query}; {changes}" for query in VIEWS))
 
 
 def test_view_definition_can_be_run(sessions):
     query = "SELECT pg_get_viewdef('v')"
     for view in [*VIEWS, "SELECT j.id FROM (items JOIN depot.lines USING (id)) j"]:
-        definition, = read_definitions(sessions[0], f"CREATE VIEW v AS {view}", query)
-        assert read_definitions(sessions[0], f"CREATE VIEW v AS {definition}", query) == [definition]
+        text, = read_definitions(sessions[0], f"CREATE VIEW v AS {view}", query)
+        assert read_definitions(sessions[0], f"CREATE VIEW v AS {text}", query) == [text]
 
 
 def test_regproc(sessions):
@@ -218,5 +218,5 @@ def test_regproc(sessions):
             """SELECT DISTINCT oid::regproc::text FROM pg_proc
                WHERE proname IN ('now', 'abs', 'position') ORDER BY 1""",
             *(f"SELECT '{name}'::regproc"
-              for name in ["now", "pg_catalog.array_in", "abs", "missing", "public.now", "-", "1"])]:
+              for name in ["now", "pg_catalog.array_in", "abs", "none", "public.now", "-", "1"])]:
         assert capture_outcome(sessions[0], query) == capture_outcome(sessions[1], query), query

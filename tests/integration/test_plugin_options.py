@@ -1,4 +1,4 @@
-"""Every option of the output plugins, with valid and invalid values, compared with the originals."""
+"""Every output plugin option, with valid and invalid values, compared with the originals."""
 
 import itertools
 import random

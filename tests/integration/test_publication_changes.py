@@ -102,7 +102,8 @@ def test_error_for_column_lists_precedes_the_transaction(publisher):
                       " ALTER PUBLICATION q ADD TABLE shop.t (id)")
     with open_cursor(publisher) as stream, pytest.raises(psycopg2.Error, match="column lists"):
         stream.execute("CREATE_REPLICATION_SLOT refused TEMPORARY LOGICAL pgoutput")
-        publisher.execute("INSERT INTO shop.keyless VALUES (1, 1); INSERT INTO shop.t VALUES (1, 1)")
+        publisher.execute(
+            "INSERT INTO shop.keyless VALUES (1, 1); INSERT INTO shop.t VALUES (1, 1)")
         stream.start_replication("refused", options=dict(o.split("=") for o in OPTIONS.split()))
         wait_until(stream.read_message, "the error")
 
@@ -145,5 +146,6 @@ def test_subscriber_that_adds_a_table_during_a_write_converges(node, postgres):
         node.execute("ALTER PUBLICATION q ADD TABLE shop.keyless")
         postgres.execute("ALTER SUBSCRIPTION s REFRESH PUBLICATION")
         wait_until(lambda: postgres.fetch_value("SELECT srsubstate = 'r' FROM pg_subscription_rel"))
-    wait_until(lambda: postgres.execute("TABLE shop.keyless ORDER BY 1") == [(1, 1, 1), (100, 5, 0)])
+    wait_until(lambda: postgres.execute("TABLE shop.keyless ORDER BY 1")
+               == [(1, 1, 1), (100, 5, 0)])
     postgres.execute("DROP SUBSCRIPTION s")

@@ -108,7 +108,7 @@ class WalSender final : private decoding::MessageSink {
   }
 
   ~WalSender() override {
-    if (unwritten_size_ != 0) {
+    if (is_inside_message_) {
       connection_.get_socket()
           .shut_down();  // The client would read an error as part of that message.
     }
@@ -148,15 +148,17 @@ class WalSender final : private decoding::MessageSink {
 
   void write_message(Lsn lsn, Xid, std::string_view bytes, bool is_metadata) override {
     write_header(is_metadata ? kInvalidLsn : lsn, bytes.size());
-    write_bytes(bytes);
+    write_message_end(bytes);
   }
 
   void write_long_message(Lsn lsn, Xid, decoding::OutputQueue& blocks) override {
     write_header(lsn, blocks.get_size());
-    for (std::string block; !blocks.is_empty(); block.clear()) {
-      blocks.take_block(block);
-      write_bytes(block);
-    }
+    send_message_end([&] {
+      for (std::string block; !blocks.is_empty(); block.clear()) {
+        blocks.take_block(block);
+        output_.write_bytes(block, buffer_size_);
+      }
+    });
   }
 
   // Starts the XLogData message whose data has `size` bytes.
@@ -169,21 +171,25 @@ class WalSender final : private decoding::MessageSink {
     writer.write_big_endian<uint32_t>(sizeof(uint32_t) + 1 + sizeof(fields) + size);
     writer.write_fixed(kXLogData);
     writer.write_bytes({reinterpret_cast<const char*>(fields), sizeof(fields)});
-    unwritten_size_ = size;
+    is_inside_message_ = true;
   }
 
-  void write_bytes(std::string_view bytes) {
-    const size_t remaining_size = unwritten_size_ - bytes.size();
+  void write_message_end(std::string_view bytes) {
     if (std::string& buffer = output_.get_buffer(); buffer.size() + bytes.size() < buffer_size_) {
       buffer += bytes;
-      unwritten_size_ = remaining_size;
-      return;
+      is_inside_message_ = false;
+    } else {
+      send_message_end([&] { output_.write_bytes(bytes, buffer_size_); });
     }
+  }
+
+  void send_message_end(const std::function<void()>& write_end) {
     is_transaction_buffered_ = false;
-    // Not after the write: if this is the commit, its confirmation would exceed reader_.get_lsn().
+    // Not after the flush: if this is the commit, its confirmation would exceed reader_.get_lsn().
     read_client_messages();
-    output_.write_bytes(bytes, buffer_size_);
-    unwritten_size_ = remaining_size;
+    write_end();
+    is_inside_message_ = false;
+    output_.try_flush();
     if (output_.is_over_limit() ||
         output_.get_unsent_size() > (is_terminating_ ? kMaxFinalOutputSize : kMaxQueuedSize)) {
       reader_.release_grant();
@@ -204,6 +210,9 @@ class WalSender final : private decoding::MessageSink {
       reader_.release_memory();
       output_cache_.release_block();
       wait_for_client();
+    }
+    if (!output_.is_backlogged()) {
+      queued_record_lsn_ = kMaxLsn;
     }
   }
 
@@ -308,6 +317,8 @@ class WalSender final : private decoding::MessageSink {
       }
       has_unreported_transaction_ |=
           *type == wal::RecordType::kRichTransaction || *type == wal::RecordType::kCommit;
+      queued_record_lsn_ =
+          output_.is_backlogged() ? std::min(queued_record_lsn_, record_start_lsn) : kMaxLsn;
       update_restart_points(std::exchange(record_start_lsn, reader_.get_lsn()));
       if (reader_.get_lsn() >= batch_end_lsn || output_.is_backlogged()) {
         break;
@@ -344,8 +355,7 @@ class WalSender final : private decoding::MessageSink {
     std::string& output = output_.get_buffer();
     if (const OutputCache::Entry* entry = output_cache_.find_entry(record.start_lsn, batch_time_);
         entry != nullptr && decoder.can_reuse_output(entry->dependencies)) {
-      unwritten_size_ = entry->bytes.size();
-      write_bytes(entry->bytes);
+      write_message_end(entry->bytes);
       has_transaction_output_ = true;
       return;
     }
@@ -441,7 +451,8 @@ class WalSender final : private decoding::MessageSink {
       status_.flush_lsn = reader.read_big_endian<Lsn>();
       status_.replay_lsn = reader.read_big_endian<Lsn>();
       confirmed_lsn_ =
-          std::max(confirmed_lsn_, std::min<Lsn>(status_.flush_lsn, reader_.get_lsn()));
+          std::max(confirmed_lsn_,
+                   std::min<Lsn>({status_.flush_lsn, reader_.get_lsn(), queued_record_lsn_}));
       reader.read_big_endian<WallTime>();
       is_keepalive_requested_ |= reader.read_fixed<bool>();
     } else if (type != kHotStandbyFeedback) {
@@ -469,7 +480,8 @@ class WalSender final : private decoding::MessageSink {
   StreamStatus& status_;
   const runtime::Watermark& applied_watermark_;
   size_t buffer_size_ = DecodingMemory::get_buffer_size();
-  size_t unwritten_size_ = 0;  // Of the message whose header was written last.
+  bool is_inside_message_ = false;
+  Lsn queued_record_lsn_ = kMaxLsn;  // The start of a decoded record whose output is not all sent.
   uint64_t node_settings_version_ = 0;
   Duration timeout_;  // Zero disables it.
   node::SlotService::Acquisition acquisition_;

@@ -127,7 +127,11 @@ StatementPlan::StatementPlan(Statement statement, std::span<const Oid> parameter
   locks_rows_ = !row_locked_tables.empty();
   absl::flat_hash_set<Oid> seen_tables;
   if (target_ != nullptr) {
-    check_replica_identity(environment.catalog);
+    try {
+      check_replica_identity(environment.catalog);
+    } catch (const Error&) {
+      lacks_replica_identity_ = true;
+    }
     result_columns_ = list_result_columns(target_->returning);
     seen_tables.insert(target_->table->oid);
     table_locks_.push_back({target_->table->oid, LockMode::kRowExclusive});
@@ -224,6 +228,10 @@ void StatementPlan::check_privileges(SessionContext& session) const {
 std::unique_ptr<Cursor> StatementPlan::open_cursor(const PlanPtr& self, types::Row parameters,
                                                    SessionContext& session) const {
   check_privileges(session);
+  if (lacks_replica_identity_) {
+    // The publication can have been dropped since the snapshot.
+    check_replica_identity(*session.get_transaction().get_newest_catalog());
+  }
   return explain_ ? explain_body(self, std::move(parameters), session)
                   : execute_body(self, std::move(parameters), session, nullptr);
 }

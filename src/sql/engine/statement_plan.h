@@ -91,6 +91,7 @@ class StatementPlan final : public Plan {
   VariableRange outputs_;                 // The result row of SELECT.
   Subplans subplans_;
   size_t variable_count_ = 0;
+  bool lacks_replica_identity_ = false;
   bool locks_rows_ = false;  // The statement has a locking clause.
   std::vector<TableLock> table_locks_;
   std::vector<RequiredPrivilege> required_privileges_;

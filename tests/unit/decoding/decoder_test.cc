@@ -90,13 +90,14 @@ TEST_F(DecoderTest, RepeatsRelationOnlyIfItChanged) {
   EXPECT_EQ(message_types, "BRICBICBRIC");
 }
 
-TEST_F(DecoderTest, CombinesDifferentColumnLists) {
+TEST_F(DecoderTest, RejectsDifferentColumnLists) {
   put_object(2, catalog::Publication{.oid = 1, .name = "a", .tables = {{0, kTableOid, {1}}}});
   put_object(3, catalog::Publication{.oid = 2, .name = "b", .tables = {{0, kTableOid, {2}}}});
-  Decoder(history, "pgoutput", {{"proto_version", "1"}, {"publication_names", "a,b"}}, *this)
-      .decode_record(make_insert_record(1000, 1));
-  EXPECT_THAT(messages.at(1),
-              testing::AllOf(testing::HasSubstr("id"), testing::HasSubstr("status")));
+  Decoder decoder(history, "pgoutput", {{"proto_version", "1"}, {"publication_names", "a,b"}},
+                  *this);
+  EXPECT_EQ(capture_sql_state([&] { decoder.decode_record(make_insert_record(1000, 1)); }),
+            "0A000");
+  EXPECT_TRUE(messages.empty());
 }
 
 TEST_F(DecoderTest, RejectsLeanTransaction) {
