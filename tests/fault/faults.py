@@ -16,6 +16,7 @@ import time
 import psycopg
 
 from bench.checker import Violation
+from bench.program import print_progress
 from bench.system import wait_until
 from tests.fault import membership, network
 from tests.fault.table_clients import compute_digests, format_padding_update
@@ -24,6 +25,8 @@ from tests.fault.testbed import MIB, kill_nodes, wait_for_roles
 # In the order of wait_for_roles.
 ROLES = ["primary", "standby", "upstream", "cascading"]
 ALL_TARGETS = [*ROLES, "two", "all"]
+# Enough for nodes that have just started to hold an election, if they wrongly allow one.
+ELECTION_SECONDS = 3
 
 
 @contextlib.contextmanager
@@ -176,17 +179,100 @@ def wipe_directory(trial, targets):
         yield
 
 
+def copy_directory(trial, node):
+    """Copies the directory during a short pause, in which the node can keep its role."""
+    with pause_processes(trial, [node]):
+        os.waitid(os.P_PID, node.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        return shutil.copytree(node.directory, node.disk.with_suffix(".copy"))
+
+
 @contextlib.contextmanager
 def roll_back_directory(trial, targets):
-    """Copies the directory during a short pause, in which the node can keep its role."""
-    [node] = targets
-    copy = node.disk.with_suffix(".copy")
-    with pause_processes(trial, targets):
-        os.waitid(os.P_PID, node.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-        shutil.copytree(node.directory, copy)
+    copy = copy_directory(trial, targets[0])
     yield
     with wipe_directory(trial, targets):
-        shutil.move(copy, node.directory)
+        shutil.move(copy, targets[0].directory)
+
+
+@contextlib.contextmanager
+def roll_back_quorum(trial, targets):
+    """Of the only two nodes with the last commits, the target forgets them and the other is absent.
+
+    The three nodes that remain are an election quorum.
+    """
+    [node] = targets
+    primary, *standbys = wait_for_roles(trial.nodes)
+    absent_node = trial.random.choice(standbys) if node is primary else primary
+    lagging_nodes = [each for each in standbys if each not in (node, absent_node)]
+    copy = copy_directory(trial, node)
+    with contextlib.ExitStack() as stack:
+        with choose_outage(trial, lagging_nodes):
+            start_time = time.monotonic()
+            # The primary commits until it notices that it has no election quorum.
+            trial.wait_until(lambda: trial.workload.has_progressed("commit", start_time)
+                             or primary.get_status()["role"] != "primary", "a commit")
+            stack.enter_context(choose_outage(trial, [absent_node]))
+            with wipe_directory(trial, targets):
+                shutil.move(copy, node.directory)
+                if trial.random.random() < 0.5:
+                    node.remove_witness()
+        time.sleep(ELECTION_SECONDS)
+        yield
+
+
+@contextlib.contextmanager
+def remove_files(trial, targets, patterns):
+    """Removes or truncates one file or directory."""
+    [node] = targets
+    with kill_processes(trial, targets):
+        path = trial.random.choice(trial.random.choice(
+            [paths for pattern in patterns if (paths := sorted(node.directory.glob(pattern)))]))
+        if path.is_dir():
+            shutil.rmtree(path)
+        elif trial.random.random() < 0.5:
+            path.unlink()
+        else:
+            os.truncate(path, trial.random.randint(0, len(path.read_bytes().rstrip(b"\0"))))
+        print_progress(f"{'Truncated' if path.exists() else 'Removed'} {path}")
+        node.may_be_corrupt = True
+        yield
+
+
+@contextlib.contextmanager
+def fail_checkpoint(trial, targets):
+    """Kills the target after a checkpoint in which one call has failed with ENOSPC."""
+    def take_checkpoint():
+        with contextlib.suppress(psycopg.errors.DiskFull):
+            node.execute("CHECKPOINT")
+            return node.faults.failure_count
+
+    [node] = targets
+    errno_name, path_substring = trial.random.choice([
+        ("sync_errno", "store/MANIFEST"), ("sync_errno", "store/0"), ("written_errno", "store/"),
+        ("written_errno", "/control")])
+    with node.faults.fail_calls(errno_name, errno.ENOSPC, path_substring, max_failure_count=1):
+        trial.wait_until(take_checkpoint, "a checkpoint after the failed call")
+    with kill_processes(trial, targets):
+        yield
+
+
+@contextlib.contextmanager
+def fail_wal_writes(trial, targets):
+    """The target's WAL writes store their bytes and fail. It is killed in the next term."""
+    [node] = targets
+    term = node.get_status()["term"]
+    primary, *standbys = wait_for_roles(trial.nodes)
+    other = trial.random.choice([each for each in standbys if each is not node])
+    with node.faults.fail_calls("written_errno", errno.ENOSPC, ".wal"):
+        with partition_nodes(trial, targets):
+            if node is not primary:
+                other.execute("SELECT pg_promote()")
+            trial.wait_until(lambda: other.get_status()["term"] > term, "the next term")
+            node.faults.write_errno = errno.ENOSPC
+        trial.wait_until(lambda: node.get_status()["term"] > term, f"{node.name} to learn the term")
+        yield
+        kill_nodes(targets)
+    node.start()
 
 
 @contextlib.contextmanager
@@ -207,14 +293,26 @@ def flip_bits(trial, targets, patterns):
                      f"a scan of all tables on {node.name}", 120)
 
 
-@contextlib.contextmanager
+def choose_outage(trial, targets):
+    inject = trial.random.choice([kill_processes, pause_processes, partition_nodes])
+    if inject is kill_processes and set(targets) & set(trial.long_lived_nodes):
+        inject = pause_processes
+    return inject(trial, targets)
+
+
 def inject_second_fault(trial, candidates, max_delay):
     time.sleep(trial.random.uniform(0, max_delay))
-    inject = trial.random.choice([kill_processes, pause_processes, partition_nodes])
-    target = trial.random.choice(candidates)
-    if inject is kill_processes and target in trial.long_lived_nodes:
-        inject = pause_processes
-    with inject(trial, [target]):
+    return choose_outage(trial, [trial.random.choice(candidates)])
+
+
+@contextlib.contextmanager
+def overlap_outage(trial, targets, inject):
+    """Injects a fault on the target, which then recovers during an outage of another node."""
+    with contextlib.ExitStack() as stack:
+        with inject(trial, targets):
+            stack.enter_context(inject_second_fault(
+                trial, [node for node in trial.nodes if node not in targets], 0.4))
+        time.sleep(trial.random.uniform(0, ELECTION_SECONDS))
         yield
 
 
@@ -303,11 +401,22 @@ FAULTS = {
     "flip_store": (bind(flip_bits, patterns=["store/*.sst", "store/MANIFEST-*"]), ROLES),
     "flip_metadata": (bind(flip_bits, patterns=["control", "vote", "local_slots", "wal/terms",
                                                 "store/CURRENT"]), ROLES),
+    "rollback_quorum": (roll_back_quorum, ROLES),
+    "missing_file": (bind(remove_files, patterns=[
+        "control", "vote", "wal", "wal/terms", "wal/synced", "wal/*.wal", "store", "store/CURRENT",
+        "store/MANIFEST-*", "store/*.sst"]), ROLES),
+    "full_disk_checkpoint": (fail_checkpoint, ["primary", "upstream"]),
+    "full_disk_wal": (fail_wal_writes, ["primary", "upstream"]),
 }
+OVERLAPPED_KINDS = ["flip_wal", "missing_file", "full_disk_checkpoint", "full_disk_wal"]
+FAULTS |= {f"{kind}_and_outage": (bind(overlap_outage, inject=FAULTS[kind][0]), ROLES[:2])
+           for kind in OVERLAPPED_KINDS}
 FAULT_NAMES = [f"{kind}:{target}" for kind, (_, targets) in FAULTS.items() for target in targets]
 # Not drawn at random, so that each seed keeps its sequence of faults.
 EXPLICIT_FAULT_NAMES = [f"hung_disk:{role}" for role in ROLES]
 DISK_REPLACING_KINDS = {"interrupted_reseed", "wipe", "rollback", "flip_wal", "flip_store",
-                        "flip_metadata", "rejoin"}
-RESTARTING_KINDS = {"kill", "stop", "interrupted_election", "failed_sync", *DISK_REPLACING_KINDS}
+                        "flip_metadata", "rejoin", "rollback_quorum", "missing_file",
+                        "flip_wal_and_outage", "missing_file_and_outage"}
+RESTARTING_KINDS = {"kill", "stop", "interrupted_election", "failed_sync", *DISK_REPLACING_KINDS,
+                    *(kind for kind in FAULTS if kind.startswith("full_disk_"))}
 DISK_FILLING_KINDS = {"full_disk", "abandoned_slot"}

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import heapq
+import itertools
 import multiprocessing
 import os
 import random
@@ -17,6 +18,8 @@ from bench.system import run_command
 ROUTER_ADDRESS = "192.0.2.254"
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
 RELAY_TABLE = 100
+# Overlapping faults can add the same rule, which the kernel refuses at the same priority.
+RULE_PRIORITIES = itertools.cycle(range(10, 1000))
 
 
 def enter_private_namespaces():
@@ -60,11 +63,12 @@ def create_namespace(name, address):
 
 @contextlib.contextmanager
 def add_rules(rules):
-    run_ip_commands(f"rule add priority 10 {rule}" for rule in rules)
+    priority = next(RULE_PRIORITIES)
+    run_ip_commands(f"rule add priority {priority} {rule}" for rule in rules)
     try:
         yield
     finally:
-        run_ip_commands(f"rule delete priority 10 {rule}" for rule in rules)
+        run_ip_commands(f"rule delete priority {priority} {rule}" for rule in rules)
 
 
 def drop_packets(links):

@@ -18,6 +18,8 @@ FAULT_GROUPS = {
     "disks": "slow_disk:primary failed_sync:primary full_disk:all abandoned_slot:cascading",
     "directories": "wipe:primary interrupted_reseed:cascading rollback:primary flip_wal:upstream "
                    "flip_store:standby",
+    "overlaps": "rollback_quorum:standby full_disk_wal:primary missing_file_and_outage:standby "
+                "full_disk_checkpoint_and_outage:primary flip_wal_and_outage:primary",
     "membership": "rejoin:primary fifth_node:all wipe:standby",
 }
 

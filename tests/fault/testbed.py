@@ -118,6 +118,9 @@ class Node(Server):
                 raise Violation(f"{self.name} exited with {self.process.returncode}:\n{log_tail}")
             self.start()
 
+    def remove_witness(self):
+        self._local_node.remove_witness()
+
     def get_status(self):
         return self._http.fetch_status()
 
