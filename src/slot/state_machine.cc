@@ -43,7 +43,7 @@ std::vector<Command> make_maintenance_commands(const SlotSet& slots, const Limit
 
 auto StateMachine::get_replicated_fields(auto& self) {
   return std::tie(codec::version_1::kVarints, self.cluster_slots_, self.applied_lsn_,
-                  self.applied_term_, self.is_rich_, self.status_lsn_, self.open_transaction_lsns_,
+                  self.applied_term_, self.is_rich_, self.status_lsn_, self.open_transactions_,
                   codec::version_1::kUncounted, self.applied_channels_, codec::kSinceVersion2,
                   self.slot_records_start_lsn_, self.slot_records_end_lsn_,
                   self.caught_up_slot_names_);
@@ -94,8 +94,7 @@ Result StateMachine::apply_local_command(const Command& command) {
 }
 
 Lsn StateMachine::get_restart_lsn(Lsn applied_lsn) const {
-  return open_transaction_lsns_.empty() ? applied_lsn
-                                        : std::min(applied_lsn, *open_transaction_lsns_.begin());
+  return open_transactions_.get_restart_lsn(applied_lsn);
 }
 
 SlotPosition StateMachine::make_position(Lsn lsn, bool is_decoding_enabled) const {
@@ -242,7 +241,7 @@ void StateMachine::apply_term_start(Term term, Lsn end_lsn) {
   }
   applied_term_ = term;
   apply_local_history_epoch();
-  open_transaction_lsns_.clear();
+  open_transactions_.begin_term();
   for (SlotSet* slots : {&cluster_slots_, &local_slots_}) {
     slots->remove_slots_in_state(State::kRequested);
     slots->remove_slots_in_state(State::kCreating);
@@ -307,11 +306,11 @@ void StateMachine::apply_slot_record(std::string_view payload, Lsn start_lsn, Ls
 }
 
 void StateMachine::begin_chunked_transaction(Lsn begin_lsn) {
-  open_transaction_lsns_.insert(begin_lsn);
+  open_transactions_.begin_transaction(begin_lsn);
 }
 
 void StateMachine::end_chunked_transaction(Lsn begin_lsn) {
-  open_transaction_lsns_.erase(begin_lsn);
+  open_transactions_.end_transaction(begin_lsn);
   finish_event();
 }
 

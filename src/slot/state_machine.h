@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "slot/slot_set.h"
+#include "wal/open_transactions.h"
 
 namespace walshift::slot {
 
@@ -197,7 +198,7 @@ class StateMachine {
   bool is_rich_ = false;
   Lsn status_lsn_ = kInvalidLsn;  // The end of the last status record.
   std::map<NodeId, Channel> applied_channels_;
-  std::set<Lsn> open_transaction_lsns_;  // The begin_lsn of each open chunked transaction.
+  wal::OpenTransactions open_transactions_;
   SlotSet cluster_slots_{Scope::kCluster};
   // The latest sequence of adjacent slot records, and the slots that advance with it.
   Lsn slot_records_start_lsn_ = kInvalidLsn;

@@ -31,10 +31,9 @@ void scan_log(const Path& directory, const std::function<void(const Record&)>& v
   }
 }
 
-bool Verifier::check_chunked_record(const Record& record) {
+bool Verifier::check_chunked_record(const Record& record) const {
   const auto [begin_lsn, body] = split_chunked_payload(record.payload);
-  const auto found = open_transactions_.find(begin_lsn);
-  if (found == open_transactions_.end()) {
+  if (!open_transactions_.contains(begin_lsn)) {
     if (begin_lsn >= first_known_lsn_) {
       throw Error(sql_state::kDataCorrupted,
                   "{} record at {} has begin_lsn {}, where no open transaction begins",
@@ -43,11 +42,7 @@ bool Verifier::check_chunked_record(const Record& record) {
     }
     return record.type == RecordType::kCommit && body.empty();
   }
-  const bool is_lean = found->second == RecordType::kLeanBegin;
-  if (is_chunked_end(record.type)) {
-    open_transactions_.erase(found);
-  }
-  return is_lean;
+  return lean_transactions_.contains(begin_lsn);
 }
 
 void Verifier::check_record(const Record& record) {
@@ -55,10 +50,12 @@ void Verifier::check_record(const Record& record) {
   first_known_lsn_ = std::min(first_known_lsn_, record.start_lsn);
   bool is_lean =
       record.type == RecordType::kLeanTransaction || record.type == RecordType::kLeanBegin;
-  if (is_chunked_begin(record.type)) {
-    open_transactions_.emplace(record.start_lsn, record.type);
-  } else if (record.type == RecordType::kChunk || is_chunked_end(record.type)) {
+  if (record.type == RecordType::kChunk || is_chunked_end(record.type)) {
     is_lean = check_chunked_record(record);
+  }
+  open_transactions_.track_record(record);
+  if (record.type != RecordType::kRichBegin) {
+    lean_transactions_.track_record(record);
   }
   if (record.type == RecordType::kTermStart) {
     const Term term = decode_term_start(record.payload);
@@ -68,7 +65,6 @@ void Verifier::check_record(const Record& record) {
     }
     term_ = term;
     first_known_lsn_ = kInvalidLsn;
-    open_transactions_.clear();
   } else if (record.type == RecordType::kStatus) {
     const bool is_on = decode_status(record.payload);
     check_level(!is_on, record.start_lsn);

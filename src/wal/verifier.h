@@ -1,11 +1,10 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <optional>
 
 #include "common/file.h"
-#include "wal/record.h"
+#include "wal/open_transactions.h"
 
 namespace walshift::wal {
 
@@ -27,10 +26,11 @@ class Verifier {
 
  private:
   // Returns whether the transaction of a kChunk, kCommit or kAbort record is known to be lean.
-  bool check_chunked_record(const Record& record);
+  bool check_chunked_record(const Record& record) const;
 
-  Lsn first_known_lsn_ = kMaxLsn;                // A transaction that began earlier may be open.
-  std::map<Lsn, RecordType> open_transactions_;  // Their begin records.
+  Lsn first_known_lsn_ = kMaxLsn;  // A transaction that began earlier may be open.
+  OpenTransactions open_transactions_;
+  OpenTransactions lean_transactions_;
   std::optional<bool> is_rich_;
   Lsn last_lean_lsn_ = kInvalidLsn;  // Since the last status record.
   Term term_ = 0;

@@ -88,7 +88,7 @@ AppendResult Wal::begin_term(Term term) {
   const std::lock_guard lock(mutex_);
   history_.add_term(term, tail_->get_end_lsn());
   open_term_ = term;
-  lean_begin_lsns_.clear();
+  lean_transactions_.begin_term();
   return append_unlocked(RecordEncoder(RecordType::kTermStart, payload), nullptr, wakeups);
 }
 
@@ -121,13 +121,12 @@ AppendResult Wal::append(RecordType type, std::string_view payload, Term term,
     ++barrier_rejection_count_;
     return {AppendStatus::kRejectedByBarrier};
   }
-  if (type == RecordType::kLeanBegin) {
-    lean_begin_lsns_.push_back(tail_->get_end_lsn());
-  } else if (is_chunked_end(type)) {
-    std::erase(lean_begin_lsns_, split_chunked_payload(payload).begin_lsn);
+  const Record record{.start_lsn = tail_->get_end_lsn(), .type = type, .payload = payload};
+  if (type != RecordType::kRichBegin) {
+    lean_transactions_.track_record(record);
   }
   if (is_control_record(type)) [[unlikely]] {
-    update_history_unlocked({.start_lsn = tail_->get_end_lsn(), .type = type, .payload = payload});
+    update_history_unlocked(record);
   }
   return append_unlocked(encoder, std::move(block), wakeups);
 }
@@ -145,7 +144,7 @@ void Wal::update_history_unlocked(const Record& record) {
 
 bool Wal::is_barrier_complete() const {
   const std::lock_guard lock(mutex_);
-  return lean_begin_lsns_.empty();
+  return lean_transactions_.is_empty();
 }
 
 void Wal::set_barrier(bool is_raised) {

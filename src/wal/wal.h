@@ -9,6 +9,7 @@
 #include "runtime/wait.h"
 #include "wal/batch.h"
 #include "wal/inspection.h"
+#include "wal/open_transactions.h"
 #include "wal/record.h"
 #include "wal/retention.h"
 #include "wal/sync_marker.h"
@@ -170,7 +171,7 @@ class Wal {
   TermHistory history_;
   Term open_term_ = 0;
   bool is_barrier_raised_ = false;
-  std::vector<Lsn> lean_begin_lsns_;  // Of the open lean chunked transactions of open_term_.
+  OpenTransactions lean_transactions_;  // Of open_term_.
   bool is_stopping_ = false;
 
   std::atomic<FormatVersion> cluster_version_ = kFormatVersion1;  // The last one in history_.

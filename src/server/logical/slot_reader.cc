@@ -35,13 +35,7 @@ std::optional<wal::Record> SlotCursor::read_record(Lsn limit_lsn) {
   if (!record) {
     return std::nullopt;
   }
-  if (wal::is_chunked_begin(record->type)) {
-    open_transaction_lsns_.push_back(record->start_lsn);
-  } else if (wal::is_chunked_end(record->type)) {
-    std::erase(open_transaction_lsns_, wal::split_chunked_payload(record->payload).begin_lsn);
-  } else if (record->type == wal::RecordType::kTermStart) {
-    open_transaction_lsns_.clear();
-  }
+  open_transactions_.track_record(*record);
   return record;
 }
 

@@ -3,6 +3,7 @@
 #include "decoding/decoder.h"
 #include "node/slot_service.h"
 #include "server/logical/decoding_memory.h"
+#include "wal/open_transactions.h"
 #include "wal/reader.h"
 
 namespace walshift::server {
@@ -22,7 +23,7 @@ class SlotCursor {
   // Returns the end of the last record, and the restart_lsn that goes with confirming it.
   slot::SlotPosition get_position() const {
     const Lsn lsn = reader_.get_lsn();
-    return {lsn, open_transaction_lsns_.empty() ? lsn : open_transaction_lsns_.front()};
+    return {lsn, open_transactions_.get_restart_lsn(lsn)};
   }
 
   DecodingMemory& get_memory() { return memory_; }
@@ -35,7 +36,7 @@ class SlotCursor {
   node::SlotService::Acquisition& acquisition_;
   DecodingMemory memory_;
   wal::Reader reader_;
-  std::vector<Lsn> open_transaction_lsns_;  // The begin records, ascending.
+  wal::OpenTransactions open_transactions_;
 };
 
 // Decodes the transactions of an acquired slot. Only the session's task uses it. `session`,
