@@ -27,7 +27,9 @@ std::string describe_transaction(std::string_view payload, bool is_rich) {
   size_t entry_count = 0;
   size_t old_row_count = 0;
   while (const auto entry = reader.read_entry()) {
-    if (entry->type == transaction::EntryType::kCatalogChange) {
+    using enum transaction::EntryType;
+    if (entry->type == kCatalogChange || entry->type == kFirstPublications ||
+        entry->type == kLaterPublications) {
       ByteReader changes(entry->value);
       catalog::decode_changes(changes);
     }

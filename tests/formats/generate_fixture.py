@@ -95,6 +95,14 @@ QUERIES = [
 ]
 
 
+def write_across_a_publication_change(node):
+    """The record has the publications before and after it, and only the first row is published."""
+    with node.connect(autocommit=False) as connection:
+        connection.execute("INSERT INTO samples VALUES (4)")
+        node.execute("ALTER PUBLICATION all_tables SET (publish = 'update')")
+        connection.execute("INSERT INTO samples VALUES (5)")
+
+
 def generate_fixture(binary, archive_path):
     with create_directory("walshift-fixture-") as directory, reserve_ports() as port:
         with Cluster(binary, directory, port, 1, SETTINGS) as cluster:
@@ -102,6 +110,7 @@ def generate_fixture(binary, archive_path):
             with node.connect() as connection:
                 for statement in STATEMENTS:
                     connection.execute(statement)
+            write_across_a_publication_change(node)
             expected = {"system_identifier": node.get_status()["system_identifier"],
                         "results": {query: node.execute(query) for query in QUERIES}}
             node.kill()  # A clean stop would take another checkpoint.
