@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "common/memory_budget.h"
@@ -9,10 +10,12 @@
 
 namespace walshift::sql {
 
-// The effect of SET CONSTRAINTS, which a rollback to a savepoint undoes. True means deferred.
+// The state that a rollback to a savepoint restores. For SET CONSTRAINTS, true means deferred.
 struct ConstraintModes {
   std::optional<bool> for_all_keys;
   std::map<Oid, bool> by_key_oid;
+  // The OIDs of each written table and deferred key for which PostgreSQL would have queued a check.
+  std::set<std::pair<Oid, Oid>> pending_checks;
 };
 
 // A key value that some child row had, without a parent, at the end of a statement.

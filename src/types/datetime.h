@@ -18,6 +18,7 @@ inline constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
 inline constexpr int64_t kMicrosecondsPerMinute = 60 * kMicrosecondsPerSecond;
 inline constexpr int64_t kMicrosecondsPerHour = 60 * kMicrosecondsPerMinute;
 inline constexpr int64_t kMicrosecondsPerDay = 24 * kMicrosecondsPerHour;
+inline constexpr int64_t kMaxZoneOffsetSeconds = 16 * 3600 - 1;  // Of a numeric offset in input.
 inline constexpr absl::CivilDay kEpochDay(2000, 1, 1);
 
 inline constexpr std::string_view kMonthNames[] = {"January",   "February", "March",    "April",

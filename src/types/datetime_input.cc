@@ -10,13 +10,24 @@
 namespace walshift::types {
 namespace {
 
-// Returns the 1-based index of the name that `word` spells or abbreviates, or 0.
+// Returns the 1-based index of the name that the lower-case `word` spells or abbreviates, or 0.
 int find_name(std::span<const std::string_view> names, std::string_view word) {
+  const bool is_abbreviation = word.size() == 3 || word == "sept" || word == "tues" ||
+                               word == "weds" || word == "thur" || word == "thurs";
+  const size_t size = is_abbreviation ? 3 : std::string_view::npos;
   const auto name = std::ranges::find_if(names, [&](std::string_view candidate) {
-    return word.size() >= 3 &&
-           std::ranges::equal(candidate.substr(0, word.size()), word, {}, absl::ascii_tolower);
+    return std::ranges::equal(candidate.substr(0, size), word.substr(0, size), {},
+                              absl::ascii_tolower);
   });
   return name == names.end() ? 0 : static_cast<int>(name - names.begin()) + 1;
+}
+
+// True if a digit after `word` starts another token instead of continuing a zone name.
+bool is_keyword(std::string_view word) {
+  constexpr std::string_view kKeywords[] = {"t",  "am", "pm", "ad",     "bc",  "at",
+                                            "on", "j",  "jd", "julian", "dst", "allballs"};
+  return std::ranges::count(kKeywords, word) > 0 || find_name(kMonthNames, word) != 0 ||
+         find_name(kWeekdayNames, word) != 0;
 }
 
 // Returns the microseconds of the digits after a decimal point. PostgreSQL rounds as a double.
@@ -27,7 +38,8 @@ int64_t parse_fraction(std::string_view digits) {
              : std::lrint(std::atof(fmt::format("0.{}", digits).c_str()) * kMicrosecondsPerSecond);
 }
 
-// Accepts the fields in any order. An ambiguous date is month, day, year (DateStyle MDY).
+// Splits the input into tokens where PostgreSQL does, and assigns each to fields that are still
+// missing. An ambiguous date is month, day, year (DateStyle MDY).
 class DatetimeParser {
  public:
   DatetimeParser(std::string_view text, Oid type) : text_(text), type_(type), scanner_(text) {}
@@ -36,22 +48,47 @@ class DatetimeParser {
     while (!scanner_.is_at_end()) {
       read_token();
     }
-    if (type_ == kTime) {
-      check_syntax(time_ && (date_fields_.empty() || has_complete_date()));
-      return *time_;
+    check_syntax(prefix_ == Prefix::kNone);
+    const std::optional<absl::CivilDay> day = resolve_day();
+    if (has_fields(kMeridiem)) {
+      check_range(time_ < 13 * kMicrosecondsPerHour);
+      time_ = time_ % (12 * kMicrosecondsPerHour) + (is_pm_ ? 12 * kMicrosecondsPerHour : 0);
     }
-    const absl::CivilDay day = resolve_day();
+    check_syntax(!has_fields(kDaylightSaving) || offset_seconds_);
+    if (type_ == kTime) {
+      // Only a fixed offset is known without a whole date.
+      check_syntax(has_fields(kClock) &&
+                   (day || offset_seconds_ || (!zone_ && (fields_ & kWholeDate) == 0)));
+      return time_;
+    }
+    check_syntax(day.has_value());
     if (type_ == kDate) {
-      return check_date_range(day - kEpochDay);
+      return check_date_range(*day - kEpochDay);
     }
     if (type_ == kTimestamptz && offset_seconds_) {
-      return make_timestamp(day, time_.value_or(0) - *offset_seconds_ * kMicrosecondsPerSecond);
+      return make_timestamp(*day, time_ - *offset_seconds_ * kMicrosecondsPerSecond);
     }
-    const int64_t time = make_timestamp(day, time_.value_or(0));
+    const int64_t time = make_timestamp(*day, time_);
     return type_ == kTimestamp ? time : zone_.value_or(session_zone).convert_to_utc(time);
   }
 
  private:
+  // Each field may be given once.
+  enum Field : unsigned {
+    kYear = 1,
+    kMonth = 2,
+    kDay = 4,
+    kClock = 8,
+    kZone = 16,
+    kDaylightSaving = 32,
+    kMeridiem = 64,
+    kEra = 128,
+    kWeekday = 256,
+    kWholeDate = kYear | kMonth | kDay,
+  };
+  // A word that determines the meaning of the next number.
+  enum class Prefix { kNone, kTime, kJulianDay };
+
   void check_syntax(bool is_valid) const {
     if (!is_valid) {
       throw_invalid_datetime(type_, text_);
@@ -65,140 +102,278 @@ class DatetimeParser {
     }
   }
 
-  bool has_complete_date() const { return date_fields_.size() == (named_month_ == 0 ? 3U : 2U); }
+  bool has_fields(unsigned fields) const { return (fields_ & fields) == fields; }
+
+  void add_fields(unsigned fields) {
+    check_syntax((fields_ & fields) == 0);
+    fields_ |= fields;
+  }
+
+  size_t get_offset() const { return text_.size() - scanner_.get_remaining_size(); }
+
+  // Extends the token at the offset `start` by `punctuation` and the members of `is_member`.
+  std::string_view finish_token(size_t start, bool (*is_member)(unsigned char),
+                                std::string_view punctuation = {}) {
+    scanner_.read_while([&](char character) {
+      return is_member(character) || punctuation.find(character) != std::string_view::npos;
+    });
+    return text_.substr(start, get_offset() - start);
+  }
 
   void read_token() {
     const char character = scanner_.peek_character();
     if (absl::ascii_isdigit(character)) {
-      read_number();
+      read_numeric_token();
     } else if (absl::ascii_isalpha(character)) {
-      read_word();
+      read_alphabetic_token();
     } else if (character == '+' || character == '-') {
-      check_syntax(!offset_seconds_ && !zone_);
-      offset_seconds_ = read_offset();
+      const int sign = scanner_.read_sign();
+      scanner_.skip_spaces();
+      add_offset(sign, finish_token(get_offset(), absl::ascii_isdigit, ":.-"));
     } else {
-      check_syntax(absl::ascii_isspace(character) || character == ',');
+      check_syntax(absl::ascii_isspace(character) ||
+                   (absl::ascii_ispunct(character) && character != '.'));
       scanner_.read_character();
     }
   }
 
-  int64_t read_offset() {
-    const auto seconds = read_zone_offset(scanner_);
-    check_syntax(seconds.has_value());
-    if (std::abs(*seconds) >= 16h / 1s) {
+  void read_numeric_token() {
+    const size_t start = get_offset();
+    const std::string_view digits = scanner_.read_digits();
+    const char separator = scanner_.peek_character();
+    if (separator == ':') {
+      add_clock_time(finish_token(start, absl::ascii_isdigit, ":."));
+    } else if (separator != '-' && separator != '/' && separator != '.') {
+      add_number(digits);
+    } else if (scanner_.read_character(); scanner_.read_digits().empty()) {
+      add_compound_token(finish_token(start, absl::ascii_isalnum, {&separator, 1}));
+    } else if (separator == '.' && scanner_.peek_character() != '.') {
+      add_number(finish_token(start, absl::ascii_isdigit));
+    } else {
+      add_compound_token(finish_token(start, absl::ascii_isdigit, {&separator, 1}));
+    }
+  }
+
+  void read_alphabetic_token() {
+    const size_t start = get_offset();
+    const std::string word = convert_to_lower(scanner_.read_while(absl::ascii_isalpha));
+    const char next = scanner_.peek_character();
+    if (next == '-' || next == '/' || next == '.' ||
+        ((next == '+' || absl::ascii_isdigit(next)) && !is_keyword(word))) {
+      add_compound_token(finish_token(start, absl::ascii_isalnum, "+-/_.:"));
+    } else {
+      add_word(word);
+    }
+  }
+
+  void add_offset(int sign, std::string_view magnitude) {
+    Scanner scanner(magnitude);
+    check_syntax(absl::ascii_isdigit(scanner.peek_character()));
+    const std::optional<int64_t> seconds = read_zone_offset(scanner);
+    if (!seconds || *seconds > kMaxZoneOffsetSeconds) {
       throw Error(sql_state::kInvalidTimeZoneDisplacementValue,
                   "time zone displacement out of range: \"{}\"", text_);
     }
-    return *seconds;
+    check_syntax(scanner.is_at_end());
+    add_fields(kZone);
+    offset_seconds_ = sign * *seconds;
   }
 
-  // Strict, because a stray separator would shift the fields and turn the day into a zone offset.
-  void skip_date_separator() {
-    const char character = scanner_.peek_character();
-    if (has_complete_date()) {
-      check_syntax(character != '-');
-      return;
-    }
-    const bool is_punctuation = character == '-' || character == '/' || character == '.';
-    const char separator = is_punctuation ? scanner_.read_character() : ' ';
-    if (named_month_ == 0) {
-      check_syntax(date_separator_.value_or(separator) == separator &&
-                   (!is_punctuation || absl::ascii_isalnum(scanner_.peek_character())));
-      date_separator_ = separator;
-    }
+  void add_clock_time(std::string_view token) {
+    check_syntax(std::exchange(prefix_, Prefix::kNone) != Prefix::kJulianDay);
+    Scanner scanner(token);
+    const int64_t hours = parse_digits(scanner.read_digits());
+    scanner.consume(':');
+    const std::optional<int64_t> time = read_clock_time(scanner, hours);
+    check_syntax(time && scanner.is_at_end());
+    check_range(*time <= kMicrosecondsPerDay);
+    add_fields(kClock);
+    time_ = *time;
   }
 
-  void read_time(Scanner& scanner, std::string_view hour_digits) {
-    check_syntax(!time_);
-    time_ = read_clock_time(scanner, parse_digits(hour_digits));
-    check_syntax(time_.has_value());
-    check_range(*time_ <= kMicrosecondsPerDay);
+  // `token` is HHMM or HHMMSS, with an optional fraction.
+  void add_compact_time(std::string_view token) {
+    const size_t size = Scanner(token).read_digits().size();
+    check_syntax((size == 4 || size == 6) && !has_fields(kClock));
+    add_clock_time(
+        fmt::format("{}:{}:0{}", token.substr(0, 2), token.substr(2, 2), token.substr(4)));
   }
 
-  void read_number() {
-    const std::string_view digits = scanner_.read_digits();
-    const size_t size = digits.size();
-    const bool is_compact = scanner_.peek_character() != '-';
-    if (scanner_.consume(':')) {
-      read_time(scanner_, digits);
-    } else if (has_complete_date() || (type_ == kTime && is_compact && date_fields_.empty())) {
-      check_syntax(size == 4 || size == 6);
-      const std::string clock = fmt::format("{}:0{}.{}", digits.substr(2, 2), digits.substr(4),
-                                            scanner_.consume('.') ? scanner_.read_digits() : "");
-      Scanner clock_scanner(clock);
-      read_time(clock_scanner, digits.substr(0, 2));
-    } else if ((size == 6 || size == 8) && is_compact && date_fields_.empty()) {
-      date_fields_ = {digits.substr(size - 4, 2), digits.substr(size - 2),
-                      digits.substr(0, size - 4)};
+  // `token` has punctuation: it is a date, a zone name, or a number with a negative offset.
+  void add_compound_token(std::string_view token) {
+    Scanner lookahead = scanner_;
+    lookahead.skip_spaces();
+    if (type_ == kTime ? fields_ == 0 && !lookahead.read_digits().empty() && lookahead.consume(':')
+                       : prefix_ == Prefix::kNone && !has_fields(kMonth | kDay)) {
+      add_date(token);
+    } else if (absl::ascii_isdigit(token[0])) {
+      const size_t sign_offset = token.find('-');
+      check_syntax(sign_offset != std::string_view::npos && !has_fields(kClock));
+      add_offset(-1, token.substr(sign_offset + 1));
+      prefix_ = std::max(prefix_, Prefix::kTime);
+      add_number(token.substr(0, sign_offset));
+      fields_ |= kClock;
     } else {
-      check_syntax(date_fields_.size() < 3);
-      date_fields_.push_back(digits);
-      skip_date_separator();
+      check_syntax(prefix_ == Prefix::kNone);
+      zone_ = TimeZone::find_by_name(token);
+      if (!zone_ && std::ranges::none_of(token, absl::ascii_isdigit)) {
+        throw Error(sql_state::kInvalidParameterValue, "time zone \"{}\" not recognized", token);
+      }
+      check_syntax(zone_.has_value());
+      add_fields(kZone);
     }
   }
 
-  void read_word() {
-    const Scanner word_start = scanner_;
-    const std::string word = convert_to_lower(scanner_.read_while(absl::ascii_isalpha));
-    if (const int month = find_name(kMonthNames, word)) {
-      check_syntax(named_month_ == 0);
-      named_month_ = month;
-      skip_date_separator();
+  // `token` must complete the date. Its month name counts as preceding its numbers.
+  void add_date(std::string_view token) {
+    absl::InlinedVector<std::string_view, 3> numbers;
+    bool has_month_name = false;
+    for (Scanner scanner(token); !scanner.is_at_end(); scanner.read_character()) {
+      scanner.read_while(absl::ascii_ispunct);
+      if (absl::ascii_isdigit(scanner.peek_character())) {
+        check_syntax(numbers.size() < 3);
+        numbers.push_back(scanner.read_digits());
+      } else {
+        month_ = find_name(kMonthNames, convert_to_lower(scanner.read_while(absl::ascii_isalpha)));
+        check_syntax(month_ != 0);
+        add_fields(kMonth);
+        has_month_name = true;
+      }
+    }
+    for (const std::string_view digits : numbers) {
+      add_date_field(digits, has_month_name);
+    }
+    check_syntax((fields_ & ~kZone) == kWholeDate);
+  }
+
+  void add_date_field(std::string_view digits, bool has_month_name) {
+    const int64_t number = parse_digits(digits);
+    check_range(number <= INT32_MAX);
+    const unsigned known = fields_ & kWholeDate;
+    const bool is_long = digits.size() > 2;
+    if (known == kYear && digits.size() == 3 && number >= 1 && number <= 366) {
+      add_fields(kMonth | kDay);
+      extra_days_ = number - 1;
+    } else if (known == (kMonth | kDay) ||
+               (is_long && (known == 0 || (known == kMonth && has_month_name)))) {
+      add_fields(kYear);
+      year_ = number;
+      has_short_year_ = !is_long;
+    } else if (has_fields(kMonth)) {
+      add_fields(kDay);
+      day_ = number;
+    } else {
+      add_fields(kMonth);
+      month_ = number;
+    }
+  }
+
+  // `token` has digits and an optional fraction.
+  void add_number(std::string_view token) {
+    const size_t size = Scanner(token).read_digits().size();
+    const bool has_fraction = size < token.size();
+    if (prefix_ == Prefix::kJulianDay) {
+      add_julian_day(token.substr(0, size), token.substr(size));
+    } else if (prefix_ == Prefix::kTime || type_ == kTime || has_fields(kWholeDate) ||
+               (has_fraction && (fields_ & kWholeDate) != 0)) {
+      add_compact_time(token);
+    } else if (has_fraction) {
+      add_date(token);
+    } else if (size >= 6 && ((fields_ & kWholeDate) == 0 || !has_fields(kClock))) {
+      add_fields(kWholeDate);
+      year_ = parse_digits(token.substr(0, size - 4));
+      month_ = parse_digits(token.substr(size - 4, 2));
+      day_ = parse_digits(token.substr(size - 2));
+      has_short_year_ = size == 6;
+    } else {
+      add_date_field(token, has_month_name_);
+    }
+  }
+
+  void add_julian_day(std::string_view digits, std::string_view fraction) {
+    prefix_ = Prefix::kNone;
+    is_julian_ = true;
+    extra_days_ = parse_digits(digits);
+    check_range(extra_days_ <= INT32_MAX);
+    add_fields(kWholeDate);
+    if (!fraction.empty()) {
+      add_fields(kClock);
+      time_ = static_cast<int64_t>(std::atof(std::string(fraction).c_str()) * kMicrosecondsPerDay);
+    }
+  }
+
+  void add_word(const std::string& word) {
+    if (word == "t" || word == "j" || word == "jd" || word == "julian") {
+      check_syntax(prefix_ == Prefix::kNone &&
+                   (word != "t" || type_ == kTime || has_fields(kWholeDate)));
+      prefix_ = word == "t" ? Prefix::kTime : Prefix::kJulianDay;
+    } else if (const auto abbreviation = find_zone_abbreviation(word)) {
+      add_fields(abbreviation->is_daylight_saving ? kZone | kDaylightSaving : kZone);
+      offset_seconds_ = abbreviation->offset_minutes * 60;
+    } else if (const int month = find_name(kMonthNames, word)) {
+      // A preceding number was the day.
+      const bool follows_day =
+          has_fields(kMonth) && !has_month_name_ && month_ >= 1 && month_ <= 31;
+      add_fields(follows_day ? kDay : kMonth);
+      day_ = std::exchange(month_, month);
+      has_month_name_ = true;
     } else if (word == "am" || word == "pm") {
-      check_syntax(time_.has_value());
-      check_range(*time_ < 13 * kMicrosecondsPerHour);
-      time_ = *time_ % (12 * kMicrosecondsPerHour) + (word == "pm" ? 12 * kMicrosecondsPerHour : 0);
+      add_fields(kMeridiem);
+      is_pm_ = word == "pm";
     } else if (word == "bc" || word == "ad") {
+      add_fields(kEra);
       is_bc_ = word == "bc";
-    } else if (word == "t") {
-      check_syntax(has_complete_date() && absl::ascii_isdigit(scanner_.peek_character()));
+    } else if (word == "dst") {
+      check_syntax(offset_seconds_.has_value());
+      add_fields(kDaylightSaving);
+      *offset_seconds_ += 1h / 1s;
+    } else if (word == "allballs") {
+      add_fields(kClock | kZone);
+      offset_seconds_ = 0;
     } else if (word == "now" || word == "today" || word == "tomorrow" || word == "yesterday") {
       // A literal becomes a constant of a plan that later transactions reuse.
       throw Error(sql_state::kFeatureNotSupported, "date/time value \"{}\" is not supported", word)
           .with_hint("Use now() or current_date.");
-    } else if (find_name(kWeekdayNames, word) == 0) {
-      scanner_ = word_start;
-      read_zone();
+    } else if (find_name(kWeekdayNames, word) != 0) {
+      add_fields(kWeekday);
+    } else if (word != "at" && word != "on") {
+      zone_ = TimeZone::find_by_name(word);
+      check_syntax(zone_.has_value());
+      add_fields(kZone);
     }
   }
 
-  void read_zone() {
-    check_syntax(!offset_seconds_ && !zone_);
-    zone_ = TimeZone::find_by_abbreviation_or_name(
-        scanner_.read_while([](char character) { return !absl::ascii_isspace(character); }));
-    check_syntax(zone_.has_value());
-  }
-
-  absl::CivilDay resolve_day() const {
-    // PostgreSQL validates a lone month before it reports the missing fields.
-    if (named_month_ == 0 && date_fields_.size() == 1 && date_fields_[0].size() <= 2) {
-      check_range(parse_digits(date_fields_[0]) >= 1 && parse_digits(date_fields_[0]) <= 12);
+  // Validates the given fields even if the date is incomplete.
+  std::optional<absl::CivilDay> resolve_day() const {
+    if (is_julian_) {
+      return absl::CivilDay(-4713, 11, 24) + extra_days_;
     }
-    check_syntax(has_complete_date());
-    const bool is_year_first = date_fields_.front().size() > 2;
-    const std::string_view year_digits = is_year_first ? date_fields_.front() : date_fields_.back();
-    const auto others =
-        std::span(date_fields_).subspan(is_year_first ? 1 : 0, date_fields_.size() - 1);
-    const int64_t month = named_month_ != 0 ? named_month_ : parse_digits(others.front());
-    const int64_t day_of_month = parse_digits(others.back());
-    int64_t year = parse_digits(year_digits);
-    if (year_digits.size() <= 2 && !is_bc_) {
-      year += year < 70 ? 2000 : 1900;
+    const int64_t year = year_ + (!has_short_year_ || is_bc_ ? 0 : year_ < 70 ? 2000 : 1900);
+    check_range(year > 0 && year <= INT32_MAX && month_ >= 1 && month_ <= 12 && day_ >= 1 &&
+                day_ <= 31);
+    if (!has_fields(kWholeDate)) {
+      return std::nullopt;
     }
-    check_range(year > 0 && year <= INT32_MAX && month <= 12 && day_of_month <= 31);
-    const absl::CivilDay day(is_bc_ ? 1 - year : year, month, day_of_month);
-    check_range(day.month() == month && day.day() == day_of_month);
-    return day;
+    const absl::CivilDay day(is_bc_ ? 1 - year : year, month_, day_);
+    check_range(day.day() == day_);
+    return day + extra_days_;
   }
 
   std::string_view text_;
   Oid type_;
   Scanner scanner_;
-  absl::InlinedVector<std::string_view, 3> date_fields_;
-  std::optional<char> date_separator_;
-  int named_month_ = 0;
+  unsigned fields_ = 0;
+  Prefix prefix_ = Prefix::kNone;
+  int64_t year_ = 1;
+  int64_t month_ = 1;
+  int64_t day_ = 1;
+  int64_t extra_days_ = 0;  // Since January 1 for a day of the year, or since Julian day 0.
+  int64_t time_ = 0;
+  bool has_month_name_ = false;
+  bool has_short_year_ = false;
+  bool is_julian_ = false;
   bool is_bc_ = false;
-  std::optional<int64_t> time_;
+  bool is_pm_ = false;
   std::optional<int64_t> offset_seconds_;
   std::optional<TimeZone> zone_;
 };

@@ -1,5 +1,6 @@
 #include "types/interval.h"
 
+#include <charconv>
 #include <cmath>
 
 #include "common/error.h"
@@ -26,7 +27,7 @@ constexpr UnitDefinition kUnits[] = {
     {{12}, {"year", "years", "y", "yr", "yrs"}},
     {{120}, {"decade", "decades", "dec", "decs"}},
     {{1200}, {"century", "centuries", "c", "cent"}},
-    {{12000}, {"millennium", "millennia", "mil", "mils"}},
+    {{12000}, {"millennium", "millennia", "millenniums", "mil", "mils"}},
 };
 
 [[noreturn]] void throw_interval_overflow() {
@@ -43,16 +44,17 @@ int64_t truncate_to_integer(double value) {
 double round_to_six_digits(double value) { return std::rint(value * 1e6) / 1e6; }
 
 // Returns (`count` + `fraction`) * `unit`.
-Interval make_quantity(int64_t count, double fraction, TimeUnit unit) {
+Interval make_quantity(__int128 count, double fraction, TimeUnit unit) {
   const Interval length = get_unit_length(unit);
-  if (std::abs(count) == INT64_MAX || (unit >= TimeUnit::kDay && !std::in_range<int32_t>(count))) {
+  const auto small_count = static_cast<int32_t>(count);
+  if (unit >= TimeUnit::kDay && small_count != count) {
     throw_interval_overflow();
   }
-  return add_intervals(make_interval(count * length.months, count * length.days,
-                                     __int128{count} * length.microseconds),
-                       unit > TimeUnit::kMonth
-                           ? make_interval(std::lrint(fraction * length.months), 0, 0)
-                           : scale_interval(length, fraction));
+  return add_intervals(
+      make_interval(int64_t{small_count} * length.months, int64_t{small_count} * length.days,
+                    count * length.microseconds),
+      unit > TimeUnit::kMonth ? make_interval(std::lrint(fraction * length.months), 0, 0)
+                              : scale_interval(length, fraction));
 }
 
 // Throws 22008 if a field overflows.
@@ -108,10 +110,12 @@ class IntervalParser {
   // The sign applies before the range check, so that each field can have its lowest value.
   Interval read_field() {
     const int sign = scanner_.read_sign();
+    scanner_.skip_spaces();
     const std::string_view digits = scanner_.read_digits();
     const int64_t count = parse_digits(digits);
     if (scanner_.consume(':')) {
-      mark_units_used({TimeUnit::kHour, TimeUnit::kMinute, TimeUnit::kSecond});
+      mark_units_used({TimeUnit::kHour, TimeUnit::kMinute, TimeUnit::kSecond,
+                       TimeUnit::kMillisecond, TimeUnit::kMicrosecond});
       // read_clock_time has a lower limit for the hours.
       const int64_t extra_hours = std::max<int64_t>(count - 60, 0);
       const auto microseconds = read_clock_time(scanner_, count - extra_hours);
@@ -131,8 +135,16 @@ class IntervalParser {
     const std::optional<TimeUnit> unit = read_unit();
     check_syntax(unit && unit != TimeUnit::kQuarter && !(digits.empty() && fraction.empty()));
     mark_units_used({*unit});
-    return make_quantity(sign * count, sign * std::atof(fmt::format("0.{}", fraction).c_str()),
-                         *unit);
+    if (unit == TimeUnit::kSecond && parse_digits(fraction) != 0) {
+      mark_units_used({TimeUnit::kMillisecond, TimeUnit::kMicrosecond});
+    }
+    uint64_t magnitude = 0;  // Unlike `count`, it does not saturate.
+    if (std::from_chars(digits.begin(), digits.end(), magnitude).ec ==
+        std::errc::result_out_of_range) {
+      throw_interval_overflow();
+    }
+    return make_quantity(sign * __int128{magnitude},
+                         sign * std::atof(fmt::format("0.{}", fraction).c_str()), *unit);
   }
 
   std::optional<TimeUnit> read_unit() {
@@ -187,7 +199,12 @@ Interval get_unit_length(TimeUnit unit) { return kUnits[static_cast<int>(unit)].
 Interval make_interval(int64_t months, int64_t days, __int128 microseconds) {
   const Interval interval{static_cast<int32_t>(months), static_cast<int32_t>(days),
                           static_cast<int64_t>(microseconds)};
-  if (interval.months != months || interval.days != days || interval.microseconds != microseconds) {
+  // PostgreSQL and its drivers read these two values as the infinities.
+  const bool is_reserved =
+      (months == INT32_MAX && days == INT32_MAX && microseconds == INT64_MAX) ||
+      (months == INT32_MIN && days == INT32_MIN && microseconds == INT64_MIN);
+  if (is_reserved || interval.months != months || interval.days != days ||
+      interval.microseconds != microseconds) {
     throw_interval_overflow();
   }
   return interval;

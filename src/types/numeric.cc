@@ -109,10 +109,12 @@ auto parse_small_operands(const Value& left, const Value& right) {
 }
 
 // Returns `digits` / 10^`scale` in the canonical form.
-Value make_from_digits(bool is_negative, std::string digits, int64_t scale) {
+Value make_from_digits(bool is_negative, std::string digits, int64_t scale,
+                       bool checks_limits = true) {
   digits.erase(0, digits.find_first_not_of('0'));
   const bool is_zero = digits.empty();
-  if (scale > kMaxNumericScale || (!is_zero && std::ssize(digits) - scale > kMaxIntegerDigits)) {
+  if (checks_limits &&
+      (scale > kMaxNumericScale || (!is_zero && std::ssize(digits) - scale > kMaxIntegerDigits))) {
     throw_overflow();
   }
   if (scale <= 0) {
@@ -124,13 +126,14 @@ Value make_from_digits(bool is_negative, std::string digits, int64_t scale) {
   return Value::from_text(is_negative && !is_zero ? '-' + digits : digits);
 }
 
-Value make_from_coefficient(const BigInteger& coefficient, int64_t scale) {
+Value make_from_coefficient(const BigInteger& coefficient, int64_t scale,
+                            bool checks_limits = true) {
   const BigInteger magnitude = abs(coefficient);
   return make_from_digits(coefficient < 0,
                           magnitude <= ~__uint128_t{0}
                               ? fmt::format("{}", magnitude.convert_to<__uint128_t>())
                               : magnitude.str(),
-                          scale);
+                          scale, checks_limits);
 }
 
 BigInteger compute_power_of_ten(int64_t exponent) {
@@ -360,6 +363,22 @@ Value multiply_numerics(const Value& left, const Value& right) {
   return make_from_coefficient(divide_and_round(product, compute_power_of_ten(exact_scale - scale),
                                                 Rounding::kHalfAwayFromZero),
                                scale);
+}
+
+Value multiply_and_add_exactly(const Value& left, const Value& right, const Value& addend) {
+  const size_t total_size =
+      left.get_text().size() + right.get_text().size() + addend.get_text().size();
+  if (total_size < kMaxNumericScale || !are_finite(left, right)) {
+    return add_numerics(multiply_numerics(left, right), addend);
+  }
+  if (!is_finite_numeric(addend)) {
+    return addend;
+  }
+  const int64_t scale = std::max(get_scale(left) + get_scale(right), get_scale(addend));
+  return make_from_coefficient(
+      get_coefficient(left, scale - get_scale(right)) * get_coefficient(right, get_scale(right)) +
+          get_coefficient(addend, scale),
+      scale, /*checks_limits=*/false);
 }
 
 Value divide_numerics(const Value& left, const Value& right) {

@@ -43,6 +43,9 @@ Value negate_numeric(const Value& value);
 Value add_numerics(const Value& left, const Value& right);
 Value subtract_numerics(const Value& left, const Value& right);
 Value multiply_numerics(const Value& left, const Value& right);
+// Returns `left` * `right` + `addend` as an intermediate result, which can exceed the type's
+// limits.
+Value multiply_and_add_exactly(const Value& left, const Value& right, const Value& addend);
 Value divide_numerics(const Value& left, const Value& right);
 Value compute_numeric_remainder(const Value& left, const Value& right);
 

@@ -152,6 +152,10 @@ class ArrayParser {
         lower_bound = *std::exchange(upper_bound, read_bound());
       }
       check_syntax(consume_token(']'));
+      if (*upper_bound < lower_bound) {
+        throw Error(sql_state::kArraySubscriptError, "upper bound {} is less than lower bound {}",
+                    *upper_bound, lower_bound);
+      }
       reject_dimension('[');
       check_syntax(consume_token('='));
     }

@@ -71,14 +71,46 @@ std::optional<TimeZone> TimeZone::find_by_name(std::string_view name) {
   return TimeZone(absl::FixedTimeZone(static_cast<int>(-*seconds)));
 }
 
+std::optional<ZoneAbbreviation> find_zone_abbreviation(std::string_view name) {
+  static const std::map<std::string_view, ZoneAbbreviation> abbreviations = {{"z", {0}},
+                                                                             {"zulu", {0}},
+                                                                             {"ut", {0}},
+                                                                             {"utc", {0}},
+                                                                             {"uct", {0}},
+                                                                             {"gmt", {0}},
+                                                                             {"wet", {0}},
+                                                                             {"bst", {60, true}},
+                                                                             {"cet", {60}},
+                                                                             {"met", {60}},
+                                                                             {"mez", {60}},
+                                                                             {"cest", {120, true}},
+                                                                             {"mest", {120, true}},
+                                                                             {"mesz", {120, true}},
+                                                                             {"eet", {120}},
+                                                                             {"eest", {180, true}},
+                                                                             {"jst", {540}},
+                                                                             {"acst", {570}},
+                                                                             {"aest", {600}},
+                                                                             {"aedt", {660, true}},
+                                                                             {"nzst", {720}},
+                                                                             {"nzdt", {780, true}},
+                                                                             {"edt", {-240, true}},
+                                                                             {"est", {-300}},
+                                                                             {"cdt", {-300, true}},
+                                                                             {"cst", {-360}},
+                                                                             {"mdt", {-360, true}},
+                                                                             {"mst", {-420}},
+                                                                             {"pdt", {-420, true}},
+                                                                             {"pst", {-480}},
+                                                                             {"hst", {-600}}};
+  const auto entry = abbreviations.find(name);
+  return entry == abbreviations.end() ? std::nullopt : std::optional(entry->second);
+}
+
 std::optional<TimeZone> TimeZone::find_by_abbreviation_or_name(std::string_view name) {
-  static const std::map<std::string, int> hours_by_abbreviation = {
-      {"z", 0},    {"utc", 0},  {"gmt", 0},  {"wet", 0},  {"bst", 1},  {"cet", 1},  {"met", 1},
-      {"cest", 2}, {"eet", 2},  {"eest", 3}, {"jst", 9},  {"edt", -4}, {"est", -5}, {"cdt", -5},
-      {"cst", -6}, {"mdt", -6}, {"mst", -7}, {"pdt", -7}, {"pst", -8}};
-  const auto entry = hours_by_abbreviation.find(convert_to_lower(name));
-  return entry == hours_by_abbreviation.end() ? find_by_name(name)
-                                              : TimeZone(absl::FixedTimeZone(entry->second * 3600));
+  const auto abbreviation = find_zone_abbreviation(convert_to_lower(name));
+  return abbreviation ? TimeZone(absl::FixedTimeZone(abbreviation->offset_minutes * 60))
+                      : find_by_name(name);
 }
 
 std::optional<TimeZone> TimeZone::parse_setting(std::string_view value) {

@@ -10,10 +10,19 @@
 
 namespace walshift::types {
 
+struct ZoneAbbreviation {
+  int offset_minutes;  // East of Greenwich.
+  bool is_daylight_saving = false;
+};
+
+// Knows the common abbreviations that have a fixed offset, in lower case.
+std::optional<ZoneAbbreviation> find_zone_abbreviation(std::string_view name);
+
 // An immutable time zone that is cheap to copy. The default is UTC.
 class TimeZone {
  public:
   TimeZone() = default;
+  bool operator==(const TimeZone&) const = default;
 
   // Accepts a name of the system's time zone database in any letter case, or a POSIX offset such
   // as "UTC+3" or "-05:30", which is positive west of Greenwich.

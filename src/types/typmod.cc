@@ -152,8 +152,11 @@ Value apply_typmod(Value value, Type type, CastContext context) {
       return Value::from_integer(
           check_timestamp_range(round_microseconds(value.get_integer(), type.typmod)));
     case kInterval: {
-      const Interval interval = truncate_interval(
-          Interval::from_value(value), find_interval_field(type).value_or(TimeUnit::kMicrosecond));
+      Interval interval = Interval::from_value(value);
+      // The field SECOND includes the fraction.
+      if (const auto field = find_interval_field(type); field > TimeUnit::kSecond) {
+        interval = truncate_interval(interval, *field);
+      }
       return make_interval(interval.months, interval.days,
                            round_microseconds(interval.microseconds, type.typmod))
           .to_value();

@@ -101,9 +101,15 @@ class QueryGenerator:
     def generate_relation(self, lateral_aliases: list[str], depth: int) -> str:
         if depth == 0 or self.random.random() < 0.75:
             return self.choose_text(*TABLE_NAMES)
-        _, source = self.generate_subquery_source(lateral_aliases, depth)
+        alias, source = self.generate_subquery_source(lateral_aliases, depth)
         operator = self.choose_text("UNION", "INTERSECT", "EXCEPT") + self.choose_text("", " ALL")
         return "LATERAL " + self.choose_text(
+            f"(SELECT a + 1 AS a, b, coalesce(c * 2, 5) AS c, upper(s) AS s {source})",
+            f"(SELECT a, b % 3 AS b, sum(c)::bigint + 1 AS c, min(s) AS s {source} GROUP BY 1, 2)",
+            f"(SELECT DISTINCT ON (b) a, b, generate_series(1, c % 3) AS c, s {source} "
+            f"ORDER BY b, a, {alias}.c, s)",
+            f"(SELECT a, b, count(*) OVER (PARTITION BY b) - a AS c, s {source})",
+            f"(WITH w AS (SELECT DISTINCT a / 2 AS a, b, c, s {source}) SELECT * FROM w)",
             f"(SELECT * {source} ORDER BY 1, 2, 3, 4 LIMIT 3)",
             f"(WITH w AS (SELECT * {source}) SELECT * FROM w WHERE a > (SELECT min(a) FROM w))",
             f"(SELECT * FROM {self.choose_text(*TABLE_NAMES)} {operator} SELECT * {source})")
@@ -157,6 +163,26 @@ class QueryGenerator:
         limit = self.choose_text("", "", " LIMIT 3", " LIMIT 5 OFFSET 2", " OFFSET 1")
         return (f"SELECT {self.choose_text('', '', 'DISTINCT ')}{', '.join(outputs)} "
                 f"FROM {source}{clauses} ORDER BY {order}{limit}")
+
+    def generate_guarded_query(self) -> str:
+        """Returns a SELECT whose subquery would fail on rows or columns that it does not use."""
+        table = self.choose_text(*TABLE_NAMES)
+        subquery = self.choose_text(
+            f"SELECT a, b, 100 / b AS c FROM {table}",
+            f"SELECT DISTINCT a, b, 100 / b AS c FROM {table}",
+            f"SELECT a, b, 100 / b AS c FROM {table} ORDER BY c",
+            f"SELECT min(a) AS a, b, sum(100 / b) AS c FROM {table} GROUP BY b",
+            f"SELECT a, b, max(a / b) OVER (PARTITION BY b) AS c FROM {table}",
+            f"SELECT a, b, a / b AS c FROM {table} UNION{self.choose_text('', ' ALL')} "
+            "SELECT n, n, 7 / n FROM generate_series(0, 2) n")
+        guard = self.choose_text("b <> 0", "b > 0", "b IN (1, 2, 5)", "abs(b) > 0", "b % 2 = 1")
+        outputs = self.choose_text("a, c", "count(*), sum(c)", "a, b")
+        return self.choose_text(
+            f"SELECT {outputs} FROM ({subquery}) t",
+            f"WITH t AS ({subquery}) SELECT {outputs} FROM t",
+            f"SELECT {outputs} FROM (SELECT * FROM ({subquery}) u) t",
+            f"SELECT {outputs} FROM generate_series(0, 9) n JOIN ({subquery}) t ON n = a",
+        ) + f" WHERE {guard} ORDER BY 1, 2"
 
     def generate_row(self) -> str:
         return (f"({self.random.randint(-3, 20)}, {self.generate_integer()}, "

@@ -50,13 +50,33 @@ def test_time_spelling_that_could_be_misread_is_refused(connection, literal):
 @pytest.mark.parametrize("old_type, new_type, literal", [
     ("date", "timestamp", "2020-01-01 10:00"), ("timestamp", "date", "2020-01-01 10:00"),
     ("real", "float8", "0.1"), ("text", "int", "10")])
-def test_type_change_that_alters_a_stored_constant_is_refused(
-        connection, definition, old_type, new_type, literal):
-    with connection.transaction(force_rollback=True):
-        connection.execute(f"CREATE TABLE retyped (value {old_type})")
-        connection.execute(definition.format(f"value >= '{literal}'"))
-        statement = f"ALTER TABLE retyped ALTER value TYPE {new_type} USING value::{new_type}"
-        assert read_outcome(connection, statement.encode()) == {"sql_state": b"0A000"}
+def test_stored_constant_keeps_its_value_in_a_type_change(
+        connection, postgres, definition, old_type, new_type, literal):
+    change = (f"CREATE TABLE retyped (value {old_type});"
+              + definition.format(f"value >= '{literal}'")
+              + f"; ALTER TABLE retyped ALTER value TYPE {new_type} USING value::{new_type}")
+    with postgres.connect() as reference:
+        for value in literal, literal.replace("10:00", "05:00"):
+            script = f"{change}; INSERT INTO retyped VALUES ('{value}'), ('{value}')".encode()
+            with (connection.transaction(force_rollback=True),
+                  reference.transaction(force_rollback=True)):
+                assert read_outcome(connection, script) == read_outcome(reference, script)
+
+
+@pytest.mark.parametrize("expression", [
+    "timestamp '294000-01-01' - timestamp '0001-01-01'",
+    "timestamptz '0001-01-01' - timestamptz '294000-01-01'",
+    "date_bin('1 hour', timestamp '294000-01-01', '0001-01-01')",
+    "date_bin('200000000 days', timestamp '2026-01-01', '2020-01-01')",
+    "interval '2147483647 months 2147483647 days 9223372036854775806 us' + '1 us'"])
+def test_interval_overflow_is_reported_as_in_postgresql_18(connection, expression):
+    assert read_outcome(connection, f"SELECT {expression}".encode()) == {"sql_state": b"22008"}
+
+
+@pytest.mark.parametrize("command", ["COMMIT", "ROLLBACK"])
+def test_chained_transaction_does_not_inherit_the_mode_of_a_savepoint(connection, command):
+    connection.execute(f"BEGIN; SAVEPOINT report; SET TRANSACTION READ ONLY; {command} AND CHAIN")
+    assert connection.execute("SHOW transaction_read_only").fetchone() == ("off",)
 
 
 def test_setting_that_postgresql_reads_as_octal_is_refused(connection):

@@ -4,11 +4,13 @@ SQL_DIFFERENTIAL_SEED_COUNT sets the number of random scripts.
 """
 
 import os
+import random
 from collections import Counter
 
 import psycopg
 import pytest
 
+from tests.integration.literal_generator import generate_datetime_literal
 from tests.integration.query_generator import SCHEMA, QueryGenerator
 from tests.integration.sql_outcome import (
     FIRST_USER_OID, describe_difference, describe_statement, read_outcome)
@@ -16,6 +18,7 @@ from tests.integration.typed_generator import TypedGenerator
 
 SEED_COUNT = int(os.environ.get("SQL_DIFFERENTIAL_SEED_COUNT", 3))
 ROUND_COUNT = 15
+LITERAL_COUNT = 1500
 TYPED_STATEMENT_COUNT = 2000
 MIN_ACCEPTED_FRACTION = 0.95
 # feature_not_supported and undefined_function.
@@ -48,7 +51,23 @@ def test_random_statements(compare_results, seed):
             compare_results("ROLLBACK TO before_write")
         for _ in range(30):
             compare_results(generator.generate_query())
+        for _ in range(5):
+            compare_results(generator.generate_guarded_query())
         compare_results("COMMIT")
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_random_date_and_time_spellings(connection, postgres, seed):
+    """A literal has PostgreSQL's value or is rejected. Rare spellings vary between its versions."""
+    generator, counts = random.Random(seed), Counter()
+    with postgres.connect() as reference:
+        for _ in range(LITERAL_COUNT):
+            statement = f"SELECT {generate_datetime_literal(generator)}".encode()
+            expected = read_outcome(reference, statement)
+            actual = read_outcome(connection, statement)
+            assert actual == expected or actual.get("sql_state", b"").startswith(b"22"), statement
+            counts.update(postgres=int("rows" in expected), both=int("rows" in actual))
+    assert counts["both"] >= MIN_ACCEPTED_FRACTION * counts["postgres"]
 
 
 def read_binary_outcome(connection, statement):

@@ -34,9 +34,7 @@ std::string end_block(Session& session, std::string_view command, bool is_chaine
   }
   const bool is_commit =
       command == "COMMIT" && block.get_state() != TransactionBlock::State::kFailed;
-  if (!is_commit) {
-    block.release_all_savepoints();  // Their modes do not pass to a chained transaction.
-  }
+  block.release_all_savepoints();  // Their modes do not pass to a chained transaction.
   const std::string_view isolation_level = block.get_isolation_level();
   const bool is_read_only = block.is_read_only();
   if (is_commit) {

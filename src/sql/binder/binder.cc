@@ -36,6 +36,7 @@ BoundStatement bind_statement(const Node& statement, const BindEnvironment& envi
   result.variable_types = std::move(state.variable_types);
   result.tables = std::move(state.tables);
   result.needs_literals = state.needs_literals;
+  result.literal_zone = state.literal_zone;
   result.enclosing_view_oids = std::move(state.enclosing_view_oids);
   return result;
 }
@@ -49,7 +50,8 @@ StandaloneExpression bind_default_expression(const Node& expression, const catal
 StandaloneExpression bind_table_expression(const Node& expression, const catalog::Table& table,
                                            types::Type type, std::string_view clause_name,
                                            const BindEnvironment& environment) {
-  BindState state{environment};
+  ImplicitCasts implicit_casts;
+  BindState state{.environment = environment, .implicit_casts = &implicit_casts};
   Scope scope(state);
   VariableRange row;
   scope.add_relation({.name = table.name, .columns = allocate_table_row(table, row, scope)});
@@ -58,6 +60,7 @@ StandaloneExpression bind_table_expression(const Node& expression, const catalog
                    {.name = clause_name, .allows_subqueries = false, .allows_whole_rows = false},
                    scope, type),
       std::move(state.variable_types)};
+  result.implicit_casts = std::move(implicit_casts);
   for (const OutputColumn& column : scope.relations[0].columns) {
     if (reads_variables(result.expression, {column.expression.index, 1})) {
       result.columns.push_back(column.attnum);

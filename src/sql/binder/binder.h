@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 #include <string_view>
@@ -23,6 +24,10 @@ struct BindEnvironment {
   std::span<const std::string> search_path;
   // If set, regclass literals and the like are resolved once instead of at each execution.
   const types::ObjectNameResolver* object_names = nullptr;
+  // Replaces `catalog` for enum literals, if it is set.
+  const types::EnumResolver* enums = nullptr;
+  // If set, timestamptz literals are read in this zone instead of at each execution.
+  std::optional<types::TimeZone> time_zone;
 };
 
 // Binds a SelectStmt, InsertStmt, UpdateStmt or DeleteStmt. The type of a parameter is inferred if
@@ -38,11 +43,15 @@ struct BoundView {
 // Binds the SelectStmt of a view that is being defined.
 BoundView bind_view_query(const Node& query, const BindEnvironment& environment);
 
+// For each parse node whose value the binder converted implicitly, the type that it got.
+using ImplicitCasts = std::multimap<const Node*, Oid>;
+
 // An expression of the catalog, with a frame of its own.
 struct StandaloneExpression {
   Expression expression;
   std::vector<types::Type> variable_types;
   std::vector<catalog::AttributeNumber> columns;  // The referenced columns, ascending.
+  ImplicitCasts implicit_casts;
 };
 
 // Binds the DEFAULT of `column`, converted to its type. Rejects column references.

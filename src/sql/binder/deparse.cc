@@ -58,10 +58,23 @@ class Deparser {
       throw_unsupported(fmt::format("{} in a stored expression",
                                     node.has_type("SubLink") ? "a subquery" : node.get_type()));
     }
-    return (this->*entry->second)(node);
+    return add_cast(node, (this->*entry->second)(node));
   }
 
  private:
+  std::string add_cast(const Node& node, std::string text) const {
+    if (renaming_.added_casts == nullptr || !renaming_.added_casts->contains(&node)) {
+      return text;
+    }
+    const auto [first, last] = renaming_.added_casts->equal_range(&node);
+    if (std::count(first, last, *first) != std::distance(first, last)) {
+      throw_unsupported(
+          fmt::format("a type change under an expression that uses {} as two types", text));
+    }
+    return (node["sval"] ? text : "(" + text + ")") +
+           "::" + deparse_type(first->second, environment_.catalog);
+  }
+
   std::vector<std::string> format_elements(const Node& list) const {
     std::vector<std::string> elements;
     for (const Node& node : list) {

@@ -10,6 +10,8 @@ struct Renaming {
   std::string_view new_column_name;
   // If set, types get the names that they have in this catalog.
   const catalog::Catalog* new_catalog = nullptr;
+  // If set, these casts are written too.
+  const ImplicitCasts* added_casts = nullptr;
 };
 
 // Returns SQL text that parse_expression reads back as `expression`, with unqualified column

@@ -10,6 +10,7 @@
 
 namespace walshift::sql {
 
+class Node;
 struct Function;
 struct Query;
 
@@ -64,6 +65,7 @@ struct Expression {
   std::shared_ptr<const Query> query;
   // The fields of a record value, if the binder knows them.
   std::shared_ptr<const std::vector<RecordField>> record_fields;
+  const Node* source = nullptr;  // Valid only during binding.
 };
 
 // Compares structurally. Subqueries are equal only if they are the same object.

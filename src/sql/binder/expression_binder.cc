@@ -388,6 +388,7 @@ Expression bind_expression(const Node& node, Scope& scope) {
   const size_t sibling_depth = std::exchange(scope.state.added_depth, 0);
   Expression expression = bind_with_position(node, [&] { return bind(node, scope); });
   scope.state.added_depth = std::max(scope.state.added_depth, sibling_depth);
+  expression.source = &node;
   return expression;
 }
 

@@ -1,5 +1,6 @@
 #include "sql/binder/expression_builder.h"
 
+#include "types/compare.h"
 #include "types/typmod.h"
 
 namespace walshift::sql {
@@ -29,9 +30,23 @@ void infer_parameter_type(Expression& parameter, Oid type, CastContext context, 
   }
 }
 
-// Converts `constant` now if every execution would give the same value.
-void fold_cast(Expression& constant, types::Type type, CastContext context,
-               const BindEnvironment& environment) {
+// True if `literal` has the same value in every time zone.
+bool has_explicit_zone(std::string_view literal, Oid type) {
+  static const types::FormatOptions shifted{*types::TimeZone::parse_setting("1")};
+  try {
+    return types::compare_values(types::parse_text(literal, type),
+                                 types::parse_text(literal, type, shifted), type) == 0;
+  } catch (const Error& error) {
+    if (error.get_state() != sql_state::kDatetimeFieldOverflow) {
+      throw;
+    }
+    return false;
+  }
+}
+
+// Converts `constant` now if every execution must see the same value.
+void fold_cast(Expression& constant, types::Type type, CastContext context, BindState& state) {
+  const BindEnvironment& environment = state.environment;
   const Oid source = constant.type.oid;
   const bool is_literal = source == types::kUnknown;
   // A plan lasts only as long as its catalog.
@@ -40,12 +55,20 @@ void fold_cast(Expression& constant, types::Type type, CastContext context,
                      (environment.object_names != nullptr && types::is_oid_alias_type(type.oid)));
   if (!constant.value.is_null() && !types::is_immutable_cast(source, type.oid) &&
       !is_catalog_name) {
-    return;
+    if (!is_literal || !environment.time_zone ||
+        types::get_scalar_type(type.oid) != types::kTimestamptz) {
+      return;
+    }
+    if (!state.literal_zone && !has_explicit_zone(constant.value.get_text(), type.oid)) {
+      state.literal_zone = environment.time_zone;
+    }
   }
   try {
     constant.value = types::cast_value(
         constant.value, source, type, context,
-        {.object_names = environment.object_names, .enums = &environment.catalog});
+        {.time_zone = environment.time_zone.value_or(types::TimeZone()),
+         .object_names = environment.object_names,
+         .enums = environment.enums != nullptr ? environment.enums : &environment.catalog});
     constant.type = type;
   } catch (const Error&) {
     // An invalid literal is always an error, a failing cast only if it is evaluated.
@@ -154,8 +177,11 @@ void coerce_expression(Expression& expression, types::Type type, Scope& scope,
     throw Error(sql_state::kCannotCoerce, "cannot cast type {} to {}",
                 format_type_name(source, scope), format_type_name(type.oid, scope));
   }
+  if (scope.state.implicit_casts != nullptr && !is_explicit) {
+    scope.state.implicit_casts->emplace(expression.source, type.oid);
+  }
   if (expression.kind == ExpressionKind::kConstant) {
-    fold_cast(expression, type, context, scope.state.environment);
+    fold_cast(expression, type, context, scope.state);
   }
   if (expression.type != type) {
     expression = make_expression(ExpressionKind::kCast, type, std::move(expression));
@@ -220,6 +246,7 @@ Expression SharedOperands::add_operand(Expression operand) {
     return operand;
   }
   Expression variable = allocate_variable_for(operand, scope_);
+  variable.source = operand.source;
   operands_.emplace_back(variable.index, std::move(operand));
   return variable;
 }

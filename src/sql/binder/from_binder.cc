@@ -64,8 +64,14 @@ std::optional<FromItem> bind_common_table_reference(const Node& node, Scope& sco
       if (entry.table->name != name || entry.state == State::kHidden) {
         continue;
       }
+      if (entry.state == State::kUnbound) {
+        bind_common_table(entry, *owner);
+      }
       const bool is_bound = entry.state == State::kBound;
-      if (!is_bound && (entry.state == State::kUnbound || is_in_subquery ||
+      if (!is_bound && owner->current_common_table != &entry) {
+        throw_unsupported("mutual recursion between WITH queries");
+      }
+      if (!is_bound && (entry.state == State::kInDefinition || is_in_subquery ||
                         std::exchange(entry.is_recursive, true))) {
         throw Error(sql_state::kInvalidRecursion, "invalid reference to recursive query \"{}\"",
                     name)
@@ -264,10 +270,10 @@ std::vector<OutputColumn> merge_join_columns(const Node& node, std::vector<Outpu
   return merged;
 }
 
-// Adds the relation of a join that merges columns or has an alias. The operands are the relations
-// from `left_index` and from `right_index` on.
-void add_join_relation(const Node& node, size_t left_index, size_t right_index, FromItem& join,
-                       Scope& scope) {
+// Returns the relation of a join that merges columns or has an alias. The operands are the
+// relations from `left_index` and from `right_index` on.
+ScopeRelation make_join_relation(const Node& node, size_t left_index, size_t right_index,
+                                 FromItem& join, Scope& scope) {
   std::vector<OutputColumn> left = scope.list_columns(left_index);
   std::vector<OutputColumn> right = scope.list_columns(right_index);
   left.resize(left.size() - right.size());
@@ -283,7 +289,7 @@ void add_join_relation(const Node& node, size_t left_index, size_t right_index, 
   for (ScopeRelation& operand : std::span(scope.relations).subspan(left_index)) {
     operand.exposes_columns = false;
   }
-  add_aliased_relation(std::move(relation), node["alias"], scope);
+  return relation;
 }
 
 FromItem bind_join(const Node& node, Scope& scope) {
@@ -295,6 +301,10 @@ FromItem bind_join(const Node& node, Scope& scope) {
                              : type == "JOIN_RIGHT" ? JoinKind::kRight
                                                     : JoinKind::kFull};
   const size_t left_index = scope.relations.size();
+  std::optional<ScopedValue<size_t>> hidden_names;
+  if (node["alias"]) {
+    hidden_names.emplace(scope.first_conflicting_relation, left_index);
+  }
   join.children.push_back(bind_from_item(node["larg"], scope));
   const size_t right_index = scope.relations.size();
   const auto set_left_referenceable = [&](bool is_referenceable) {
@@ -314,7 +324,9 @@ FromItem bind_join(const Node& node, Scope& scope) {
         join.join_kind == (index < right_index ? JoinKind::kRight : JoinKind::kLeft);
   }
   if (node["usingClause"] || node["isNatural"] || node["alias"]) {
-    add_join_relation(node, left_index, right_index, join, scope);
+    ScopeRelation relation = make_join_relation(node, left_index, right_index, join, scope);
+    hidden_names.reset();
+    add_aliased_relation(std::move(relation), node["alias"], scope);
   }
   return join;
 }

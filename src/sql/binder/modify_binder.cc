@@ -282,6 +282,7 @@ OnConflict bind_on_conflict(const Node& node, const Table& table, Scope& scope) 
     throw Error(sql_state::kSyntaxError,
                 "ON CONFLICT DO UPDATE requires inference specification or constraint name");
   }
+  const ScopedValue hidden_names(scope.first_conflicting_relation, scope.relations.size());
   scope.add_relation(
       {.name = "excluded", .columns = allocate_table_row(table, result.excluded_row, scope)});
   result.assignments = bind_assignments(node["targetList"], table, scope);

@@ -248,7 +248,9 @@ Expression bind_subquery_expression(const Node& node, Scope& scope) {
   const std::string& kind = node["subLinkType"].get_string();
   if (kind == "EXISTS_SUBLINK") {
     // As in PostgreSQL, a select list that nothing reads has neither errors nor side effects.
-    if (query->order_by.empty() && query->distinct_outputs.empty()) {
+    if (!query->offset || query->distinct_outputs.empty()) {
+      query->order_by.clear();
+      query->distinct_outputs.clear();
       query->outputs.clear();
       query->visible_count = 0;
     }

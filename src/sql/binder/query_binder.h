@@ -11,6 +11,8 @@ namespace walshift::sql {
 std::shared_ptr<Query> bind_query(const Node& node, Scope& parent);
 // Like bind_query, but leaves untyped literals and parameters in the result for the caller to type.
 std::shared_ptr<Query> bind_untyped_query(const Node& node, Scope& parent);
+// Binds the clauses of scope.query that can refer to its result columns.
+void bind_result_clauses(const Node& node, Scope& scope);
 std::vector<OutputColumn> bind_target_list(const Node& list, Scope& scope);
 // Returns the names and types of the result, for Scope::allocate_columns.
 std::vector<OutputColumn> describe_result_columns(const Query& query);
@@ -28,6 +30,9 @@ std::optional<Expression> bind_row_count(const Node& node, std::string_view clau
 void bind_set_operation(const Node& node, Scope& scope);
 // Adds the queries of a WithClause node, which may be absent, to `scope`.
 std::vector<std::shared_ptr<const CommonTable>> bind_with_clause(const Node& node, Scope& scope);
+
+// Binds one of those queries, which belongs to `scope`.
+void bind_common_table(ScopeCommonTable& entry, Scope& scope);
 
 // from_binder.cc
 

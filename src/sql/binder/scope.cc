@@ -62,7 +62,7 @@ VariableRange Scope::allocate_columns(std::span<OutputColumn> columns, bool is_f
 }
 
 void Scope::add_relation(ScopeRelation relation) {
-  for (const ScopeRelation& other : relations) {
+  for (const ScopeRelation& other : std::span(relations).subspan(first_conflicting_relation)) {
     if (!relation.name.empty() && other.name == relation.name &&
         (other.schema_name == relation.schema_name || other.schema_name.empty() ||
          relation.schema_name.empty())) {

@@ -25,7 +25,9 @@ struct BindState {
   // The columns that an index expression or predicate combines with a constant.
   std::vector<VariableIndex> index_constant_operands;
   bool needs_literals = false;
-  size_t join_count = 0;  // Includes WITH queries.
+  std::optional<types::TimeZone> literal_zone;
+  ImplicitCasts* implicit_casts = nullptr;  // Filled if it is set.
+  size_t join_count = 0;                    // Includes WITH queries.
   StackGuard stack_guard;
   size_t added_depth = 0;  // The most that Scope::add_depth has added to a path in an expression.
   size_t expansion_size = 0;
@@ -61,10 +63,11 @@ struct ScopeRelation {
 };
 
 struct ScopeCommonTable {
-  enum class State { kHidden, kUnbound, kInRecursiveTerm, kBound };
+  enum class State { kHidden, kUnbound, kInDefinition, kInRecursiveTerm, kBound };
 
   std::shared_ptr<CommonTable> table;
   State state = State::kUnbound;
+  const Node* definition = nullptr;
   std::vector<OutputColumn> columns;
   bool is_recursive = false;
 };
@@ -106,7 +109,10 @@ struct Scope {
   size_t level = 1;
   std::vector<ScopeRelation> relations;
   size_t first_visible_relation = 0;
+  // The alias of a join hides the names in it, so that those can repeat the earlier ones.
+  size_t first_conflicting_relation = 0;
   std::vector<ScopeCommonTable> common_tables;
+  const ScopeCommonTable* current_common_table = nullptr;  // The one that is being bound.
   Clause clause;
   bool is_in_subquery_expression = false;
   // Both are null outside a SELECT. `query` collects aggregate, window and set-returning calls.

@@ -240,7 +240,8 @@ void check_locking_clauses(const Node& node, const Scope& scope) {
       bind_clause(node["havingClause"], {.name = "HAVING", .allows_aggregates = true}, scope);
 }
 
-// Binds the clauses that can refer to the result columns.
+}  // namespace
+
 [[gnu::noinline]] void bind_result_clauses(const Node& node, Scope& scope) {
   Query& query = *scope.query;
   query.visible_count = query.outputs.size();
@@ -265,8 +266,6 @@ void check_locking_clauses(const Node& node, const Scope& scope) {
     apply_grouping(scope);
   }
 }
-
-}  // namespace
 
 std::shared_ptr<Query> bind_untyped_query(const Node& node, Scope& parent) {
   auto query = std::make_shared<Query>();

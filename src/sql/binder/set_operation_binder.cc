@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/binder/query_binder.h"
+#include "sql/binder/traversal.h"
 #include "types/compare.h"
 
 namespace walshift::sql {
@@ -86,10 +87,44 @@ void describe_common_table(const Node& definition, const Query& query, ScopeComm
   apply_column_aliases(definition["aliascolnames"], entry.table->name, entry.columns);
 }
 
+// Throws 42P19 if `query` reads the working table of `table` where further input rows could remove
+// result rows. `construct` names such a construct around `query`, if there is one.
+void check_recursive_reference(const Query& query, const CommonTable& table,
+                               std::string_view construct) {
+  const auto check_item = [&](const auto& self, const FromItem& item,
+                              std::string_view enclosing) -> void {
+    if (item.common_table == &table && (!enclosing.empty() || !query.aggregates.empty())) {
+      throw Error(sql_state::kInvalidRecursion,
+                  "recursive reference to query \"{}\" must not appear within {}", table.name,
+                  enclosing.empty() ? "an aggregation" : enclosing);
+    }
+    for (size_t i = 0; i < item.children.size(); ++i) {
+      self(self, item.children[i], item.is_nullable_child(i) ? "an outer join" : enclosing);
+    }
+    const bool counts_rows = item.keeps_duplicates && item.set_operator != SetOperator::kUnion;
+    if (item.query) {
+      check_recursive_reference(*item.query, table,
+                                counts_rows ? "INTERSECT ALL or EXCEPT ALL" : enclosing);
+    }
+    for (const auto& operand : item.right_queries) {
+      const bool removes_rows = counts_rows || item.set_operator == SetOperator::kExcept;
+      check_recursive_reference(*operand, table,
+                                removes_rows ? "INTERSECT ALL or EXCEPT" : enclosing);
+    }
+  };
+  for (const auto& nested_table : query.common_tables) {
+    check_recursive_reference(*nested_table->query, table, construct);
+  }
+  if (query.from) {
+    check_item(check_item, *query.from, construct);
+  }
+}
+
 // Binds a UNION in WITH RECURSIVE. It is recursive only if its right operand names the query.
 void bind_recursive_union(const Node& definition, ScopeCommonTable& entry, Scope& parent) {
   const Node& node = definition["ctequery"];
   Scope scope = parent.make_child();
+  auto nested_tables = bind_with_clause(node["withClause"], scope);
   const std::shared_ptr<Query> left = bind_left_operand(node, scope);
   describe_common_table(definition, *left, entry);
   for (OutputColumn& column : entry.columns) {
@@ -101,10 +136,18 @@ void bind_recursive_union(const Node& definition, ScopeCommonTable& entry, Scope
   const auto combined = std::make_shared<Query>();
   combine_operands(node, left, right, *combined, scope);
   if (!entry.is_recursive) {
+    combined->common_tables = std::move(nested_tables);
+    scope.query = combined.get();
+    scope.select = &node;
+    bind_result_clauses(node, scope);
     entry.table->query = combined;
     describe_common_table(definition, *combined, entry);
     return;
   }
+  if (node["sortClause"] || node["limitCount"] || node["limitOffset"] || node["lockingClause"]) {
+    throw_unsupported("ORDER BY, LIMIT, OFFSET or FOR UPDATE in a recursive query");
+  }
+  check_recursive_reference(*right, *entry.table, {});
   for (size_t index = 0; index < entry.columns.size(); ++index) {
     const types::Type initial_type = entry.columns[index].expression.type;
     const types::Type overall_type = combined->outputs[index].expression.type;
@@ -115,17 +158,23 @@ void bind_recursive_union(const Node& definition, ScopeCommonTable& entry, Scope
           entry.table->name, index + 1, format_type(initial_type), format_type(overall_type));
     }
   }
-  if (!right->aggregates.empty()) {
-    throw Error(sql_state::kInvalidRecursion,
-                "aggregate functions are not allowed in a recursive query's recursive term");
-  }
+  // Each evaluation starts with the non-recursive term.
+  std::ranges::move(nested_tables,
+                    std::back_inserter(get_mutable_query(combined->from->query).common_tables));
   entry.table->query = combined->from->query;
   entry.table->recursive_query = combined->from->right_queries[0];
   entry.table->is_distinct = !combined->from->keeps_duplicates;
 }
 
-void bind_common_table(const Node& definition, bool allows_recursion, ScopeCommonTable& entry,
-                       Scope& scope) {
+}  // namespace
+
+void bind_common_table(ScopeCommonTable& entry, Scope& scope) {
+  const ScopedValue<const ScopeCommonTable*> current(scope.current_common_table, &entry);
+  const bool allows_recursion = entry.state == ScopeCommonTable::State::kUnbound;
+  if (allows_recursion) {
+    entry.state = ScopeCommonTable::State::kInDefinition;
+  }
+  const Node& definition = *entry.definition;
   const Node& node = definition["ctequery"];
   if (!node.has_type("SelectStmt")) {
     throw_unsupported("a data-modifying statement in WITH");
@@ -133,7 +182,7 @@ void bind_common_table(const Node& definition, bool allows_recursion, ScopeCommo
   if (definition["search_clause"] || definition["cycle_clause"]) {
     throw_unsupported("SEARCH or CYCLE");
   }
-  if (allows_recursion && node["op"].get_string() == "SETOP_UNION" && !has_query_modifiers(node)) {
+  if (allows_recursion && node["op"].get_string() == "SETOP_UNION") {
     bind_recursive_union(definition, entry, scope);
   } else {
     entry.table->query = bind_query(node, scope);
@@ -141,8 +190,6 @@ void bind_common_table(const Node& definition, bool allows_recursion, ScopeCommo
   }
   entry.state = ScopeCommonTable::State::kBound;
 }
-
-}  // namespace
 
 void bind_set_operation(const Node& node, Scope& scope) {
   std::shared_ptr<Query> left = bind_left_operand(node, scope);
@@ -157,16 +204,22 @@ std::vector<std::shared_ptr<const CommonTable>> bind_with_clause(const Node& nod
     scope.count_join();
     const auto table = std::make_shared<CommonTable>();
     table->name = definition["ctename"].get_string();
+    table->is_materialized = definition["ctematerialized"].get_string() == "CTEMaterializeAlways";
     if (std::ranges::count(tables, table->name, &CommonTable::name) > 0) {
       throw Error(sql_state::kDuplicateAlias, "WITH query name \"{}\" specified more than once",
                   table->name);
     }
     tables.push_back(table);
-    scope.common_tables.push_back({table, allows_recursion ? ScopeCommonTable::State::kUnbound
-                                                           : ScopeCommonTable::State::kHidden});
+    scope.common_tables.push_back(
+        {table,
+         allows_recursion ? ScopeCommonTable::State::kUnbound : ScopeCommonTable::State::kHidden,
+         &definition});
   }
-  for (size_t index = 0; index < tables.size(); ++index) {
-    bind_common_table(node["ctes"].at(index), allows_recursion, scope.common_tables[index], scope);
+  for (ScopeCommonTable& entry : scope.common_tables) {
+    // In WITH RECURSIVE, a reference from an earlier query has bound it.
+    if (entry.state != ScopeCommonTable::State::kBound) {
+      bind_common_table(entry, scope);
+    }
   }
   return tables;
 }

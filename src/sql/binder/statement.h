@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,6 +10,7 @@
 #include "catalog/catalog.h"
 #include "sql/binder/expression.h"
 #include "transaction/lock_mode.h"
+#include "types/time_zone.h"
 
 // The binder's output. Immutable once returned, and therefore shareable between threads.
 namespace walshift::sql {
@@ -28,7 +30,8 @@ struct CommonTable {
   // WITH RECURSIVE: `query` is the non-recursive term. This term is repeated until it adds no row,
   // and reads the previous iteration's rows through a kWorkingTable item.
   std::shared_ptr<const Query> recursive_query;
-  bool is_distinct = false;  // UNION instead of UNION ALL between the two terms.
+  bool is_distinct = false;      // UNION instead of UNION ALL between the two terms.
+  bool is_materialized = false;  // AS MATERIALIZED
 };
 
 // A call that produces rows. A set-returning kCall fills `variables` with its result columns; any
@@ -88,6 +91,12 @@ struct FromItem {
   std::vector<FromItem> children;
   JoinKind join_kind = JoinKind::kInner;
   std::optional<Expression> condition;
+
+  // True if an outer join can produce NULL in place of a row of children[`index`].
+  bool is_nullable_child(size_t index) const {
+    return join_kind == JoinKind::kFull ||
+           join_kind == (index == 0 ? JoinKind::kRight : JoinKind::kLeft);
+  }
 };
 
 struct SortKey {
@@ -159,6 +168,8 @@ struct Query {
   std::vector<std::shared_ptr<const CommonTable>> common_tables;
   std::optional<FromItem> from;  // Absent: one empty row.
   std::optional<Expression> where;
+  // Evaluated only on the rows that remain after all joins and `where`. See planner/rewriter.h.
+  std::optional<Expression> late_filter;
   // If set, later members read `from` only through the variables of group_keys and aggregates.
   bool is_grouped = false;
   std::vector<GroupKey> group_keys;
@@ -175,6 +186,12 @@ struct Query {
   std::vector<size_t> distinct_outputs;
   std::optional<Expression> offset;  // int8
   std::optional<Expression> limit;   // int8; NULL means no limit
+
+  // True if outputs[`index`] is a key of ORDER BY or DISTINCT.
+  bool is_key_output(size_t index) const {
+    return std::ranges::count(order_by, index, &OutputSortKey::output_index) > 0 ||
+           std::ranges::count(distinct_outputs, index) > 0;
+  }
 };
 
 struct Assignment {
@@ -242,6 +259,8 @@ struct BoundStatement {
   // A constant in place of a parameter could have another value, or could match the definition of
   // an index.
   bool needs_literals = false;
+  // The zone in which timestamptz literals without an offset were read, if there are any.
+  std::optional<types::TimeZone> literal_zone;
 };
 
 }  // namespace walshift::sql

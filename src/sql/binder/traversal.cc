@@ -17,6 +17,8 @@ void visit_subquery(const std::shared_ptr<const Query>& query, const ExpressionV
   }
 }
 
+}  // namespace
+
 void visit_from_item(FromItem& item, const ExpressionVisitor& visit) {
   std::ranges::for_each(item.functions, visit, &RowFunction::call);
   for (std::vector<Expression>& row : item.rows) {
@@ -31,8 +33,6 @@ void visit_from_item(FromItem& item, const ExpressionVisitor& visit) {
   }
   visit_optional(item.condition, visit);
 }
-
-}  // namespace
 
 void visit_projected_expressions(Query& query, const ExpressionVisitor& visit) {
   visit_optional(query.having, visit);
@@ -57,6 +57,7 @@ void visit_query_expressions(Query& query, const ExpressionVisitor& visit) {
     visit_from_item(*query.from, visit);
   }
   visit_optional(query.where, visit);
+  visit_optional(query.late_filter, visit);
   std::ranges::for_each(query.group_keys, visit, &GroupKey::expression);
   for (AggregateCall& aggregate : query.aggregates) {
     visit(aggregate.call);

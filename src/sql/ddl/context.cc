@@ -36,8 +36,12 @@ const catalog::Catalog& Context::get_catalog() {
 }
 
 BindEnvironment Context::make_bind_environment() {
-  return {get_catalog(), session_.get_functions(), &session_.get_virtual_tables(),
-          session_.get_search_path()};
+  return {get_catalog(),
+          session_.get_functions(),
+          &session_.get_virtual_tables(),
+          session_.get_search_path(),
+          nullptr,
+          session_.get_format_options().enums};
 }
 
 void Context::apply_change(const catalog::Change& change) {
@@ -74,6 +78,16 @@ void Context::require_cascade(bool is_cascade, std::string_view object,
                        Error(sql_state::kSuccessfulCompletion, "drop cascades to {}", dependent));
 }
 
+void Context::check_no_pending_checks(const catalog::Table& table, std::string_view command) const {
+  for (const auto& [table_oid, key_oid] : session_.get_deferred_checks().modes.pending_checks) {
+    if (table_oid == table.oid) {
+      throw Error(sql_state::kObjectInUse, "cannot {} \"{}\" because it has pending trigger events",
+                  command, table.name)
+          .with_hint("Run SET CONSTRAINTS ALL IMMEDIATE first.");
+    }
+  }
+}
+
 void Context::check_database_name(const QualifiedName& name) const {
   if (!name.database_name.empty() && name.database_name != session_.get_database_name()) {
     throw_unsupported("a cross-database reference");
@@ -99,7 +113,7 @@ catalog::Relation Context::open_relation(const QualifiedName& name, RelationKind
     if (!relation) {
       break;
     }
-    if (get_relation_kind(relation) != kind) {
+    if (kind != RelationKind::kAny && get_relation_kind(relation) != kind) {
       throw Error(sql_state::kWrongObjectType, "\"{}\" is not {} {}", name.name,
                   kind == RelationKind::kIndex ? "an" : "a", kKindNames[static_cast<int>(kind)]);
     }

@@ -15,7 +15,7 @@ namespace walshift::sql::ddl {
 
 using transaction::LockMode;
 
-enum class RelationKind { kTable, kIndex, kSequence, kView };
+enum class RelationKind { kTable, kIndex, kSequence, kView, kAny };
 
 // Name resolution, locking and catalog updates for one DDL statement. Not thread-safe.
 //
@@ -71,6 +71,8 @@ class Context {
   const catalog::Table& open_table(const Node& range_variable, LockMode mode,
                                    Privileges privileges = privilege::kOwnership);
 
+  // Throws 55006, naming `command`, if writes to `table` await a deferred foreign key check.
+  void check_no_pending_checks(const catalog::Table& table, std::string_view command) const;
   // Throws 0A000 if `name` is qualified with another database.
   void check_database_name(const QualifiedName& name) const;
 

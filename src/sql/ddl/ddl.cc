@@ -55,9 +55,16 @@ std::string execute_lock_table(const Node& statement, Context& context) {
       (mode <= LockMode::kRowExclusive ? privilege::kInsert : privilege::kNone) |
       (mode == LockMode::kAccessShare ? privilege::kSelect : privilege::kNone);
   for (const Node& relation : statement["relations"]) {
-    context.open_relation(ddl::read_range_variable(relation), ddl::RelationKind::kTable, mode,
-                          false, privileges,
-                          statement["nowait"] ? WaitPolicy::kError : WaitPolicy::kWait);
+    const ddl::QualifiedName name = ddl::read_range_variable(relation);
+    const catalog::Relation locked =
+        context.open_relation(name, ddl::RelationKind::kAny, mode, false, privileges,
+                              statement["nowait"] ? WaitPolicy::kError : WaitPolicy::kWait);
+    if (!locked.is_table()) {
+      throw Error(sql_state::kWrongObjectType, "\"{}\" is not a table", name.name);
+    }
+    if (locked.table->is_view()) {
+      throw_unsupported("LOCK of a view");
+    }
   }
   return "LOCK TABLE";
 }
@@ -84,10 +91,11 @@ std::string execute_vacuum(const Node& statement, Context& context) {
     }
   }
   for (const Node& relation : statement["rels"]) {
-    const catalog::Table& table =
-        context.open_table(relation["relation"], LockMode::kAccessShare, privilege::kNone);
-    for (const Node& column : relation["va_cols"]) {
-      require_column(table, column.get_string());
+    const catalog::Relation match = context.open_relation(
+        ddl::read_range_variable(relation["relation"]), ddl::RelationKind::kAny,
+        LockMode::kAccessShare, false, privilege::kNone);
+    if (match.is_table()) {
+      ddl::resolve_columns(*match.table, relation["va_cols"].get_strings());
     }
   }
   return statement["is_vacuumcmd"] ? "VACUUM" : "ANALYZE";

@@ -12,30 +12,13 @@ namespace {
 
 // The caller holds the lock of `sequence`.
 void drop_sequence(const catalog::Sequence& sequence, bool is_cascade, Context& context) {
-  const std::string reference = format_sequence_reference(sequence, context.get_catalog());
-  const auto is_dependent = [&](const catalog::Column& column) {
-    return column.default_expression.find(reference) != std::string::npos;
-  };
-  for (const auto& [oid, unlocked_table] : context.get_catalog().list_tables()) {
-    if (absl::c_none_of(unlocked_table->columns, is_dependent)) {
-      continue;
-    }
-    context.lock_relation(oid, LockMode::kAccessExclusive);
-    const catalog::Table* locked_table = context.get_catalog().find_table(oid);
-    if (locked_table == nullptr) {
-      continue;
-    }
-    catalog::Table table = *locked_table;
-    for (catalog::Column& column : table.columns) {
-      if (is_dependent(column)) {
+  edit_dependent_defaults(
+      sequence, context, [&](const catalog::Table& table, catalog::Column& column) {
         context.require_cascade(
             is_cascade && column.identity == catalog::Identity::kNone, "sequence " + sequence.name,
             fmt::format("default value for column {} of table {}", column.name, table.name));
         column.default_expression.clear();
-      }
-    }
-    context.put_object(std::move(table));
-  }
+      });
   context.drop_object(sequence.oid);
 }
 
@@ -149,6 +132,7 @@ std::string execute_drop(const Node& statement, Context& context) {
     if (kind == "TABLE" || kind == "VIEW") {
       if (const catalog::Relation relation =
               open_relation(object, kind == "VIEW" ? RelationKind::kView : RelationKind::kTable)) {
+        context.check_no_pending_checks(*relation.table, "DROP TABLE");
         table_oids.push_back(relation.table->oid);
       }
     } else if (kind == "INDEX") {

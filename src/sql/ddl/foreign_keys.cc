@@ -107,7 +107,8 @@ std::string execute_set_constraints(const Node& statement, Context& context) {
   ConstraintModes& modes = context.get_session().get_deferred_checks().modes;
   const bool is_deferred = statement["deferred"].get_boolean();
   if (!statement["constraints"]) {
-    modes = {is_deferred};
+    modes.for_all_keys = is_deferred;
+    modes.by_key_oid.clear();
   }
   for (const Node& name : statement["constraints"]) {
     for (const Oid oid : resolve_deferrable_keys(name, is_deferred, context)) {

@@ -34,6 +34,14 @@ void set_type(catalog::Sequence& sequence, Oid type) {
 }
 
 void set_owner(catalog::Sequence& sequence, std::vector<std::string> names, Context& context) {
+  if (const catalog::Table* owner = context.get_catalog().find_table(sequence.owner_table_oid);
+      owner != nullptr && sequence.owner_column <= std::ssize(owner->columns) &&
+      owner->get_column(sequence.owner_column).identity != catalog::Identity::kNone &&
+      owner->get_column(sequence.owner_column).default_expression ==
+          format_sequence_reference(sequence, context.get_catalog())) {
+    throw Error(sql_state::kFeatureNotSupported,
+                "cannot change ownership of identity sequence \"{}\"", sequence.name);
+  }
   const std::string column_name = names.back();
   names.pop_back();
   if (names.empty()) {
@@ -149,25 +157,36 @@ std::string reserve_sequence_name(const Node& names, const catalog::Table& table
   return name.name;
 }
 
-// Collects, for each nextval call on a constant in `node`, the text that names its sequence fully.
+std::string format_sequence_constant(const catalog::Sequence& sequence,
+                                     const catalog::Catalog& catalog) {
+  return types::quote_literal(catalog.format_qualified_name(sequence.schema_oid, sequence.name)) +
+         "::regclass";
+}
+
+// Collects, for each sequence function in `node` that takes a regclass constant, the text that
+// names its sequence fully. A name of type text is instead resolved by each call.
 void collect_sequence_calls(const Node& node, Context& context,
                             std::map<std::string, std::string>& replacements) {
   for (const Node& child : node) {
     collect_sequence_calls(child, context, replacements);
   }
-  if (!node.has_type("FuncCall") || node["funcname"].get_strings().back() != "nextval" ||
-      node["args"].size() != 1) {
+  const std::string name = node.has_type("FuncCall") ? node["funcname"].get_strings().back() : "";
+  if (name != "nextval" && name != "currval" && name != "setval") {
     return;
   }
   const Node& argument = node["args"].at(0);
-  const Node& constant = argument.has_type("TypeCast") ? argument["arg"] : argument;
+  const bool is_regclass_cast =
+      argument.has_type("TypeCast") &&
+      resolve_type_name(argument["typeName"], context.make_bind_environment()) == types::kRegclass;
+  const Node& constant = is_regclass_cast ? argument["arg"] : argument;
   if (constant["sval"]) {
     const auto names = types::split_identifiers(constant["sval"]["sval"].get_string());
     const catalog::Relation relation =
         context.open_relation(make_qualified_name(names), RelationKind::kSequence,
                               LockMode::kAccessShare, false, privilege::kNone);
-    replacements[deparse_expression(node, context.make_bind_environment())] =
-        format_sequence_reference(*relation.sequence, context.get_catalog());
+    replacements[fmt::format("{}({}", fmt::join(node["funcname"].get_strings(), "."),
+                             deparse_expression(argument, context.make_bind_environment()))] =
+        name + '(' + format_sequence_constant(*relation.sequence, context.get_catalog());
   }
 }
 
@@ -175,8 +194,43 @@ void collect_sequence_calls(const Node& node, Context& context,
 
 std::string format_sequence_reference(const catalog::Sequence& sequence,
                                       const catalog::Catalog& catalog) {
-  const std::string name = catalog.format_qualified_name(sequence.schema_oid, sequence.name);
-  return fmt::format("nextval({}::regclass)", types::quote_literal(name));
+  return fmt::format("nextval({})", format_sequence_constant(sequence, catalog));
+}
+
+void edit_dependent_defaults(
+    const catalog::Sequence& sequence, Context& context,
+    const std::function<void(const catalog::Table&, catalog::Column&)>& edit) {
+  const std::string constant = format_sequence_constant(sequence, context.get_catalog());
+  const auto is_dependent = [&](const catalog::Column& column) {
+    return column.default_expression.find(constant) != std::string::npos;
+  };
+  for (const auto& [oid, unlocked_table] : context.get_catalog().list_tables()) {
+    if (std::ranges::none_of(unlocked_table->columns, is_dependent)) {
+      continue;
+    }
+    context.lock_relation(oid, LockMode::kAccessExclusive);
+    if (const catalog::Table* locked_table = context.get_catalog().find_table(oid)) {
+      catalog::Table table = *locked_table;
+      for (catalog::Column& column : table.columns) {
+        if (is_dependent(column)) {
+          edit(table, column);
+        }
+      }
+      context.put_object(std::move(table));
+    }
+  }
+}
+
+void rename_sequence(catalog::Sequence sequence, const std::string& new_name, Context& context) {
+  context.reserve_relation_name(sequence.schema_oid, new_name);
+  const catalog::Sequence original = sequence;
+  sequence.name = new_name;
+  edit_dependent_defaults(original, context, [&](const catalog::Table&, catalog::Column& column) {
+    absl::StrReplaceAll({{format_sequence_constant(original, context.get_catalog()),
+                          format_sequence_constant(sequence, context.get_catalog())}},
+                        &column.default_expression);
+  });
+  context.put_object(std::move(sequence));
 }
 
 std::string format_default(const Node& expression, Context& context) {

@@ -26,6 +26,12 @@ std::string execute_create_sequence(const Node& statement, Context& context);
 std::string execute_alter_sequence(const Node& statement, Context& context);
 // Applies a list of DefElem nodes to `sequence`, which is locked.
 void alter_sequence(catalog::Sequence sequence, const Node& options, Context& context);
+void rename_sequence(catalog::Sequence sequence, const std::string& new_name, Context& context);
+// Locks each table with a default that names `sequence`, calls `edit` for that column and stores
+// it.
+void edit_dependent_defaults(
+    const catalog::Sequence& sequence, Context& context,
+    const std::function<void(const catalog::Table&, catalog::Column&)>& edit);
 // Returns the nextval call by which every stored default references `sequence`.
 std::string format_sequence_reference(const catalog::Sequence& sequence,
                                       const catalog::Catalog& catalog);

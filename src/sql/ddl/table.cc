@@ -63,6 +63,21 @@ int get_command_pass(const Node& command) {
 }
 constexpr int kPassCount = 4;
 
+// Throws unless `relation` is a table: 0A000 for a command that PostgreSQL allows on its kind.
+void check_alterable(const catalog::Relation& relation, const Node& statement) {
+  const bool is_view = relation.is_table() && relation.table->is_view();
+  if (relation.is_table() && !is_view) {
+    return;
+  }
+  const std::string& type = statement["cmds"].at(0)["subtype"].get_string();
+  if (type.ends_with("RelOptions") || (is_view && type == "AT_ColumnDefault")) {
+    throw_unsupported(
+        fmt::format("ALTER TABLE ... {} on a view or index", describe_enumerator(type)));
+  }
+  throw Error(sql_state::kWrongObjectType, "\"{}\" is not a table",
+              statement["relation"]["relname"].get_string());
+}
+
 // Returns the named tables, followed by those that CASCADE adds.
 std::vector<Oid> lock_truncated_tables(const Node& statement, Context& context) {
   std::vector<Oid> oids;
@@ -164,9 +179,11 @@ std::string execute_alter_table(const Node& statement, Context& context) {
     only_adds_columns &= command["subtype"].get_string() == "AT_AddColumn";
   }
   if (const catalog::Relation relation =
-          context.open_relation(read_range_variable(statement["relation"]), RelationKind::kTable,
+          context.open_relation(read_range_variable(statement["relation"]), RelationKind::kAny,
                                 LockMode::kAccessExclusive, statement["missing_ok"].get_boolean(),
                                 privilege::kOwnership, choose_wait_policy(only_adds_columns))) {
+    check_alterable(relation, statement);
+    context.check_no_pending_checks(*relation.table, "ALTER TABLE");
     TableEditor editor(context, *relation.table);
     for (int pass = 0; pass < kPassCount; ++pass) {
       for (const Node& command : statement["cmds"]) {
@@ -196,6 +213,7 @@ std::string execute_create_index(const Node& statement, Context& context) {
                           LockMode::kShareRowExclusive, false, privilege::kOwnership,
                           choose_wait_policy(is_concurrent))
            .table;
+  context.check_no_pending_checks(table, "CREATE INDEX");
   if (!statement["if_not_exists"] ||
       context.reserve_relation_name(table.schema_oid, statement["idxname"].get_string(), true)) {
     TableEditor editor(context, table);
@@ -222,36 +240,44 @@ std::string execute_rename(const Node& statement, Context& context) {
                 context);
     return "ALTER TYPE";
   }
-  const bool is_column =
-      type == "OBJECT_COLUMN" && statement["relationType"].get_string() == "OBJECT_TABLE";
-  const bool is_index = type == "OBJECT_INDEX";
-  const bool is_view = type == "OBJECT_VIEW";
-  if (!is_column && !is_index && !is_view && type != "OBJECT_TABLE" &&
-      type != "OBJECT_TABCONSTRAINT") {
-    throw_unsupported(fmt::format("ALTER {} ... RENAME", describe_enumerator(type)));
+  const bool is_column = type == "OBJECT_COLUMN";
+  const bool is_constraint = type == "OBJECT_TABCONSTRAINT";
+  const std::string keyword =
+      is_constraint
+          ? "TABLE"
+          : describe_enumerator(is_column ? statement["relationType"].get_string() : type);
+  if (keyword != "TABLE" && keyword != "INDEX" && keyword != "VIEW" && keyword != "SEQUENCE") {
+    throw_unsupported(fmt::format("ALTER {} ... RENAME", keyword));
   }
-  if (const catalog::Relation relation = context.open_relation(
-          read_range_variable(statement["relation"]),
-          is_index  ? RelationKind::kIndex
-          : is_view ? RelationKind::kView
-                    : RelationKind::kTable,
-          LockMode::kAccessExclusive, statement["missing_ok"].get_boolean())) {
+  // ALTER TABLE and ALTER INDEX rename a relation of any kind.
+  const RelationKind kind = keyword == "VIEW" && !is_column ? RelationKind::kView
+                            : keyword == "SEQUENCE"         ? RelationKind::kSequence
+                                                            : RelationKind::kAny;
+  const QualifiedName name = read_range_variable(statement["relation"]);
+  const catalog::Relation relation = context.open_relation(name, kind, LockMode::kAccessExclusive,
+                                                           statement["missing_ok"].get_boolean());
+  if (relation && !relation.is_table() && (is_column || is_constraint)) {
+    throw Error(sql_state::kWrongObjectType, "\"{}\" is not a table or view", name.name);
+  }
+  if (relation.sequence != nullptr) {
+    rename_sequence(*relation.sequence, new_name, context);
+  } else if (relation) {
     catalog::Table table = *relation.table;
-    if (type == "OBJECT_TABLE" || is_view) {
+    if (relation.is_table() && !is_column && !is_constraint) {
       context.reserve_relation_name(table.schema_oid, new_name);
       table.name = new_name;
     }
     TableEditor editor(context, std::move(table));
     if (is_column) {
       editor.rename_column(old_name, new_name);
-    } else if (is_index) {
-      editor.rename_index(relation.index->name, new_name);
-    } else if (type == "OBJECT_TABCONSTRAINT") {
+    } else if (is_constraint) {
       editor.rename_constraint(old_name, new_name);
+    } else if (relation.index != nullptr) {
+      editor.rename_index(relation.index->name, new_name);
     }
     editor.apply_edits();
   }
-  return is_index ? "ALTER INDEX" : is_view ? "ALTER VIEW" : "ALTER TABLE";
+  return "ALTER " + keyword;
 }
 
 std::string execute_truncate(const Node& statement, Context& context) {
@@ -261,6 +287,7 @@ std::string execute_truncate(const Node& statement, Context& context) {
   for (const Oid oid : truncation.table_oids) {
     catalog::Table table = *context.get_catalog().find_table(oid);
     context.get_authorizer().check_privilege(oid, privilege::kTruncate);  // For CASCADE.
+    context.check_no_pending_checks(table, "TRUNCATE");
     if (truncation.restarts_identity) {
       for (catalog::Sequence& sequence : open_owned_sequences(table.oid, 0, context)) {
         context.get_authorizer().check_privilege(sequence.oid, privilege::kOwnership);

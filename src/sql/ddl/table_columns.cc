@@ -302,6 +302,33 @@ void TableEditor::set_column_not_null(const std::string& name, bool is_not_null)
   column.is_not_null = is_not_null;
 }
 
+void TableEditor::make_casts_explicit(catalog::AttributeNumber number) {
+  const auto add_casts = [&](std::string& text) {
+    if (text.empty()) {
+      return;
+    }
+    const auto tree = parse_expression(text);
+    const BindEnvironment environment = context_.make_bind_environment();
+    const StandaloneExpression bound = bind_table_expression(*tree, *original_, types::kUnknown,
+                                                             "stored expressions", environment);
+    text = deparse_expression(*tree, environment, {.added_casts = &bound.implicit_casts});
+  };
+  const auto needs_casts = [&](Oid oid, const std::vector<catalog::AttributeNumber>& columns) {
+    return absl::c_linear_search(columns, number) && explicit_cast_oids_.insert(oid).second;
+  };
+  for (catalog::CheckConstraint& check : table_.checks) {
+    if (needs_casts(check.oid, check.columns)) {
+      add_casts(check.expression);
+    }
+  }
+  for (catalog::Index& index : table_.indexes) {
+    if (needs_casts(index.oid, index.expression_columns)) {
+      add_casts(index.predicate);
+      std::ranges::for_each(index.elements, add_casts, &catalog::IndexElement::expression);
+    }
+  }
+}
+
 void TableEditor::set_column_type(const std::string& name, const Node& definition) {
   catalog::Column& column = get_mutable_column(name);
   const types::Type type = resolve_column_type(name, definition, context_);
@@ -341,6 +368,7 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
                     ? context_.get_catalog().format_type(column.type)
                     : types::quote_identifier(types::get_type_info(column.type.oid).name));
   }
+  make_casts_explicit(column.number);
   column.type = type;
   if (!column.default_expression.empty()) {
     bind_default(column);

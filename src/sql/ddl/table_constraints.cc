@@ -163,6 +163,12 @@ void TableEditor::drop_constraint(const std::string& name, bool is_missing_ok, b
     drop_index_dependents(index->oid, fmt::format("constraint {} on table {}", name, table_.name),
                           is_cascade);
   }
+  for (const catalog::ForeignKey& key : table_.foreign_keys) {
+    if (const catalog::Table* parent = context_.get_catalog().find_table(key.parent_oid);
+        key.name == name && parent != nullptr) {
+      context_.check_no_pending_checks(*parent, "ALTER TABLE");
+    }
+  }
   std::erase_if(table_.foreign_keys,
                 [&](const catalog::ForeignKey& key) { return key.name == name; });
   if (table_.primary_key && table_.primary_key->name == name) {

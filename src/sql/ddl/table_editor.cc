@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "sql/ddl/stored_constants.h"
 #include "sql/executor/standalone_evaluator.h"
 #include "sql/parser/parser.h"
 #include "types/row_codec.h"
@@ -67,7 +66,7 @@ void TableEditor::store_table() {
     context_.put_object(table_);
     return;
   }
-  check_stored_constants(*original_, table_, context_);
+
   // Makes the rows that were committed during the lock wait visible.
   transaction::Transaction& transaction = context_.get_transaction();
   transaction.begin_statement();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "sql/ddl/foreign_keys.h"
@@ -64,6 +65,9 @@ class TableEditor {
   void bind_index_expressions(catalog::Index& index);
   // Drops the sequences of a column, which can change other columns too.
   void drop_column_sequences(catalog::AttributeNumber number, bool is_cascade);
+  // Writes out the implicit casts of the checks and indexes that read the column `number`. As in
+  // PostgreSQL, their constants and other operands then keep their types when its type changes.
+  void make_casts_explicit(catalog::AttributeNumber number);
   StandaloneExpression bind_check(const Node& expression);
   // Also resolves the time literals in the stored text.
   StandaloneExpression bind_default(catalog::Column& column);
@@ -79,6 +83,7 @@ class TableEditor {
   const catalog::Table* original_;  // Null for a new table.
   catalog::Table table_;
   std::vector<Conversion> conversions_;
+  std::set<Oid> explicit_cast_oids_;  // The checks and indexes that make_casts_explicit rewrote.
   // These are added last, since they can reference new keys.
   std::vector<ForeignKeyDefinition> new_foreign_keys_;
   bool needs_rewrite_ = false;

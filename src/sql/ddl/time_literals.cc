@@ -9,6 +9,24 @@
 
 namespace walshift::sql::ddl {
 
+namespace {
+
+// True for a conversion through a text format that settings or DDL can change in PostgreSQL.
+bool is_stable_text_cast(Oid source, Oid target) {
+  using namespace types;
+  if (is_array_type(source) && is_array_type(target)) {
+    return is_stable_text_cast(get_element_type(source), get_element_type(target));
+  }
+  const auto has_stable_format = [](Oid type) {
+    return type == kDate || type == kTimestamp || type == kInterval || is_enum_type(type) ||
+           is_array_type(type);
+  };
+  return (is_string_type(source) && (has_stable_format(target) || target == kTime)) ||
+         (is_string_type(target) && has_stable_format(source));
+}
+
+}  // namespace
+
 bool is_time_literal(const Expression& node) {
   return node.kind == ExpressionKind::kCast &&
          (node.type.oid == types::kTimestamptz ||
@@ -20,7 +38,8 @@ bool is_immutable(const Expression& expression) {
   return !contains_node(expression, [](const Expression& node) {
     return (node.function != nullptr && node.function->volatility != Volatility::kImmutable) ||
            (node.kind == ExpressionKind::kCast && !is_time_literal(node) &&
-            !types::is_immutable_cast(node.arguments[0].type.oid, node.type.oid));
+            (!types::is_immutable_cast(node.arguments[0].type.oid, node.type.oid) ||
+             is_stable_text_cast(node.arguments[0].type.oid, node.type.oid)));
   });
 }
 

@@ -138,26 +138,31 @@ Engine::Engine()
 Engine::~Engine() = default;
 
 PlanPtr Engine::prepare(const Statement& statement, std::span<const Oid> parameter_oids,
-                        SessionContext& session) {
+                        SessionContext& session, std::optional<types::TimeZone> literal_zone) {
   if (is_ddl_statement(*statement.root)) {
     return std::make_shared<DdlPlan>(statement, parameter_oids);
   }
   session.get_transaction().begin_statement(/*is_query=*/false);
   return acquire_plan(
       statement, parameter_oids,
-      plan_cache_->find_plan(statement.text, parameter_oids, session.get_search_path()), session);
+      plan_cache_->find_plan(statement.text, parameter_oids, session.get_search_path()), session,
+      literal_zone);
 }
 
 PlanPtr Engine::acquire_plan(const Statement& statement, std::span<const Oid> parameter_oids,
-                             std::shared_ptr<const StatementPlan> plan, SessionContext& session) {
-  while (!plan || !validate_plan(*plan, session)) {
+                             std::shared_ptr<const StatementPlan> plan, SessionContext& session,
+                             std::optional<types::TimeZone> literal_zone) {
+  const types::FormatOptions& options = session.get_format_options();
+  const types::TimeZone zone = literal_zone.value_or(options.time_zone);
+  while (!plan || plan->get_literal_zone().value_or(zone) != zone ||
+         !validate_plan(*plan, session)) {
     const catalog::CatalogPtr catalog = session.get_transaction().get_catalog();
     process_text(statement.text, [&] {
       // With make_shared, a SavedPlan would keep the allocation.
       plan = std::make_unique<const StatementPlan>(
           statement, parameter_oids,
           BindEnvironment{*catalog, *functions_, &virtual_tables_, session.get_search_path(),
-                          session.get_format_options().object_names});
+                          options.object_names, options.enums, zone});
     });
     if (is_cached_by_default(*plan)) {
       plan_cache_->add_plan(plan);
@@ -211,7 +216,7 @@ PlanPtr Engine::restore_plan(SavedPlan& saved, const MemoryReserver& reserve_mem
   reserve_memory(saved.get_parse_size());
   const auto [text, parameter_oids] = saved.read_source();
   const Statement statement = parse_statements(text, [](size_t /*reserved_size*/) {}).at(0);
-  PlanPtr plan = prepare(statement, parameter_oids, session);
+  PlanPtr plan = prepare(statement, parameter_oids, session, saved.get_literal_zone());
   saved.replace_plan(plan);
   share_plan(plan);
   return plan;
@@ -268,7 +273,8 @@ const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& sess
   const Statement& statement = old_plan.get_statement();
   PlanPtr new_plan = acquire_plan(
       statement, parameter_oids,
-      plan_cache_->find_plan(statement.text, parameter_oids, session.get_search_path()), session);
+      plan_cache_->find_plan(statement.text, parameter_oids, session.get_search_path()), session,
+      old_plan.get_literal_zone());
   check_same_columns(&new_plan->get_result_columns(), &old_plan.get_result_columns());
   plan = std::move(new_plan);
   return static_cast<const StatementPlan&>(*plan);

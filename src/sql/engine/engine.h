@@ -12,6 +12,7 @@
 #include "sql/cursor.h"
 #include "sql/parser/parser.h"
 #include "sql/virtual_table.h"
+#include "types/time_zone.h"
 
 namespace walshift::transaction {
 class SpillDirectory;
@@ -34,6 +35,8 @@ class Plan {
   virtual const Statement& get_statement() const = 0;
   virtual const std::vector<types::Type>& get_parameter_types() const = 0;
   virtual bool is_ddl() const = 0;
+  // If set, the plan serves only statements that were first prepared in this time zone.
+  virtual std::optional<types::TimeZone> get_literal_zone() const { return std::nullopt; }
   // True for SELECT, which may have no columns, and for statements with RETURNING.
   virtual bool returns_rows() const = 0;
   virtual const std::vector<ResultColumn>& get_result_columns() const = 0;
@@ -77,7 +80,8 @@ class Engine {
   // Infers the type of each parameter whose element of `parameter_oids` is missing or 0. Throws
   // 0A000 for any other kind of statement.
   PlanPtr prepare(const Statement& statement, std::span<const Oid> parameter_oids,
-                  SessionContext& session);
+                  SessionContext& session,
+                  std::optional<types::TimeZone> literal_zone = std::nullopt);
 
   // Returns a statement that was prepared earlier from exactly `text`, or nullptr.
   std::shared_ptr<const Statement> find_cached_statement(std::string_view text) const;
@@ -125,7 +129,8 @@ class Engine {
   // Both return a current plan with its tables locked. acquire_plan tries `plan` first, if not
   // null.
   PlanPtr acquire_plan(const Statement& statement, std::span<const Oid> parameter_oids,
-                       std::shared_ptr<const StatementPlan> plan, SessionContext& session);
+                       std::shared_ptr<const StatementPlan> plan, SessionContext& session,
+                       std::optional<types::TimeZone> literal_zone = std::nullopt);
   const StatementPlan& begin_execution(PlanPtr& plan, SessionContext& session);
 
   std::unique_ptr<FunctionRegistry> functions_;

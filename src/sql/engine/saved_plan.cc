@@ -23,7 +23,8 @@ uint64_t compute_columns_checksum(const Plan& plan) {
 SavedPlan::SavedPlan(const PlanPtr& plan, TextStore& store, transaction::SpillDirectory& directory)
     : plan_(plan),
       columns_checksum_(compute_columns_checksum(*plan)),
-      parse_size_(estimate_statement_memory(plan->get_statement().text)) {
+      parse_size_(estimate_statement_memory(plan->get_statement().text)),
+      literal_zone_(plan->get_literal_zone()) {
   std::string bytes;
   ByteWriter writer(bytes);
   writer.write_string(plan->get_statement().text);

@@ -24,6 +24,7 @@ class SavedPlan {
 
   // Returns estimate_statement_memory of the text.
   size_t get_parse_size() const { return parse_size_; }
+  std::optional<types::TimeZone> get_literal_zone() const { return literal_zone_; }
 
   // Throws 0A000 if `plan` has other result columns.
   void replace_plan(const PlanPtr& plan);
@@ -32,6 +33,7 @@ class SavedPlan {
   std::weak_ptr<const Plan> plan_;
   uint64_t columns_checksum_;
   size_t parse_size_;
+  std::optional<types::TimeZone> literal_zone_;
   TextStore::EntryPtr source_;
 };
 

@@ -4,6 +4,7 @@
 #include "sql/access/redaction.h"
 #include "sql/executor/modify.h"
 #include "sql/planner/planner.h"
+#include "sql/planner/rewriter.h"
 
 namespace walshift::sql {
 namespace {
@@ -115,8 +116,9 @@ StatementPlan::StatementPlan(Statement statement, std::span<const Oid> parameter
       search_path_(environment.search_path.begin(), environment.search_path.end()),
       catalog_instance_id_(environment.catalog.get_instance_id()),
       explain_(parse_explain_options(*statement_.root)),
-      bound_(bind_statement(explain_ ? (*statement_.root)["query"] : *statement_.root, environment,
-                            parameter_oids)) {
+      bound_(rewrite_statement(
+          bind_statement(explain_ ? (*statement_.root)["query"] : *statement_.root, environment,
+                         parameter_oids))) {
   Planner planner(bound_);
   std::visit([&](const auto& body) { plan_body(body, planner); }, bound_.body);
   subplans_ = planner.plan_subplans();

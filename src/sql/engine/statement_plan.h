@@ -41,6 +41,7 @@ class StatementPlan final : public Plan {
   bool is_current(SessionContext& session) const;
 
   bool needs_literals() const { return bound_.needs_literals; }
+  std::optional<types::TimeZone> get_literal_zone() const override { return bound_.literal_zone; }
 
   // True if the statement writes or locks rows.
   bool needs_write_access() const {

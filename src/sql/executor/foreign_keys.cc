@@ -1,6 +1,8 @@
 #include "sql/executor/foreign_keys.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/inlined_vector.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
@@ -153,6 +155,11 @@ BoundStatement bind_action(const Reference& reference, bool is_delete, SessionCo
         is_delete && !key->delete_set_columns.empty() ? key->delete_set_columns : key->columns;
     std::vector<std::string> assignments;
     for (size_t i = 0; i < columns.size(); ++i) {
+      const auto column = columns.begin() + static_cast<ptrdiff_t>(i);
+      if (action != ReferentialAction::kCascade &&
+          std::find(columns.begin(), column, *column) != column) {
+        continue;
+      }
       std::string value = action == ReferentialAction::kSetNull ? "NULL" : "DEFAULT";
       if (action == ReferentialAction::kCascade) {
         parameter_oids.push_back(parent->get_column(key->parent_columns[i]).type.oid);
@@ -171,7 +178,7 @@ BoundStatement bind_action(const Reference& reference, bool is_delete, SessionCo
 }
 
 bool is_deferred(const ForeignKey& key, SessionContext& session) {
-  const auto& [for_all_keys, by_key_oid] = session.get_deferred_checks().modes;
+  const auto& [for_all_keys, by_key_oid, pending_checks] = session.get_deferred_checks().modes;
   const auto mode = by_key_oid.find(key.oid);
   return key.is_deferrable &&
          (mode != by_key_oid.end() ? mode->second
@@ -378,12 +385,35 @@ class Enforcer {
   // Returns whether the child `row` is valid.
   bool lock_parent(const Reference& reference, const Row& row) {
     return is_valid_child(reference, row, [&](const Row& parent_row) {
+      check_owner_privileges(*reference.parent, privilege::kUpdate);
       return transaction_.lock_referenced_key(*reference.parent, reference.get_parent_index(),
                                               parent_row);
     });
   }
 
+  // As in PostgreSQL, a key reads and locks or writes `table` with the privileges of its owner.
+  void check_owner_privileges(const Table& table, Privileges write_privilege) {
+    const std::pair access(table.oid, write_privilege);
+    if (absl::c_linear_search(permitted_accesses_, access)) {
+      return;
+    }
+    if (const catalog::ObjectAccess* grants = transaction_.get_catalog()->find_access(table.oid);
+        grants != nullptr && grants->owner_oid != kInitialRoleOid) {
+      const Authorizer owner(session_, grants->owner_oid);
+      owner.check_relation_access(table.oid, privilege::kSelect);
+      owner.check_privilege(table.oid, write_privilege);
+    }
+    permitted_accesses_.push_back(access);
+  }
+
+  void record_pending_check(const Table& written_table, const ForeignKey& key) {
+    if (is_deferred(key, session_)) {
+      session_.get_deferred_checks().modes.pending_checks.insert({written_table.oid, key.oid});
+    }
+  }
+
   void check_child(const Reference& reference, const Row& row) {
+    record_pending_check(*reference.child, *reference.key);
     // An action can have updated or deleted the row since it was written.
     if (!lock_parent(reference, row) && (writers_.empty() || has_child(reference, row)) &&
         !defer_violation(reference, row, session_)) {
@@ -395,6 +425,13 @@ class Enforcer {
     const ForeignKey& key = *reference.key;
     const bool is_delete = change.new_row.empty();
     const ReferentialAction action = is_delete ? key.delete_action : key.update_action;
+    const bool deletes_children = is_delete && action == ReferentialAction::kCascade;
+    check_owner_privileges(*reference.child,
+                           deletes_children ? privilege::kDelete : privilege::kUpdate);
+    if (action == ReferentialAction::kNoAction) {
+      check_owner_privileges(*reference.parent, privilege::kUpdate);
+      record_pending_check(*reference.parent, key);
+    }
     const bool is_key_reused = transaction_.has_latest_key(
         *reference.parent, reference.get_parent_index(), change.old_row);
     const Row child_row =
@@ -406,9 +443,7 @@ class Enforcer {
       const absl::Cleanup restore_role = [this] { session_.set_acting_owner(kInvalidOid); };
       ActionWriter& writer =
           writers_.try_emplace({key.oid, is_delete}, reference, is_delete, session_).first->second;
-      const RowLockMode mode = is_delete && action == ReferentialAction::kCascade
-                                   ? RowLockMode::kUpdate
-                                   : RowLockMode::kNoKeyUpdate;
+      const RowLockMode mode = deletes_children ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate;
       if (last_writer_ != &writer) {
         queue_action_changes();
         last_writer_ = &writer;
@@ -433,6 +468,7 @@ class Enforcer {
   SessionContext& session_;
   transaction::Transaction& transaction_;
   std::deque<Batch> batches_;
+  absl::InlinedVector<std::pair<Oid, Privileges>, 8> permitted_accesses_;
   ActionWriter* last_writer_ = nullptr;
   std::map<std::pair<Oid, bool>, ActionWriter> writers_;  // By foreign key and is_delete.
 };
@@ -483,6 +519,13 @@ void check_deferred_violations(SessionContext& session, bool is_commit) {
     runtime::yield_if_due();
     enforcer.check_violation(violation, is_commit);
   }
+  const catalog::Catalog& catalog = *session.get_transaction().get_catalog();
+  std::erase_if(session.get_deferred_checks().modes.pending_checks, [&](const auto& check) {
+    const Table* child = catalog.find_constraint_owner(check.second).table;
+    return child == nullptr ||
+           !is_deferred(*std::ranges::find(child->foreign_keys, check.second, &ForeignKey::oid),
+                        session);
+  });
 }
 
 void validate_foreign_key(const Table& child, const ForeignKey& key, SessionContext& session) {

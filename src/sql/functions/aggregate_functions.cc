@@ -105,17 +105,13 @@ class NumericVarianceAccumulator : public MergeableAccumulator {
     const Value value =
         cast_value(call[0], call.argument_types[0].oid, kNumeric, CastContext::kImplicit);
     ++row_count_;
-    sum_ = add_numerics(sum_, value);
-    sum_of_squares_ = add_numerics(sum_of_squares_, multiply_numerics(value, value));
-    record_state_size(sum_.get_shared_size() + sum_of_squares_.get_shared_size());
+    add_to_sums(value, value, value);
   }
 
   void merge_state(const Accumulator& accumulator) override {
     const auto& other = static_cast<const NumericVarianceAccumulator&>(accumulator);
     row_count_ += other.row_count_;
-    sum_ = add_numerics(sum_, other.sum_);
-    sum_of_squares_ = add_numerics(sum_of_squares_, other.sum_of_squares_);
-    record_state_size(sum_.get_shared_size() + sum_of_squares_.get_shared_size());
+    add_to_sums(other.sum_, other.sum_of_squares_, make_numeric(1));
   }
 
   Value get_result() const override {
@@ -123,9 +119,9 @@ class NumericVarianceAccumulator : public MergeableAccumulator {
     if (degrees_of_freedom <= 0) {
       return {};
     }
-    Value numerator =
-        subtract_numerics(multiply_numerics(make_numeric(row_count_), sum_of_squares_),
-                          multiply_numerics(sum_, sum_));
+    Value numerator = multiply_and_add_exactly(
+        make_numeric(row_count_), sum_of_squares_,
+        multiply_and_add_exactly(negate_numeric(sum_), sum_, make_numeric(0)));
     if (get_numeric_sign(numerator) <= 0) {
       return is_finite_numeric(numerator) ? make_numeric(0) : numerator;
     }
@@ -137,6 +133,13 @@ class NumericVarianceAccumulator : public MergeableAccumulator {
   }
 
  private:
+  // The sum of squares grows by `left_factor` * `right_factor`.
+  void add_to_sums(const Value& value, const Value& left_factor, const Value& right_factor) {
+    sum_ = multiply_and_add_exactly(value, make_numeric(1), sum_);
+    sum_of_squares_ = multiply_and_add_exactly(left_factor, right_factor, sum_of_squares_);
+    record_state_size(sum_.get_shared_size() + sum_of_squares_.get_shared_size());
+  }
+
   VarianceOptions options_;
   int64_t row_count_ = 0;
   Value sum_ = make_numeric(0);

@@ -52,7 +52,13 @@ std::string encode_base64(std::string_view bytes) {
 
 std::string decode_base64(std::string_view text) {
   std::string bytes;
-  if (!absl::Base64Unescape({text.data(), text.size()}, &bytes)) {
+  std::string symbols(text);
+  std::erase_if(symbols, [](char byte) {
+    return byte == ' ' || byte == '\t' || byte == '\n' || byte == '\r';
+  });
+  // Abseil would accept missing padding, periods as padding, and further white space.
+  if (symbols.size() % 4 != 0 || symbols.find_first_of(".\f\v") != std::string::npos ||
+      !absl::Base64Unescape(symbols, &bytes)) {
     throw Error(sql_state::kInvalidParameterValue, "invalid base64 sequence");
   }
   return bytes;
@@ -117,8 +123,10 @@ void add_bytea_functions(FunctionRegistry& registry) {
   registry.add_scalar("decode", {kText, kText}, kBytea, [](const FunctionCall& call) {
     return Value::from_bytes(get_codec(call[1]).decode(call[0].get_text()));
   });
-  registry.add_scalar("convert_from", {kBytea, kName}, kText, convert_character_encoding);
-  registry.add_scalar("convert_to", {kText, kName}, kBytea, convert_character_encoding);
+  registry.add_scalar("convert_from", {kBytea, kName}, kText, convert_character_encoding,
+                      Volatility::kStable);
+  registry.add_scalar("convert_to", {kText, kName}, kBytea, convert_character_encoding,
+                      Volatility::kStable);
   registry.add_scalar("get_byte", {kBytea, kInt4}, kInt4, [](const FunctionCall& call) {
     return Value::from_integer(static_cast<uint8_t>(call[0].get_bytes()[get_byte_index(call)]));
   });

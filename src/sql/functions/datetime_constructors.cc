@@ -46,7 +46,7 @@ int64_t convert_zone_time_to_utc(int64_t local_time, std::string_view zone) {
   }
   const std::optional<int64_t> offset =
       zone.starts_with('+') || zone.starts_with('-') ? read_zone_offset(scanner) : std::nullopt;
-  if (!offset || !scanner.is_at_end()) {
+  if (!offset || std::abs(*offset) > kMaxZoneOffsetSeconds || !scanner.is_at_end()) {
     throw Error(sql_state::kInvalidParameterValue, "invalid numeric time zone \"{}\"", zone);
   }
   return check_timestamp_range(__int128{local_time} - __int128{*offset} * kMicrosecondsPerSecond);

@@ -68,10 +68,10 @@ void add_offset_operators(FunctionRegistry& registry, Oid base_type, Oid offset_
 }
 
 Value subtract_timestamps(const FunctionCall& call) {
-  const __int128 difference =
-      __int128{get_finite_timestamp(call[0])} - get_finite_timestamp(call[1]);
-  return make_interval(0, static_cast<int64_t>(difference / kMicrosecondsPerDay),
-                       difference % kMicrosecondsPerDay)
+  const int64_t difference =
+      make_interval(0, 0, __int128{get_finite_timestamp(call[0])} - get_finite_timestamp(call[1]))
+          .microseconds;
+  return make_interval(0, difference / kMicrosecondsPerDay, difference % kMicrosecondsPerDay)
       .to_value();
 }
 
@@ -184,12 +184,13 @@ Value compute_bin_start(const FunctionCall& call) {
   if (stride.months != 0) {
     throw_unsupported("date_bin with a stride of months or years");
   }
-  const __int128 length = stride.get_total_microseconds();
+  const __int128 length = make_interval(0, 0, stride.get_total_microseconds()).microseconds;
   if (length <= 0) {
     throw Error(sql_state::kDatetimeFieldOverflow, "stride must be greater than zero");
   }
   const __int128 time = call[1].get_integer();
-  const __int128 remainder = (time - get_finite_timestamp(call[2])) % length;
+  const __int128 remainder =
+      make_interval(0, 0, time - get_finite_timestamp(call[2])).microseconds % length;
   return Value::from_integer(check_timestamp_range(time - (remainder + length) % length));
 }
 

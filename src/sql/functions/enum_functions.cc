@@ -1,4 +1,5 @@
 #include "sql/functions/builtins.h"
+#include "sql/functions/object_names.h"
 #include "sql/session_context.h"
 #include "transaction/transaction.h"
 #include "types/compare.h"
@@ -30,13 +31,27 @@ std::vector<Value> list_values(const FunctionCall& call) {
   return values;
 }
 
+// Returns `value`. Throws 55P04 if its label is not committed.
+Value check_committed(const Value& value, const FunctionCall& call) {
+  return CatalogNameResolver(call.session)
+      .resolve_enum_label(call.argument_types[0].oid, get_enum_label(value));
+}
+
+Value get_value_range(const FunctionCall& call) {
+  std::vector<Value> values = list_values(call);
+  for (const Value& value : values) {
+    check_committed(value, call);
+  }
+  return Value::from_array(std::move(values));
+}
+
 template <bool kIsLast>
 Value get_extreme_value(const FunctionCall& call) {
   const std::vector<Value> values = list_values(call);
   if (values.empty()) {
     throw Error(sql_state::kObjectNotInPrerequisiteState, "the enum contains no values");
   }
-  return kIsLast ? values.back() : values.front();
+  return check_committed(kIsLast ? values.back() : values.front(), call);
 }
 
 }  // namespace
@@ -54,8 +69,7 @@ void add_enum_functions(FunctionRegistry& registry) {
   add_function("enum_first", 1, kAnyEnum, get_extreme_value<false>);
   add_function("enum_last", 1, kAnyEnum, get_extreme_value<true>);
   for (const size_t parameter_count : {1, 2}) {
-    add_function("enum_range", parameter_count, kAnyArray,
-                 [](const FunctionCall& call) { return Value::from_array(list_values(call)); });
+    add_function("enum_range", parameter_count, kAnyArray, get_value_range);
   }
 }
 

@@ -70,7 +70,26 @@ std::optional<std::string_view> find_member(std::string_view json, const Value& 
   return member ? std::optional(member->json) : std::nullopt;
 }
 
+// json input keeps any \u escape. As in PostgreSQL, a function that decodes strings rejects an
+// invalid one anywhere in its first argument.
+void check_unicode_escapes(const FunctionCall& call) {
+  const std::string_view json = call[0].get_text();
+  if (call.argument_types[0].oid != kJson || json.find("\\u") == std::string_view::npos) {
+    return;
+  }
+  for (size_t start = json.find('"'); start != std::string_view::npos;) {
+    runtime::yield_if_due();
+    size_t end = start + 1;
+    while (json[end] != '"') {
+      end += json[end] == '\\' ? 2 : 1;
+    }
+    decode_json_string(json.substr(start, end + 1 - start));
+    start = json.find('"', end + 1);
+  }
+}
+
 Value extract_path(const FunctionCall& call, std::span<const Value> path) {
+  check_unicode_escapes(call);
   std::string_view json = call[0].get_text();
   for (const Value& step : path) {
     const auto member = step.is_null() ? std::nullopt : find_member(json, step);
@@ -93,6 +112,7 @@ Value extract_member(const FunctionCall& call) {
   }
   if (get_json_kind(call[0].get_text()) !=
       (step_type == kText ? JsonKind::kObject : JsonKind::kArray)) {
+    check_unicode_escapes(call);
     return {};
   }
   return extract_path(call, std::array{Value::from_text(format_text(call[1], step_type))});
@@ -115,6 +135,9 @@ std::string_view require_kind(const Value& value, JsonKind expected_kind) {
 void add_expansion(FunctionRegistry& registry, std::string name, Oid type, JsonKind kind,
                    const std::vector<FunctionColumn>& columns) {
   const auto generate = [=](const FunctionCall& call) -> RowGenerator {
+    if (kind == JsonKind::kObject || columns[0].type == kText) {
+      check_unicode_escapes(call);
+    }
     // A short text is inside its Value, which therefore must not move.
     const auto json = std::make_shared<const Value>(call[0]);
     return [columns, json, reader = JsonMemberReader(require_kind(*json, kind))](Row& row) mutable {

@@ -4,6 +4,7 @@
 #include "sql/functions/function_oids.h"
 #include "sql/session_context.h"
 #include "sql/virtual_table.h"
+#include "transaction/database.h"
 #include "transaction/transaction.h"
 #include "types/identifier.h"
 #include "types/text.h"
@@ -59,7 +60,19 @@ Oid CatalogNameResolver::find_user_type(std::string_view name) const {
 }
 
 types::Value CatalogNameResolver::resolve_enum_label(Oid type, std::string_view label) const {
-  return session_.get_transaction().get_newest_catalog()->resolve_enum_label(type, label);
+  transaction::Transaction& transaction = session_.get_transaction();
+  types::Value value = transaction.get_newest_catalog()->resolve_enum_label(type, label);
+  if (transaction.create_savepoint().catalog_change_count > 0) {
+    const catalog::CatalogPtr committed_catalog = transaction.get_database().get_catalog();
+    if (const catalog::Enum* committed = committed_catalog->find_enum(type);
+        committed != nullptr && committed->find_label(label) == nullptr) {
+      constexpr SqlState kUnsafeNewEnumValueUsage = "55P04";
+      throw Error(kUnsafeNewEnumValueUsage, "unsafe use of new value \"{}\" of enum type {}", label,
+                  committed->name)
+          .with_hint("New enum values must be committed before they can be used.");
+    }
+  }
+  return value;
 }
 
 std::optional<std::string> CatalogNameResolver::find_object_name(Oid alias_type, Oid oid) const {

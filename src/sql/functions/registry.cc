@@ -17,18 +17,23 @@ using namespace types;
 // Wraps `implementation` so that it receives the elements of the last argument separately.
 template <typename Result>
 void expand_last_argument(std::function<Result(const FunctionCall&)>& implementation,
-                          bool is_strict) {
+                          bool is_strict, bool reads_null_as_empty) {
   if (!implementation) {
     return;
   }
-  implementation = [implementation, is_strict](const FunctionCall& call) {
+  implementation = [=](const FunctionCall& call) {
     Row arguments(call.arguments.begin(), call.arguments.end() - 1);
     const Value& array = call.arguments.back();
-    if (array.is_null() ||
-        (is_strict && std::ranges::any_of(array.get_array().elements, &Value::is_null))) {
+    if (!array.is_null()) {
+      std::ranges::copy(array.get_array().elements, std::back_inserter(arguments));
+    }
+    if ((array.is_null() && !reads_null_as_empty) ||
+        (is_strict && std::ranges::any_of(arguments, &Value::is_null))) {
+      if constexpr (std::is_same_v<Result, Value>) {
+        return Value();
+      }
       throw Error(sql_state::kNullValueNotAllowed, "VARIADIC argument must not be or contain null");
     }
-    std::ranges::copy(array.get_array().elements, std::back_inserter(arguments));
     std::vector argument_types(call.argument_types.begin(), call.argument_types.end() - 1);
     argument_types.resize(arguments.size(), get_element_type(call.argument_types.back().oid));
     return implementation({call.session, arguments, argument_types, call.result_type});
@@ -37,10 +42,11 @@ void expand_last_argument(std::function<Result(const FunctionCall&)>& implementa
 
 Function make_variadic_array_adapter(Function function) {
   FunctionParameter& parameter = function.parameters.back();
+  const bool is_optional = parameter.default_value.has_value();
   parameter = {parameter.type == kAny ? kAnyArray : get_array_type(parameter.type), parameter.name};
   function.is_variadic = false;
-  expand_last_argument(function.evaluate, function.is_strict);
-  expand_last_argument(function.generate, function.is_strict);
+  expand_last_argument(function.evaluate, function.is_strict, is_optional);
+  expand_last_argument(function.generate, function.is_strict, false);
   return function;
 }
 

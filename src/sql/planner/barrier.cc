@@ -5,58 +5,10 @@
 #include <algorithm>
 
 #include "runtime/task.h"
-#include "sql/functions/function.h"
-#include "types/cast.h"
+#include "sql/planner/infallible.h"
 
 namespace walshift::sql {
 namespace {
-
-bool is_infallible_call(const Expression& call) {
-  constexpr std::string_view kComparisons[] = {"=", "<>", "<", "<=", ">", ">="};
-  if (call.arguments.empty()) {
-    return false;
-  }
-  const std::string& name = call.function->name;
-  const Oid type = call.arguments[0].type.oid;
-  if (absl::c_linear_search(kComparisons, name)) {
-    return type != types::kRecord && !types::is_array_type(type);
-  }
-  return name == "lower" || name == "upper" ||
-         (type == types::kJsonb && (name == "->" || name == "->>"));
-}
-
-bool is_infallible_cast(types::Type source, types::Type target) {
-  return types::is_identity_cast(source, target) ||
-         (types::is_string_type(source.oid) && target.oid == types::kText) ||
-         (types::is_integer_type(source.oid) &&
-          (target == types::Type(types::kNumeric) || types::is_float_type(target.oid)));
-}
-
-// True if `node` cannot fail unless one of its arguments does.
-bool is_infallible_node(const Expression& node) {
-  using enum ExpressionKind;
-  switch (node.kind) {
-    case kCall:
-      return is_infallible_call(node);
-    case kCast:
-      return is_infallible_cast(node.arguments[0].type, node.type);
-    case kConstant:
-    case kParameter:
-    case kVariable:
-    case kAnd:
-    case kOr:
-    case kNot:
-    case kIsNull:
-    case kCase:
-    case kCoalesce:
-    case kLet:
-    case kArray:
-    case kAnyElement:
-      return true;
-    default:
-      return false;
-  }
-}
 
 // The tables and conditions of one view, including those of the views that it joins.
 class BarrierAnalyzer {

@@ -35,8 +35,37 @@ OrderRequest make_order_request(const Query& query) {
   return order;
 }
 
-bool is_sort_output(const Query& query, size_t output_index) {
-  return std::ranges::count(query.order_by, output_index, &OutputSortKey::output_index) > 0;
+// As in PostgreSQL, the set-returning calls of a sorted query follow ORDER BY and DISTINCT ON,
+// unless a key needs one of them.
+bool postpones_row_functions(const Query& query) {
+  if (query.order_by.empty() || query.row_functions.empty()) {
+    return false;
+  }
+  VariableSet results;
+  for (const RowFunction& function : query.row_functions) {
+    results.merge(make_variable_set(function.variables));
+  }
+  for (size_t i = 0; i < query.outputs.size(); ++i) {
+    if (query.is_key_output(i) && Usage(query.outputs[i]).reads_any(results)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+Operator add_condition(Operator input, const std::optional<Expression>& condition) {
+  return add_filter(std::move(input), condition ? Expressions{&*condition} : Expressions());
+}
+
+Operator add_distinct(Operator input, const Query& query, const Variables& outputs) {
+  if (query.distinct_outputs.empty()) {
+    return input;
+  }
+  Distinct distinct{std::move(input)};
+  for (const size_t index : query.distinct_outputs) {
+    distinct.keys.push_back({outputs[index], query.outputs[index].expression.type.oid});
+  }
+  return distinct;
 }
 
 // Computes the outputs whose index satisfies `is_selected`.
@@ -102,15 +131,7 @@ Operator Planner::plan_query(const Query& query, VariableRange outputs) {
   if (query.limit || query.offset) {
     row_count_variable = allocate_variables(1).first;
   }
-  Operator plan = plan_outputs(query, variables,
-                               query.distinct_outputs.empty() ? row_count_variable : std::nullopt);
-  if (!query.distinct_outputs.empty()) {
-    Distinct distinct{std::move(plan)};
-    for (const size_t index : query.distinct_outputs) {
-      distinct.keys.push_back({variables[index], query.outputs[index].expression.type.oid});
-    }
-    plan = std::move(distinct);
-  }
+  Operator plan = plan_outputs(query, variables, row_count_variable);
   if (row_count_variable) {
     plan = Limit{std::move(plan), &query, *row_count_variable};
   }
@@ -126,7 +147,7 @@ Operator Planner::plan_query(const Query& query, VariableRange outputs) {
   return CommonTableScope{std::move(plan), std::move(correlated_tables)};
 }
 
-// Plans everything up to and including ORDER BY and row locks.
+// Plans everything up to and including ORDER BY, DISTINCT and row locks.
 Operator Planner::plan_outputs(const Query& query, const Variables& outputs,
                                std::optional<VariableIndex> row_count_variable) {
   const auto select_all = [](size_t) { return true; };
@@ -142,29 +163,46 @@ Operator Planner::plan_outputs(const Query& query, const Variables& outputs,
   Variables input_variables;
   bool is_ordered = query.order_by.empty();
   Operator input = plan_input(query, input_variables, is_ordered);
-  if (is_ordered) {
+  // Locks and volatile calls follow the sort, so they happen in result order and stop at the LIMIT.
+  const bool postpones_functions = postpones_row_functions(query);
+  const bool postpones_outputs = locks_rows || postpones_functions ||
+                                 (!query.order_by.empty() && Usage(query.outputs).is_volatile);
+  const auto is_early = [&](size_t i) { return !postpones_outputs || query.is_key_output(i); };
+  if (is_ordered && locks_rows) {
     return add_projection(add_locks(std::move(input)), query, outputs, select_all);
   }
-
-  Sort sort{.row_count_variable = locks_rows ? std::nullopt : row_count_variable};
-  for (const auto& [index, is_descending, nulls_first] : query.order_by) {
-    sort.keys.push_back(
-        {outputs[index], query.outputs[index].expression.type.oid, {is_descending, nulls_first}});
-    input_variables.push_back(outputs[index]);
+  Operator plan = add_projection(std::move(input), query, outputs, is_early);
+  if (!is_ordered) {
+    Sort sort{.input = std::move(plan)};
+    for (const auto& [index, is_descending, nulls_first] : query.order_by) {
+      sort.keys.push_back(
+          {outputs[index], query.outputs[index].expression.type.oid, {is_descending, nulls_first}});
+    }
+    if (postpones_outputs) {
+      sort.saved_variables = std::move(input_variables);
+    } else {
+      sort.pipeline = find_pipeline(sort.input);
+    }
+    for (size_t i = 0; i < outputs.size(); ++i) {
+      if (is_early(i)) {
+        sort.saved_variables.push_back(outputs[i]);
+      }
+    }
+    if (!locks_rows && !postpones_functions && query.distinct_outputs.empty()) {
+      sort.row_count_variable = row_count_variable;
+    }
+    plan = std::move(sort);
   }
-  if (!locks_rows && !Usage(query.outputs).is_volatile) {
-    sort.input = add_projection(std::move(input), query, outputs, select_all);
-    sort.saved_variables = outputs;
-    sort.pipeline = find_pipeline(sort.input);
-    return sort;
+  plan = add_distinct(add_locks(std::move(plan)), query, outputs);
+  if (!postpones_outputs) {
+    return plan;
   }
-  // Locks and volatile calls follow the sort, so they happen in result order and stop at the LIMIT.
-  // A lock can find a newer row version, so the other sort keys are computed again.
-  sort.input = add_projection(std::move(input), query, outputs,
-                              [&](size_t i) { return is_sort_output(query, i); });
-  sort.saved_variables = std::move(input_variables);
-  return add_projection(add_locks(std::move(sort)), query, outputs, [&](size_t i) {
-    return !is_sort_output(query, i) || !Usage(query.outputs[i]).is_volatile;
+  if (postpones_functions) {
+    plan = NestedLoopJoin{std::move(plan), FunctionScan{query.row_functions}};
+  }
+  // A lock can find a newer row version, so the sort keys that are not volatile are computed again.
+  return add_projection(std::move(plan), query, outputs, [&](size_t i) {
+    return !is_early(i) || !Usage(query.outputs[i]).is_volatile;
   });
 }
 
@@ -185,6 +223,9 @@ Operator Planner::plan_input(const Query& query, Variables& input_variables, boo
   } else {
     plan = plan_from(list_from_items(query), query.where);
   }
+  if (!query.is_grouped) {
+    plan = add_condition(std::move(plan), query.late_filter);
+  }
   if (query.from && !query.is_grouped) {
     const VariableSet from_variables = collect_live_variables(*query.from);
     input_variables.assign(from_variables.begin(), from_variables.end());
@@ -193,7 +234,7 @@ Operator Planner::plan_input(const Query& query, Variables& input_variables, boo
     plan = Window{std::move(plan), &call, input_variables};
     input_variables.push_back(call.variable);
   }
-  if (!query.row_functions.empty()) {
+  if (!query.row_functions.empty() && !postpones_row_functions(query)) {
     plan = NestedLoopJoin{std::move(plan), FunctionScan{query.row_functions}};
     for (const RowFunction& function : query.row_functions) {
       std::ranges::copy(list_variables(function.variables), std::back_inserter(input_variables));
@@ -203,12 +244,16 @@ Operator Planner::plan_input(const Query& query, Variables& input_variables, boo
 }
 
 Operator Planner::plan_grouping(const Query& query) {
+  if (query.group_keys.empty() && query.aggregates.empty()) {
+    return add_condition(SingleRow{}, query.having);
+  }
   Operator plan = query.group_keys.empty() ? plan_extremum_lookups(query) : Operator();
   if (!plan) {
-    plan = Aggregate{plan_from(list_from_items(query), query.where), query.group_keys,
-                     query.aggregates};
+    plan =
+        Aggregate{add_condition(plan_from(list_from_items(query), query.where), query.late_filter),
+                  query.group_keys, query.aggregates};
   }
-  return add_filter(std::move(plan), query.having ? Expressions{&*query.having} : Expressions());
+  return add_condition(std::move(plan), query.having);
 }
 
 // If the aggregates are one or two calls of min or max on indexed columns, each reads one row.

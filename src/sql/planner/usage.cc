@@ -105,8 +105,9 @@ void Usage::add_part(const FromItem& item) {
 }
 
 void Usage::add_part(const Query& query) {
-  add_parts(query.from, query.where, query.group_keys, query.aggregates, query.having,
-            query.windows, query.row_functions, query.outputs, query.offset, query.limit);
+  add_parts(query.from, query.where, query.late_filter, query.group_keys, query.aggregates,
+            query.having, query.windows, query.row_functions, query.outputs, query.offset,
+            query.limit);
 }
 
 void Usage::add_part(const std::shared_ptr<const Query>& query) {

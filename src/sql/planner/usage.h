@@ -25,6 +25,9 @@ class Usage {
     return have_common_variable(read_variables, variables);
   }
 
+  bool defines_variable(VariableIndex variable) const {
+    return defined_variables_.contains(variable);
+  }
   // True if the result depends on the current row of an enclosing query, other than through
   // `local_variables`.
   bool is_correlated(const VariableSet& local_variables = {}) const;

@@ -1,0 +1,240 @@
+#include "sql/planner/pushdown.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "runtime/task.h"
+#include "sql/functions/function.h"
+#include "sql/planner/conditions.h"
+#include "sql/planner/infallible.h"
+
+namespace walshift::sql {
+namespace {
+
+// Bounds the copies, of which a UNION needs one for each operand.
+constexpr size_t kMaxCopiedNodeCount = 256;
+
+// Conditions in evaluation order: each can guard the later ones against errors.
+using Conditions = std::vector<Expression>;
+// The expressions that can stand for variables at an earlier step of the evaluation.
+using Definitions = absl::flat_hash_map<VariableIndex, const Expression*>;
+
+// True if no expression can tell two equal values of `type` apart, as it can 1.0 and 1.00.
+bool has_identical_equal_values(Oid type) {
+  using namespace types;
+  return !is_float_type(type) && !is_array_type(type) && type != kNumeric && type != kInterval &&
+         type != kBpchar && type != kJsonb && type != kRecord;
+}
+
+// True if `expression` has one result for all equal values of its variables.
+bool respects_equality(const Expression& expression) {
+  if (expression.kind == ExpressionKind::kVariable) {
+    return has_identical_equal_values(expression.type.oid);
+  }
+  const bool only_compares =
+      expression.kind == ExpressionKind::kIsNull || is_comparison(expression);
+  return std::ranges::all_of(expression.arguments, [&](const Expression& argument) {
+    return (only_compares && argument.kind == ExpressionKind::kVariable) ||
+           respects_equality(argument);
+  });
+}
+
+size_t count_nodes(const Expression& expression) {
+  size_t count = 0;
+  visit_nodes(expression, [&](const Expression&) { ++count; });
+  return count;
+}
+
+bool can_copy(const Expression& expression) {
+  size_t count = 0;
+  return !contains_node(expression, [&](const Expression& node) {
+    return node.query || ++count > kMaxCopiedNodeCount;
+  }) && !is_volatile(expression);
+}
+
+// Returns false unless `definitions` has all variables that `condition` reads.
+bool substitute_variables(Expression& condition, const Definitions& definitions) {
+  VariableSet local_variables;
+  visit_nodes(condition, [&](const Expression& node) {
+    if (node.kind == ExpressionKind::kLet || node.kind == ExpressionKind::kAnyElement) {
+      local_variables.insert(node.index);
+    }
+  });
+  bool is_complete = true;
+  bool has_variable = false;
+  visit_all_nodes(condition, [&](Expression& node) {
+    if (node.kind == ExpressionKind::kVariable && !local_variables.contains(node.index)) {
+      const auto definition = definitions.find(node.index);
+      is_complete = is_complete && definition != definitions.end() && can_copy(*definition->second);
+      if (is_complete) {
+        node = *definition->second;
+        has_variable = true;
+      }
+    }
+  });
+  return is_complete && has_variable;
+}
+
+// What happens to rows between the step that gets a condition and the step that it came from.
+struct SkippedSteps {
+  bool compares_rows = false;  // Grouping, DISTINCT or a window partition.
+  bool removes_rows = false;   // A condition that can fail must not see the removed values.
+};
+
+// Returns those `conditions` that can be evaluated where `definitions` can.
+Conditions translate_conditions(const Expressions& conditions, const Definitions& definitions,
+                                SkippedSteps steps) {
+  Conditions result;
+  size_t node_count = 0;
+  for (const Expression* condition : conditions) {
+    runtime::yield_if_due();
+    if (can_copy(*condition) && (!steps.compares_rows || respects_equality(*condition))) {
+      Expression copy = *condition;
+      if (substitute_variables(copy, definitions) && (!steps.removes_rows || is_infallible(copy)) &&
+          (node_count += count_nodes(copy)) <= kMaxCopiedNodeCount) {
+        result.push_back(std::move(copy));
+        continue;
+      }
+    }
+    steps.removes_rows = true;
+  }
+  return result;
+}
+
+Expressions list_pointers(const Conditions& conditions) {
+  Expressions pointers;
+  for (const Expression& condition : conditions) {
+    pointers.push_back(&condition);
+  }
+  return pointers;
+}
+
+// `conditions` read the FROM clause of `query`.
+void add_input_conditions(Query& query, Conditions conditions) {
+  for (Expression& condition : conditions) {
+    std::optional<Expression>& clause = is_infallible(condition) ? query.where : query.late_filter;
+    if (!clause || clause->kind != ExpressionKind::kAnd) {
+      Expression conjunction{ExpressionKind::kAnd, types::kBool};
+      if (clause) {
+        conjunction.arguments.push_back(*std::move(clause));
+      }
+      clause = std::move(conjunction);
+    }
+    clause->arguments.push_back(std::move(condition));
+  }
+}
+
+void push_below_grouping(Query& query, const Expressions& conditions, bool removes_rows) {
+  Definitions keys;
+  for (const GroupKey& key : query.group_keys) {
+    keys[key.variable] = &key.expression;
+  }
+  add_input_conditions(query, translate_conditions(conditions, keys, {true, removes_rows}));
+}
+
+// True if filtering the input of the select list by outputs[`index`] changes no remaining row.
+bool can_filter_early(const Query& query, size_t index) {
+  const Expression& output = query.outputs[index].expression;
+  const auto is_partition_key = [&](const WindowCall& window) {
+    return std::ranges::any_of(window.partition_by, [&](const Expression& key) {
+      return are_expressions_equal(key, output);
+    });
+  };
+  const auto is_read = [&](const RowFunction& function) {
+    return Usage(output).reads_any(make_variable_set(function.variables));
+  };
+  return (query.distinct_outputs.empty() ||
+          std::ranges::count(query.distinct_outputs, index) > 0) &&
+         std::ranges::all_of(query.windows, is_partition_key) &&
+         std::ranges::none_of(query.row_functions, is_read);
+}
+
+void push_into_item(FromItem& item, Expressions conditions);
+
+// `conditions` read the result of `query` from `variables`.
+void push_into_query(Query& query, VariableRange variables, const Expressions& conditions,
+                     SkippedSteps steps) {
+  bool locks_rows = false;
+  visit_leaf_items(query.from ? &*query.from : nullptr,
+                   [&](const FromItem& item, bool) { locks_rows |= item.locks_rows; });
+  if (query.limit || query.offset || locks_rows) {
+    return;
+  }
+  Definitions outputs;
+  for (uint32_t i = 0; i < variables.count; ++i) {
+    if (can_filter_early(query, i)) {
+      outputs[variables.first + i] = &query.outputs[i].expression;
+    }
+  }
+  steps.compares_rows |= !query.distinct_outputs.empty() || !query.windows.empty();
+  steps.removes_rows |= !query.row_functions.empty();
+  Conditions translated = translate_conditions(conditions, outputs, steps);
+  if (query.is_grouped) {
+    push_below_grouping(query, list_pointers(translated), query.having.has_value());
+  } else if (query.from && query.from->kind == FromKind::kSetOperation) {
+    push_into_item(*query.from, list_pointers(translated));
+  } else {
+    add_input_conditions(query, std::move(translated));
+  }
+}
+
+// Any row of `item` that fails one of `conditions` has no effect on the result.
+void push_into_item(FromItem& item, Expressions conditions) {
+  const bool is_set_operation = item.kind == FromKind::kSetOperation;
+  // A subquery without FROM, such as the projection of a view, has no input to filter.
+  if (!conditions.empty() && item.query && (is_set_operation || item.query->from)) {
+    const bool is_union = item.set_operator == SetOperator::kUnion;
+    for (Query* query : list_item_queries(item)) {
+      push_into_query(*query, item.variables, conditions,
+                      {is_set_operation && !(is_union && item.keeps_duplicates), !is_union});
+    }
+  }
+  if (item.kind == FromKind::kBarrier && (item.condition || !item.children[0].query)) {
+    std::erase_if(conditions, [](const Expression* each) { return !is_infallible(*each); });
+  }
+  for (size_t i = 0; i < item.children.size(); ++i) {
+    Expressions child_conditions;
+    if (item.condition && !item.is_nullable_child(1 - i)) {
+      child_conditions = split_conjunction(*item.condition);
+    }
+    if (!item.is_nullable_child(i)) {
+      child_conditions.insert(child_conditions.begin(), conditions.begin(), conditions.end());
+    }
+    push_into_item(item.children[i], std::move(child_conditions));
+  }
+}
+
+// A match with a constant pattern can fail only because of that pattern.
+bool can_guard(const Expression& condition) {
+  const bool is_match = condition.function != nullptr && condition.arguments.size() == 2 &&
+                        condition.function->name.find('~') != std::string::npos &&
+                        (condition.arguments[1].kind == ExpressionKind::kConstant ||
+                         condition.arguments[1].kind == ExpressionKind::kParameter);
+  return is_infallible(is_match ? condition.arguments[0] : condition);
+}
+
+void move_guards_first(Expression* condition) {
+  if (condition != nullptr && condition->kind == ExpressionKind::kAnd) {
+    Conditions others;
+    for (Expression& operand : std::exchange(condition->arguments, {})) {
+      (can_guard(operand) ? condition->arguments : others).push_back(std::move(operand));
+    }
+    std::ranges::move(others, std::back_inserter(condition->arguments));
+  }
+}
+
+}  // namespace
+
+void push_down_conditions(const QueryLevel& level) {
+  Expression* where = level.where;
+  if (Query* query = level.query; query != nullptr && query->having) {
+    move_guards_first(&*query->having);
+    push_below_grouping(*query, split_conjunction(*query->having), /*removes_rows=*/false);
+    where = query->where ? &*query->where : nullptr;
+  }
+  move_guards_first(where);
+  if (level.from != nullptr && level.from->kind != FromKind::kTable) {
+    push_into_item(*level.from, where != nullptr ? split_conjunction(*where) : Expressions());
+  }
+}
+
+}  // namespace walshift::sql

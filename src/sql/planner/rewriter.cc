@@ -1,0 +1,214 @@
+#include "sql/planner/rewriter.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "sql/binder/expression_builder.h"
+#include "sql/planner/infallible.h"
+#include "sql/planner/pushdown.h"
+#include "sql/planner/usage.h"
+
+namespace walshift::sql {
+namespace {
+
+// These bound the depth and the size that a statement gains from one postponed output.
+constexpr size_t kMaxPostponedNodeCount = 256;
+constexpr size_t kMaxCopiedNodeCount = 1024;
+
+using ReadCounts = absl::flat_hash_map<VariableIndex, size_t>;
+
+ReadCounts count_reads(const QueryLevel& level) {
+  ReadCounts counts;
+  visit_variables(level, [&](const Expression& variable) { ++counts[variable.index]; });
+  return counts;
+}
+
+bool has_side_effects(const Usage& usage) {
+  return usage.is_volatile || !usage.row_locked_tables.empty();
+}
+
+// Turns each WITH query that has one reference into a subquery, unless it would then run
+// repeatedly.
+void inline_common_tables(BoundStatement& statement) {
+  // Null stands for a reference that must stay.
+  absl::flat_hash_map<const CommonTable*, FromItem*> references;
+  visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
+    visit_leaf_items(level.from, [&](FromItem& item, bool) {
+      if (item.common_table != nullptr && !references.emplace(item.common_table, &item).second) {
+        references[item.common_table] = nullptr;
+      }
+    });
+  });
+  if (references.empty()) {
+    return;
+  }
+  visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
+    if (level.query == nullptr) {
+      return;
+    }
+    if (const Usage usage(*level.query); usage.is_correlated()) {
+      for (const CommonTable* table : usage.common_tables) {
+        references[table] = nullptr;
+      }
+    }
+  });
+  for (const auto& [table, item] : references) {
+    if (item != nullptr && !table->recursive_query && !table->is_materialized &&
+        !has_side_effects(Usage(*table))) {
+      item->kind = FromKind::kSubquery;
+      item->query = std::move(const_cast<CommonTable*>(table)->query);
+      item->common_table = nullptr;
+    }
+  }
+}
+
+bool can_postpone(Expression& output, size_t read_count) {
+  if (read_count == 0 || is_infallible(output)) {
+    return false;
+  }
+  size_t node_count = 0;
+  bool has_shared_subquery = false;
+  visit_all_nodes(output, [&](const Expression& node) {
+    ++node_count;
+    has_shared_subquery |= node.query.use_count() > 1;
+  });
+  const Usage usage(output);
+  return node_count <= kMaxPostponedNodeCount && node_count * read_count <= kMaxCopiedNodeCount &&
+         !has_shared_subquery && !has_side_effects(usage) &&
+         std::none_of(usage.common_tables.begin(), usage.common_tables.end(),
+                      [](const CommonTable* table) { return Usage(*table).is_correlated(); });
+}
+
+// Moves the outputs of the subquery `item` that can fail to where `level` reads them. The subquery
+// returns their operands instead, so they are still evaluated only for rows of its result.
+void postpone_outputs(FromItem& item, bool is_nullable, const QueryLevel& level,
+                      std::vector<types::Type>& variable_types) {
+  Query& query = get_mutable_query(item.query);
+  // As in PostgreSQL, OFFSET 0 makes a subquery compute its outputs once for each row.
+  if (query.limit || query.offset ||
+      std::ranges::all_of(query.outputs, is_infallible, &OutputColumn::expression)) {
+    return;
+  }
+  const VariableRange old_variables = item.variables;
+  const auto first_variable = static_cast<VariableIndex>(variable_types.size());
+  std::vector<OutputColumn> operands;
+  const auto export_operand = [&](const Expression& operand) {
+    const auto match = std::ranges::find_if(operands, [&](const OutputColumn& other) {
+      return are_expressions_equal(other.expression, operand);
+    });
+    const auto index = static_cast<uint32_t>(match - operands.begin());
+    if (match == operands.end()) {
+      operands.push_back({operand});
+    }
+    return Expression{.kind = ExpressionKind::kVariable,
+                      .type = operand.type,
+                      .index = first_variable + old_variables.count + index};
+  };
+  ReadCounts read_counts = count_reads(level);
+  std::vector<std::optional<Expression>> postponed(old_variables.count);
+  for (uint32_t i = 0; i < old_variables.count; ++i) {
+    Expression& output = query.outputs[i].expression;
+    if (query.is_key_output(i) || !can_postpone(output, read_counts[old_variables.first + i])) {
+      continue;
+    }
+    const Usage usage(output);
+    visit_all_nodes(output, [&](Expression& node) {
+      if (node.kind == ExpressionKind::kVariable && !usage.defines_variable(node.index)) {
+        node = export_operand(node);
+      }
+    });
+    const Expression null = make_constant(output.type);
+    postponed[i] = std::exchange(output, null);
+    if (is_nullable || !usage.is_correlated()) {
+      postponed[i] =
+          make_expression(ExpressionKind::kCase, null.type, export_operand(make_boolean(true)),
+                          *std::move(postponed[i]), null);
+    }
+  }
+  if (operands.empty()) {
+    return;
+  }
+  const auto shift_hidden_index = [&](size_t& index) {
+    index += index >= query.visible_count ? operands.size() : 0;
+  };
+  std::ranges::for_each(query.order_by, shift_hidden_index, &OutputSortKey::output_index);
+  std::ranges::for_each(query.distinct_outputs, shift_hidden_index);
+  query.outputs.insert(query.outputs.begin() + old_variables.count, operands.begin(),
+                       operands.end());
+  query.visible_count += operands.size();
+  item.variables = {first_variable, static_cast<uint32_t>(query.visible_count)};
+  for (size_t i = 0; i < query.visible_count; ++i) {
+    variable_types.push_back(query.outputs[i].expression.type);
+  }
+  visit_variables(level, [&](Expression& variable) {
+    if (const uint32_t i = variable.index - old_variables.first; i < old_variables.count) {
+      variable.index = first_variable + i;
+      variable = postponed[i].value_or(variable);
+    }
+  });
+}
+
+// Replaces with NULL the columns of `item` that are not in `read_counts`.
+void remove_unused_columns(FromItem& item, const ReadCounts& read_counts) {
+  if (item.kind == FromKind::kSetOperation &&
+      (item.set_operator != SetOperator::kUnion || !item.keeps_duplicates)) {
+    return;
+  }
+  const auto remove_value = [](Expression& value) {
+    if (!has_side_effects(Usage(value))) {
+      value = make_constant(value.type);
+    }
+  };
+  for (uint32_t i = 0; i < item.variables.count; ++i) {
+    if (read_counts.contains(item.variables.first + i)) {
+      continue;
+    }
+    for (Query* query : list_item_queries(item)) {
+      if (!query->is_key_output(i)) {
+        remove_value(query->outputs[i].expression);
+      }
+    }
+    if (item.rows.size() == 1) {
+      remove_value(item.rows[0][i]);
+    }
+  }
+}
+
+void remove_unused_results(const QueryLevel& level) {
+  const auto remove_unused_calls = [&](auto& calls) {
+    const ReadCounts read_counts = calls.empty() ? ReadCounts() : count_reads(level);
+    std::erase_if(calls, [&](const auto& call) {
+      return !read_counts.contains(call.variable) && !has_side_effects(Usage(call));
+    });
+  };
+  if (level.query != nullptr) {
+    remove_unused_calls(level.query->windows);
+    remove_unused_calls(level.query->aggregates);
+  }
+  std::optional<ReadCounts> read_counts;
+  visit_leaf_items(level.from, [&](FromItem& item, bool) {
+    if (item.query || item.rows.size() == 1) {
+      remove_unused_columns(item,
+                            read_counts ? *read_counts : read_counts.emplace(count_reads(level)));
+    }
+  });
+}
+
+}  // namespace
+
+BoundStatement rewrite_statement(BoundStatement statement) {
+  inline_common_tables(statement);
+  visit_levels(statement, LevelOrder::kInnerFirst, [&](const QueryLevel& level) {
+    visit_leaf_items(level.from, [&](FromItem& item, bool is_nullable) {
+      if (item.kind == FromKind::kSubquery) {
+        postpone_outputs(item, is_nullable, level, statement.variable_types);
+      }
+    });
+  });
+  visit_levels(statement, LevelOrder::kOuterFirst, [](const QueryLevel& level) {
+    remove_unused_results(level);
+    push_down_conditions(level);
+  });
+  return statement;
+}
+
+}  // namespace walshift::sql
