@@ -19,6 +19,7 @@ import_library(abseil
   absl_spinlock_wait absl_raw_logging_internal)
 import_library(boost_context boost_context)
 import_library(fmt fmt)
+import_library(icu icuuc)
 import_library(jemalloc jemalloc_pic)
 import_library(openssl ssl crypto)
 import_library(pg_query pg_query)

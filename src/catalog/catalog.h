@@ -47,6 +47,12 @@ class Catalog final : public types::EnumResolver {
   // Increases with each change to a publication. Never 0, and valid only in this process.
   uint64_t get_publications_id() const { return publications_id_; }
 
+  // False while the default collation knows only ASCII letters, as in format version 1. The first
+  // change of a new catalog decides that (sql/ddl/unicode_migration.h).
+  bool has_unicode_rules() const {
+    return version_ == 0 || find_schema(kSystemSchemaOid)->has_unicode_rules;
+  }
+
   const Schema* find_schema(Oid oid) const;
   const Schema* find_schema(std::string_view name) const;
   const Table* find_table(Oid oid) const;

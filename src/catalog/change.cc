@@ -40,19 +40,21 @@ static bool is_defined(ReplicaIdentity identity, FormatVersion) {
   return false;
 }
 
-static auto get_fields(Schema& object) { return std::tie(object.oid, object.name); }
+static auto get_fields(Schema& object) {
+  return std::tie(object.oid, object.name, codec::kSinceVersion2, object.has_unicode_rules);
+}
 
 static auto get_fields(Column& object) {
   return std::tie(object.name, object.number, object.type.oid, object.type.typmod,
-                  object.is_not_null, object.is_dropped, object.identity,
-                  object.default_expression);
+                  object.is_not_null, object.is_dropped, object.identity, object.default_expression,
+                  codec::kSinceVersion2, object.collation);
 }
 
 static auto get_fields(Index& object) {
   return std::tie(object.oid, object.name, object.storage_id, object.columns, object.is_unique,
                   object.constraint_oid, object.elements, object.predicate,
                   object.expression_columns, object.included_columns, object.are_nulls_distinct,
-                  object.is_valid);
+                  object.is_valid, codec::kSinceVersion2, object.replaced_oid);
 }
 
 static auto get_fields(IndexElement& object) {
@@ -75,7 +77,8 @@ static auto get_fields(Comment& object) {
 static auto get_fields(ObjectComments& object) { return std::tie(object.oid, object.entries); }
 
 static auto get_fields(CheckConstraint& object) {
-  return std::tie(object.oid, object.name, object.expression, object.columns, object.is_validated);
+  return std::tie(object.oid, object.name, object.expression, object.columns, object.is_validated,
+                  codec::kSinceVersion2, object.replaced_oid);
 }
 
 static auto get_fields(ForeignKey& object) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/identifiers.h"
+#include "types/collation.h"
 #include "types/key_codec.h"
 #include "types/row_codec.h"
 #include "types/type.h"
@@ -31,6 +32,8 @@ inline constexpr Oid kFirstUserOid = 16384;
 struct Schema {
   Oid oid = kInvalidOid;
   std::string name;
+  // Of pg_catalog, which holds the default collation. See Catalog::has_unicode_rules.
+  bool has_unicode_rules = false;
 
   bool is_system() const { return oid == kSystemSchemaOid || oid == kInformationSchemaOid; }
 };
@@ -47,6 +50,7 @@ struct Column {
   Identity identity = Identity::kNone;
   // Empty without a default. A sequence is referenced as `nextval('schema.name'::regclass)`.
   std::string default_expression;
+  types::Collation collation = types::Collation::kDefault;
 };
 
 struct IndexElement {
@@ -69,6 +73,8 @@ struct Index {
   std::vector<AttributeNumber> included_columns;    // Of INCLUDE. Entries do not store them.
   bool are_nulls_distinct = true;
   bool is_valid = true;  // False until a concurrent build is complete.
+  // Set for a copy of that index which uses Unicode rules before the catalog does.
+  Oid replaced_oid = kInvalidOid;
 
   bool is_primary_key() const { return storage_id == 0; }
   // True for a partial index or an index on an expression.
@@ -83,7 +89,8 @@ struct CheckConstraint {
   std::string name;
   std::string expression;
   std::vector<AttributeNumber> columns;  // Those that `expression` references.
-  bool is_validated = true;  // False if it is NOT VALID, so that older rows can violate it.
+  bool is_validated = true;        // False if it is NOT VALID, so that older rows can violate it.
+  Oid replaced_oid = kInvalidOid;  // As in Index.
 };
 
 // The values of pg_constraint.confupdtype and confdeltype.

@@ -72,6 +72,9 @@ class Decoder::Implementation {
         return;
       }
     }
+    if (state_.commit.xid == 0) {  // TransactionOptions::is_maintenance
+      return;
+    }
     plugin_->begin_transaction();
     // Every entry takes at least one byte, so with the record header, change_lsn + 1 stays below
     // the commit LSN. Some clients confirm that position after each message.

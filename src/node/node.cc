@@ -180,7 +180,20 @@ std::vector<Problem> Node::list_problems() const {
                      "it from; mount its volume, or start the nodes that have the data",
                      options_.directory.native())});
   }
+  const std::lock_guard lock(migration_problem_mutex_);
+  if (migration_problem_) {
+    problems.push_back(*migration_problem_);
+  }
   return problems;
+}
+
+void Node::set_migration_problem(std::optional<Problem> problem) {
+  const std::lock_guard lock(migration_problem_mutex_);
+  // The server logs only the first message of a problem.
+  if (problem && migration_problem_ && problem != migration_problem_) {
+    log_warning("problem {}: {}", problem->code, problem->message);
+  }
+  migration_problem_ = std::move(problem);
 }
 
 bool Node::has_recent_primary() const {

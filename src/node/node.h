@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <mutex>
 #include <optional>
 
 #include "node/checkpointer.h"
@@ -69,6 +70,8 @@ class Node final : private replication::Listener {
 
   // Returns the states that need an operator. Does not block.
   std::vector<Problem> list_problems() const;
+  // Sets or clears the problem that list_problems reports for a migration of the catalog.
+  void set_migration_problem(std::optional<Problem> problem);
 
   // Returns whether the node knows a primary, or has lost it more recently than a failover takes.
   bool has_recent_primary() const;
@@ -112,6 +115,8 @@ class Node final : private replication::Listener {
   const Directory directory_;
   const Checkpoint initial_checkpoint_;
   std::atomic<Term> writable_term_ = 0;
+  mutable std::mutex migration_problem_mutex_;
+  std::optional<Problem> migration_problem_;
   std::atomic<uint64_t> won_election_count_ = 0;
   std::atomic<TimePoint> recent_primary_expiry_;  // kNoDeadline while a primary is known.
   wal::Wal wal_;

@@ -19,6 +19,7 @@
 #include "server/cluster_creation.h"
 #include "server/http/http_server.h"
 #include "server/logical/registration.h"
+#include "server/migration_task.h"
 #include "server/session/node_settings.h"
 #include "server/session/session.h"
 #include "server/system/administration.h"
@@ -189,6 +190,8 @@ int serve_until_signal(SettingService& settings, const Path& configuration_path,
   HttpServer http_server(server);
   node->start();
   http_server.start();
+  runtime::EventLoop migration_loop("migration");
+  migration_loop.spawn([&server] { run_migration_task(server); });
   timer_loop.spawn([&node] { log_problems(*node); });
   log_info("node \"{}\" of cluster \"{}\" listens on {}", configuration.node_name,
            configuration.cluster_name, configuration.listen_address);

@@ -37,6 +37,9 @@ struct TransactionOptions {
   std::shared_ptr<LockOwner> lock_owner;
   // Needed to write a table that has an index with expressions. Must outlive the transaction.
   IndexEvaluator* index_evaluator = nullptr;
+  // For work that no client asked for and that changes no row. Its single-record commits have the
+  // xid 0, for which consumers get nothing.
+  bool is_maintenance = false;
 };
 
 // The newest version of a row, locked by the transaction.

@@ -68,7 +68,10 @@ Lsn Transaction::append_rich_record(wal::RecordType type, std::string_view prefi
   const PublicationEvents& events = primary_state_->get_publication_events();
   while (true) {
     std::string payload(prefix);
-    encode_header({get_xid(), get_wall_time()}, payload);
+    encode_header(
+        {options_.is_maintenance && type == wal::RecordType::kRichTransaction ? 0 : get_xid(),
+         get_wall_time()},
+        payload);
     const wal::AppendCondition condition = events.make_append_condition();
     if (events.needs_recording(publications_.first_id) &&
         database_.get_cluster_version() >= kFormatVersion2 && !publications_.has_omitted_entry) {

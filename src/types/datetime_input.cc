@@ -57,7 +57,7 @@ class DatetimeParser {
     check_syntax(!has_fields(kDaylightSaving) || offset_seconds_);
     if (type_ == kTime) {
       // Only a fixed offset is known without a whole date.
-      check_syntax(has_fields(kClock) &&
+      check_syntax(has_fields(kClock) && !has_fields(kWeekday) && !has_month_name_ &&
                    (day || offset_seconds_ || (!zone_ && (fields_ & kWholeDate) == 0)));
       return time_;
     }

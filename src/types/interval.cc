@@ -72,6 +72,7 @@ class IntervalParser {
     }
     is_iso_date_part_ = scanner_.consume('p');
     if (is_iso_date_part_) {
+      check_syntax(std::ranges::none_of(lower_text_, absl::ascii_isspace));
       default_unit_.reset();  // A number without a unit belongs to ISO 8601's alternative format.
     }
     Interval total;
@@ -119,7 +120,8 @@ class IntervalParser {
       // read_clock_time has a lower limit for the hours.
       const int64_t extra_hours = std::max<int64_t>(count - 60, 0);
       const auto microseconds = read_clock_time(scanner_, count - extra_hours);
-      check_syntax(microseconds && !digits.empty());
+      check_syntax(microseconds && !digits.empty() && !is_iso_date_part_ &&
+                   scanner_.peek_character() != ':' && scanner_.peek_character() != '.');
       return make_interval(0, 0,
                            sign * (__int128{extra_hours} * kMicrosecondsPerHour + *microseconds));
     }
@@ -161,8 +163,16 @@ class IntervalParser {
     Scanner lookahead = scanner_;
     lookahead.read_sign();
     lookahead.read_digits();
-    return lookahead.consume(':') ? TimeUnit::kDay
-                                  : find_time_unit(scanner_.read_while(absl::ascii_isalpha));
+    if (lookahead.consume(':')) {
+      return TimeUnit::kDay;
+    }
+    const std::string_view name = scanner_.read_while(absl::ascii_isalpha);
+    // PostgreSQL reads a longer name and a following number as one token, unlike in "1h30m".
+    const char next = scanner_.peek_character();
+    check_syntax(next != '-' && next != '.' ? name.size() == 1 || name == "mon" || name == "dec" ||
+                                                  (next != '+' && !absl::ascii_isdigit(next))
+                                            : lower_text_.starts_with('p'));
+    return find_time_unit(name);
   }
 
   std::string_view text_;

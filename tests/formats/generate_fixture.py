@@ -1,6 +1,6 @@
 """Archives the directory of a killed node, with the results that queries on it must return.
 
-usage: python3 -m tests.formats.generate_fixture BINARY ARCHIVE
+usage: python3 -m tests.formats.generate_fixture BINARY ARCHIVE [--script FILE]
 """
 
 import argparse
@@ -103,16 +103,17 @@ def write_across_a_publication_change(node):
         connection.execute("INSERT INTO samples VALUES (5)")
 
 
-def generate_fixture(binary, archive_path):
+def generate_fixture(binary, archive_path, statements, queries):
     with create_directory("walshift-fixture-") as directory, reserve_ports() as port:
         with Cluster(binary, directory, port, 1, SETTINGS) as cluster:
             [node] = cluster.nodes
             with node.connect() as connection:
-                for statement in STATEMENTS:
+                for statement in statements:
                     connection.execute(statement)
-            write_across_a_publication_change(node)
+            if statements is STATEMENTS:
+                write_across_a_publication_change(node)
             expected = {"system_identifier": node.get_status()["system_identifier"],
-                        "results": {query: node.execute(query) for query in QUERIES}}
+                        "results": {query: node.execute(query) for query in queries}}
             node.kill()  # A clean stop would take another checkpoint.
         (directory / "expected.json").write_text(json.dumps(expected, indent=1))
         with tarfile.open(archive_path, "x:xz") as archive:
@@ -124,5 +125,8 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("binary", type=Path)
     parser.add_argument("archive", type=Path, help="a new .tar.xz file")
+    parser.add_argument("--script", type=Path, help="other statements, one on each line")
     arguments = parser.parse_args()
-    generate_fixture(arguments.binary.resolve(), arguments.archive)
+    contents = ((arguments.script.read_text().splitlines(), []) if arguments.script
+                else (STATEMENTS, QUERIES))
+    generate_fixture(arguments.binary.resolve(), arguments.archive, *contents)

@@ -21,12 +21,11 @@ def check_results(node, results):
         assert [list(row) for row in node.execute(query)] == expected_rows, query
 
 
-@pytest.fixture(params=ARCHIVE_NAMES)
-def expected_results(request, node, tmp_path):
+def restore_archive(archive_name, node, tmp_path):
     """Restarts `node` on the archive's directory, and returns the expected rows by query."""
     node.stop()
     shutil.rmtree(node.directory)
-    shutil.unpack_archive(Path(__file__).with_name(request.param), tmp_path)
+    shutil.unpack_archive(Path(__file__).with_name(archive_name), tmp_path)
     shutil.move(tmp_path / node.name, node.directory)
     expected = json.loads((tmp_path / "expected.json").read_text())
     path = node.directory.with_suffix(".toml")
@@ -34,6 +33,11 @@ def expected_results(request, node, tmp_path):
                            path.read_text()))
     node.start()
     return expected["results"]
+
+
+@pytest.fixture(params=ARCHIVE_NAMES)
+def expected_results(request, node, tmp_path):
+    return restore_archive(request.param, node, tmp_path)
 
 
 def test_tables_and_backlog_survive_recovery_and_a_checkpoint(node, expected_results):

@@ -54,7 +54,8 @@ def test_queries_match_a_table_without_indexes(connection):
 ])
 def test_planner_uses_the_index(connection, definition, clauses):
     """Only a scan that skips the first row avoids the division by zero."""
-    query = f"SELECT id FROM items WHERE 1 / (id - 1) = 1 {clauses}"
+    # The volatile call keeps the conditions in their written order.
+    query = f"SELECT id FROM items WHERE 1 / (id - 1) > random() {clauses}"
     connection.execute("""
         DROP TABLE IF EXISTS items;
         CREATE TABLE items (id int PRIMARY KEY, name text, amount int);

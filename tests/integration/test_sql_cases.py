@@ -79,6 +79,22 @@ def test_chained_transaction_does_not_inherit_the_mode_of_a_savepoint(connection
     assert connection.execute("SHOW transaction_read_only").fetchone() == ("off",)
 
 
+def test_new_cluster_has_the_rules_of_pg_c_utf8_from_its_first_statement(node):
+    query = "SELECT upper('köln'), upper('köln' COLLATE pg_c_utf8), initcap('ǆ ٣a'), '٣' ~ '\\w'"
+    for statement in query, f"CREATE TABLE first AS SELECT 1; {query}", query:
+        with node.connect() as session:
+            rows = read_outcome(session, statement.encode())["rows"]
+        assert [value.decode() for value in rows[0]] == ["KÖLN", "KÖLN", "Ǆ ٣A", "f"]
+
+
+def test_unicode_version_is_that_of_stored_indexes(connection):
+    """A library with other counts than Unicode 15.0 needs a migration of the indexes."""
+    assert connection.execute(
+        "SELECT count(*) FILTER (WHERE lower(chr(n)) <> chr(n)),"
+        " count(*) FILTER (WHERE chr(n) ~ '[[:alpha:]]') FROM generate_series(1, 262143) n"
+        " WHERE n NOT BETWEEN 55296 AND 57343").fetchone() == (1433, 137765)
+
+
 def test_setting_that_postgresql_reads_as_octal_is_refused(connection):
     assert read_outcome(connection, b"SET lock_timeout = '010'") == {"sql_state": b"22023"}
 

@@ -108,20 +108,6 @@ Error make_missing_column_error(const catalog::Table& table, std::string_view na
           table.name};
 }
 
-void check_collation(const Node& collation, Oid type) {
-  if (!collation) {
-    return;
-  }
-  const std::string& name = get_builtin_name(collation, sql_state::kUndefinedObject);
-  if (name != "default" && name != "C" && name != "POSIX") {
-    throw_unsupported(fmt::format("collation \"{}\"", name));
-  }
-  if (type != types::kUnknown && !types::is_string_type(types::get_scalar_type(type))) {
-    throw Error(sql_state::kDatatypeMismatch, "collations are not supported by type {}",
-                types::format_type(type));
-  }
-}
-
 types::KeyOrder read_key_order(bool is_descending, const Node& nulls) {
   const std::string& name = nulls.get_string();
   return {is_descending,

@@ -28,6 +28,7 @@ struct BindEnvironment {
   const types::EnumResolver* enums = nullptr;
   // If set, timestamptz literals are read in this zone instead of at each execution.
   std::optional<types::TimeZone> time_zone;
+  bool uses_unicode_rules = catalog.has_unicode_rules();  // For the default collation.
 };
 
 // Binds a SelectStmt, InsertStmt, UpdateStmt or DeleteStmt. The type of a parameter is inferred if
@@ -71,10 +72,6 @@ types::Type resolve_type_name(const Node& type_name, const BindEnvironment& envi
 // Returns the column `name` of `table`. Throws make_missing_column_error (42703) if there is none.
 const catalog::Column& require_column(const catalog::Table& table, std::string_view name);
 Error make_missing_column_error(const catalog::Table& table, std::string_view name);
-
-// Throws 0A000 unless the qualified name `collation` is absent or means the C collation, and 42804
-// if it is present for a `type` without collations.
-void check_collation(const Node& collation, Oid type);
 
 // Returns the order that a direction and the SortByNulls field `nulls` select.
 types::KeyOrder read_key_order(bool is_descending, const Node& nulls);

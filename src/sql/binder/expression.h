@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "types/collation.h"
 #include "types/type.h"
 #include "types/value.h"
 
@@ -60,6 +61,9 @@ struct Expression {
   std::vector<Expression> arguments;
   uint32_t index = 0;
   bool is_explicit = false;
+  // Unless one of these is set, the collation follows from the operands (collation.h).
+  types::Collation collation = types::Collation::kDefault;
+  bool has_collate_clause = false;
   types::Value value;
   const Function* function = nullptr;  // Owned by the FunctionRegistry.
   std::shared_ptr<const Query> query;

@@ -5,6 +5,7 @@
 
 #include <unordered_map>
 
+#include "sql/binder/collation.h"
 #include "sql/binder/column_name.h"
 #include "sql/binder/index_binder.h"
 #include "sql/binder/record.h"
@@ -268,7 +269,9 @@ Expression bind_cast(const Node& node, Scope& scope) {
 
 Expression bind_collation(const Node& node, Scope& scope) {
   Expression operand = bind_expression(node["arg"], scope);
-  check_collation(node["collname"], operand.type.oid);
+  operand.collation =
+      resolve_collation(node["collname"], operand.type.oid, scope.state.environment);
+  operand.has_collate_clause = true;
   return operand;
 }
 

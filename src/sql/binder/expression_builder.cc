@@ -1,5 +1,6 @@
 #include "sql/binder/expression_builder.h"
 
+#include "sql/binder/collation.h"
 #include "types/compare.h"
 #include "types/typmod.h"
 
@@ -116,10 +117,25 @@ Expression make_junction(ExpressionKind kind, std::vector<Expression> operands) 
 }
 
 Expression allocate_variable_for(const Expression& expression, Scope& scope) {
-  return {.kind = ExpressionKind::kVariable,
-          .type = expression.type,
-          .index = scope.allocate_variable(expression.type),
-          .record_fields = expression.record_fields};
+  return make_variable_for(expression, scope.allocate_variable(expression.type));
+}
+
+Expression make_variable_for(const Expression& expression, VariableIndex index) {
+  Expression variable{.kind = ExpressionKind::kVariable,
+                      .type = expression.type,
+                      .index = index,
+                      .record_fields = expression.record_fields};
+  inherit_collation(variable, expression);
+  return variable;
+}
+
+Expression make_common_column(std::span<Expression* const> values, std::string_view construct,
+                              Scope& scope) {
+  Expression column = make_constant(coerce_to_common_type(values, construct, scope));
+  for (const Expression* value : values) {
+    inherit_collation(column, *value);
+  }
+  return column;
 }
 
 std::vector<types::Type> list_types(std::span<const Expression> expressions) {
@@ -142,6 +158,12 @@ Expression make_call(const ResolvedFunction& resolved, std::vector<Expression> a
           make_constant(type, *call.function->parameters[index].default_value));
     } else {
       coerce_expression(call.arguments.emplace_back(std::move(arguments[source])), type, scope);
+    }
+  }
+  if (call.function->ascii_variant) {
+    const types::Collation collation = require_collation(call.arguments);
+    if (collation == types::Collation::kC || !scope.state.uses_unicode_rules) {
+      call.function = call.function->ascii_variant.get();
     }
   }
   if (!call.function->output_columns.empty()) {
@@ -247,6 +269,7 @@ Expression SharedOperands::add_operand(Expression operand) {
   }
   Expression variable = allocate_variable_for(operand, scope_);
   variable.source = operand.source;
+  copy_collation(variable, operand);
   operands_.emplace_back(variable.index, std::move(operand));
   return variable;
 }

@@ -31,6 +31,11 @@ Expression make_junction(ExpressionKind kind, std::vector<Expression> operands);
 
 // Returns a reference to a new variable that can hold the value of `expression`.
 Expression allocate_variable_for(const Expression& expression, Scope& scope);
+// Likewise for the existing variable `index`.
+Expression make_variable_for(const Expression& expression, VariableIndex index);
+// Converts `values` to their common type, and returns a placeholder for a column that holds them.
+Expression make_common_column(std::span<Expression* const> values, std::string_view construct,
+                              Scope& scope);
 
 std::vector<types::Type> list_types(std::span<const Expression> expressions);
 // Orders `arguments`, adds the defaults and converts each to its parameter's type.

@@ -419,6 +419,7 @@ std::vector<OutputColumn> allocate_table_row(const catalog::Table& table, Variab
   std::vector<OutputColumn> columns;
   for (const catalog::Column& column : table.columns) {
     columns.push_back({make_constant(column.type), column.name, table.oid, column.number});
+    columns.back().expression.collation = column.collation;
   }
   variables = scope.allocate_columns(columns);
   std::erase_if(columns, [&](const OutputColumn& column) {

@@ -96,10 +96,6 @@ Expression bind_aggregate_function(const Node& node, Scope& scope) {
   return call;
 }
 
-Expression make_result_reference(const Expression& call, VariableIndex variable) {
-  return {.kind = ExpressionKind::kVariable, .type = call.type, .index = variable};
-}
-
 bool are_optional_expressions_equal(const std::optional<Expression>& left,
                                     const std::optional<Expression>& right) {
   return left && right ? are_expressions_equal(*left, *right) : !left && !right;
@@ -171,12 +167,12 @@ bool are_windows_equal(const WindowCall& left, const WindowCall& right) {
   for (const AggregateCall& other : aggregates) {
     if (are_calls_equal(other, aggregate) && other.is_distinct == aggregate.is_distinct &&
         std::ranges::none_of(inputs, is_volatile)) {
-      return make_result_reference(other.call, other.variable);
+      return make_variable_for(other.call, other.variable);
     }
   }
   aggregate.variable = scope.allocate_variable(aggregate.call.type);
   aggregates.push_back(std::move(aggregate));
-  return make_result_reference(aggregates.back().call, aggregates.back().variable);
+  return make_variable_for(aggregates.back().call, aggregates.back().variable);
 }
 
 [[gnu::noinline]] Expression bind_window_call(const Node& node, Scope& scope) {
@@ -206,12 +202,12 @@ bool are_windows_equal(const WindowCall& left, const WindowCall& right) {
   bind_window_definition(node["over"], window, scope);
   for (const WindowCall& other : scope.query->windows) {
     if (are_windows_equal(other, window) && !is_volatile(window.call)) {
-      return make_result_reference(other.call, other.variable);
+      return make_variable_for(other.call, other.variable);
     }
   }
   window.variable = scope.allocate_variable(window.call.type);
   const WindowCall& added = scope.query->windows.emplace_back(std::move(window));
-  return make_result_reference(added.call, added.variable);
+  return make_variable_for(added.call, added.variable);
 }
 
 // Moves a set-returning call of the select list to the query, and returns its current row.
@@ -301,7 +297,7 @@ Expression bind_value_function(const Node& node, Scope& scope) {
 std::vector<OutputColumn> describe_function_columns(const Expression& call, std::string_view name) {
   if (call.record_fields == nullptr || call.function == nullptr ||
       !call.function->is_set_returning()) {
-    return {{make_constant(call.type), std::string(name)}};
+    return {{make_variable_for(call, 0), std::string(name)}};
   }
   std::vector<OutputColumn> columns;
   for (const RecordField& field : *call.record_fields) {

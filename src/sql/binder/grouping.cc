@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/expression_builder.h"
 #include "sql/binder/traversal.h"
 #include "sql/binder/view_binder.h"
 
@@ -50,10 +51,7 @@ void replace_group_keys(Expression& expression, Scope& scope) {
   }
   for (const GroupKey& key : query.group_keys) {
     if (are_expressions_equal(expression, key.expression)) {
-      expression = {.kind = ExpressionKind::kVariable,
-                    .type = expression.type,
-                    .index = key.variable,
-                    .record_fields = expression.record_fields};
+      expression = make_variable_for(expression, key.variable);
       return;
     }
   }

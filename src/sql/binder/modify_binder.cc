@@ -78,6 +78,8 @@ void bind_new_row(ModifyTarget& target, Scope& scope) {
   Scope check_scope(scope.state);
   check_scope.add_relation({.name = table.name, .columns = scope.relations[0].columns});
   for (const catalog::CheckConstraint& check : table.checks) {
+    const ScopedValue rules(scope.state.uses_unicode_rules,
+                            scope.state.uses_unicode_rules || check.replaced_oid != kInvalidOid);
     target.checks.push_back(
         {check.name, *bind_clause(*parse_expression(check.expression), {"CHECK"}, check_scope)});
   }

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "sql/binder/collation.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/query_binder.h"
 #include "sql/binder/record.h"
@@ -70,8 +71,9 @@ Expression make_array_comparison(std::string_view name, bool is_all, Expression 
     throw Error(sql_state::kWrongObjectType, "op ANY/ALL (array) requires array on right side");
   }
   SharedOperands shared(scope);
-  const Expression element =
+  Expression element =
       allocate_variable_for(make_constant(types::get_element_type(array.type.oid)), scope);
+  copy_collation(element, array);
   Expression any =
       make_expression(ExpressionKind::kAnyElement, types::kBool, std::move(array),
                       make_row_comparison(name, make_list(shared.add_operand(std::move(operand))),

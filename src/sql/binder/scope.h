@@ -25,6 +25,7 @@ struct BindState {
   // The columns that an index expression or predicate combines with a constant.
   std::vector<VariableIndex> index_constant_operands;
   bool needs_literals = false;
+  bool uses_unicode_rules = environment.uses_unicode_rules;
   std::optional<types::TimeZone> literal_zone;
   ImplicitCasts* implicit_casts = nullptr;  // Filled if it is set.
   size_t join_count = 0;                    // Includes WITH queries.

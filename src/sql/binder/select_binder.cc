@@ -221,8 +221,8 @@ void check_locking_clauses(const Node& node, const Scope& scope) {
     for (std::vector<Expression>& row : item.rows) {
       column.push_back(&row[index]);
     }
-    query.outputs.push_back({make_constant(coerce_to_common_type(column, "VALUES", scope)),
-                             fmt::format("column{}", index + 1)});
+    query.outputs.push_back(
+        {make_common_column(column, "VALUES", scope), fmt::format("column{}", index + 1)});
   }
   item.variables = scope.allocate_columns(query.outputs);
   scope.add_relation({.columns = query.outputs});  // For expressions in ORDER BY.
@@ -310,10 +310,7 @@ std::vector<OutputColumn> describe_result_columns(const Query& query) {
   std::vector<OutputColumn> columns;
   for (const OutputColumn& output : std::span(query.outputs).first(query.visible_count)) {
     columns.push_back(
-        {{.type = output.expression.type, .record_fields = output.expression.record_fields},
-         output.name,
-         output.table_oid,
-         output.attnum});
+        {make_variable_for(output.expression, 0), output.name, output.table_oid, output.attnum});
   }
   return columns;
 }

@@ -36,8 +36,8 @@ void combine_operands(const Node& node, std::shared_ptr<Query> left, std::shared
   right = isolate_outputs(std::move(right), scope);
   for (size_t index = 0; index < left->visible_count; ++index) {
     const std::array operands{&left->outputs[index].expression, &right->outputs[index].expression};
-    query.outputs.push_back({make_constant(coerce_to_common_type(operands, operation, scope)),
-                             left->outputs[index].name});
+    query.outputs.push_back(
+        {make_common_column(operands, operation, scope), left->outputs[index].name});
     if (operation != "UNION" || !node["all"].get_boolean()) {
       types::check_comparable_type(query.outputs.back().expression.type.oid);
     }
@@ -128,7 +128,9 @@ void bind_recursive_union(const Node& definition, ScopeCommonTable& entry, Scope
   const std::shared_ptr<Query> left = bind_left_operand(node, scope);
   describe_common_table(definition, *left, entry);
   for (OutputColumn& column : entry.columns) {
-    column = {make_constant(column.expression.type), column.name};
+    column.expression.kind = ExpressionKind::kConstant;
+    column = {column.expression, column.name};
+    column.expression.record_fields = nullptr;
     coerce_unknown_to_text(column.expression, scope);
   }
   entry.state = ScopeCommonTable::State::kInRecursiveTerm;

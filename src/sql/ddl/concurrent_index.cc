@@ -3,6 +3,24 @@
 #include "runtime/task.h"
 
 namespace walshift::sql::ddl {
+namespace {
+
+// Commits, and returns the table with a lock in the next transaction.
+catalog::TablePtr begin_step(Oid table_oid, Oid index_oid, LockMode mode,
+                             transaction::Transaction& transaction) {
+  transaction.commit_and_restart();
+  runtime::pause_at_injection_point("index_build_before_step");
+  runtime::check_interrupts();
+  transaction.begin_statement();
+  transaction.lock_table(table_oid, mode);
+  catalog::TablePtr table = transaction.get_catalog()->share_table(table_oid);
+  if (table == nullptr || table->find_index(index_oid) == nullptr) {
+    throw Error(sql_state::kUndefinedObject, "index {} was concurrently dropped", index_oid);
+  }
+  return table;
+}
+
+}  // namespace
 
 void check_outside_transaction_block(std::string_view command, Context& context) {
   if (context.get_session().is_in_transaction_block() ||
@@ -12,26 +30,19 @@ void check_outside_transaction_block(std::string_view command, Context& context)
   }
 }
 
-void build_index_concurrently(Oid table_oid, Oid index_oid, Context& context) {
-  transaction::Transaction& transaction = context.get_transaction();
-  const auto begin_step = [&](LockMode mode) {
-    transaction.commit_and_restart();
-    runtime::pause_at_injection_point("index_build_before_step");
-    runtime::check_interrupts();
-    transaction.begin_statement();
-    transaction.lock_table(table_oid, mode);
-    catalog::TablePtr table = transaction.get_catalog()->share_table(table_oid);
-    if (table == nullptr || table->find_index(index_oid) == nullptr) {
-      throw Error(sql_state::kUndefinedObject, "index {} was concurrently dropped", index_oid);
-    }
-    return table;
-  };
+void backfill_index(Oid table_oid, Oid index_oid, transaction::Transaction& transaction) {
   // A rewrite or truncation between two steps fills the index itself, and later steps are harmless.
   for (std::optional<std::string> key = ""; key;) {
-    const catalog::TablePtr table = begin_step(LockMode::kRowExclusive);
+    const catalog::TablePtr table =
+        begin_step(table_oid, index_oid, LockMode::kRowExclusive, transaction);
     key = transaction.backfill_index(*table, *table->find_index(index_oid), *key);
   }
-  catalog::Table table = *begin_step(LockMode::kShareUpdateExclusive);
+}
+
+void build_index_concurrently(Oid table_oid, Oid index_oid, Context& context) {
+  backfill_index(table_oid, index_oid, context.get_transaction());
+  catalog::Table table =
+      *begin_step(table_oid, index_oid, LockMode::kShareUpdateExclusive, context.get_transaction());
   std::ranges::find(table.indexes, index_oid, &catalog::Index::oid)->is_valid = true;
   context.put_object(std::move(table));
 }

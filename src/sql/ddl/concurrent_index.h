@@ -14,6 +14,9 @@ inline transaction::WaitPolicy choose_wait_policy(bool is_concurrent) {
 // Throws 25001 unless `command` is alone in its transaction.
 void check_outside_transaction_block(std::string_view command, Context& context);
 
+// The part of build_index_concurrently that commits the index and adds the existing rows.
+void backfill_index(Oid table_oid, Oid index_oid, transaction::Transaction& transaction);
+
 // Commits the new, invalid index `index_oid`, which writers then maintain. Adds the existing rows
 // in short transactions, and marks the index valid in the last one, which stays open. After an
 // error, the index remains invalid.

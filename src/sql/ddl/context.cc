@@ -3,6 +3,8 @@
 #include "common/checksum.h"
 #include "sql/ddl/access_statements.h"
 #include "sql/ddl/enum.h"
+#include "sql/ddl/unicode_migration.h"
+#include "transaction/database.h"
 #include "types/identifier.h"
 #include "types/text.h"
 
@@ -44,7 +46,22 @@ BindEnvironment Context::make_bind_environment() {
           session_.get_format_options().enums};
 }
 
+void Context::lock_character_rules() {
+  const auto is_new_catalog = [&] { return get_catalog().get_version() == 0; };
+  if (is_new_catalog() &&
+      get_transaction().get_database().get_cluster_version() >= kFormatVersion2) {
+    get_transaction().lock_object(kCharacterRulesLockId, LockMode::kShare);
+    enables_unicode_rules_ = is_new_catalog();
+  }
+  if (!enables_unicode_rules_ && (is_new_catalog() || !get_catalog().has_unicode_rules())) {
+    get_transaction().lock_object(kCharacterRulesLockId, LockMode::kRowExclusive);
+  }
+}
+
 void Context::apply_change(const catalog::Change& change) {
+  if (std::exchange(enables_unicode_rules_, false)) {
+    enable_unicode_rules(get_transaction());
+  }
   if (const auto* table = std::get_if<catalog::TablePtr>(&change.object)) {
     lock_used_types(**table, *this);
   }

@@ -35,6 +35,8 @@ class Context {
   SessionContext& get_session() const { return session_; }
   transaction::Transaction& get_transaction() const { return session_.get_transaction(); }
   std::string_view get_statement_text() const { return statement_text_; }
+  // A statement that writes calls this first. See unicode_migration.h.
+  void lock_character_rules();
   const catalog::Catalog& get_catalog();
   Authorizer get_authorizer() { return Authorizer(session_); }
   BindEnvironment make_bind_environment();
@@ -106,6 +108,7 @@ class Context {
   const bool is_write_;
   const std::string_view statement_text_;
   std::vector<catalog::CatalogPtr> catalogs_;
+  bool enables_unicode_rules_ = false;  // With the first change.
 };
 
 // Returns "table_columns_label", shortened to an identifier and numbered until it `is_available`.

@@ -155,6 +155,9 @@ std::string execute_ddl(const Statement& statement, SessionContext& session,
   }
   transaction.begin_statement(is_write);
   Context context(session, start_query, is_write, statement.text);
+  if (is_write) {
+    context.lock_character_rules();
+  }
   return handler->execute(*statement.root, context);
 }
 

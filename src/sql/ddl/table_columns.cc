@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "sql/binder/collation.h"
 #include "sql/binder/column_name.h"
 #include "sql/binder/deparse.h"
 #include "sql/ddl/statements.h"
@@ -42,8 +43,12 @@ types::Type resolve_column_type(std::string_view column_name, const Node& defini
   const types::Type type =
       resolve_type_name(definition["typeName"], context.make_bind_environment());
   check_column_type(column_name, type);
-  check_collation(definition["collClause"]["collname"], type.oid);
   return type;
+}
+
+types::Collation resolve_column_collation(const Node& definition, Oid type, Context& context) {
+  return resolve_collation(definition["collClause"]["collname"], type,
+                           context.make_bind_environment());
 }
 
 // True if the stored rows and keys of a column of type `source` are also valid for `target`.
@@ -146,6 +151,7 @@ std::vector<const Node*> TableEditor::add_column(const Node& definition, bool is
   }
   catalog::Column column{name, get_next_column_number(table_.columns),
                          resolve_column_type(name, definition, context_)};
+  column.collation = resolve_column_collation(definition, column.type.oid, context_);
   const auto set_default = [&](std::string expression) {
     if (!column.default_expression.empty()) {
       throw Error(sql_state::kSyntaxError,
@@ -370,6 +376,7 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
   }
   make_casts_explicit(column.number);
   column.type = type;
+  column.collation = resolve_column_collation(definition, type.oid, context_);
   if (!column.default_expression.empty()) {
     bind_default(column);
   }

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "sql/binder/collation.h"
 #include "sql/binder/column_name.h"
 #include "sql/binder/deparse.h"
 #include "sql/ddl/table_editor.h"
@@ -9,7 +10,7 @@
 namespace walshift::sql::ddl {
 namespace {
 
-// Under the C collation, these are the same as the default operator classes.
+// Since strings sort by bytes, these are the same as the default operator classes.
 void check_operator_class(const Node& element, types::Type type) {
   reject_fields(element, {{"opclassopts", "an operator class option"}});
   if (!element["opclass"]) {
@@ -94,7 +95,7 @@ void TableEditor::add_index(const Node& statement) {
   bind_index_expressions(index);
   for (size_t position = 0; const Node& element : statement["indexParams"]) {
     const types::Type type = table_.get_key_type(index, position++);
-    check_collation(element["collation"], type.oid);
+    resolve_collation(element["collation"], type.oid, context_.make_bind_environment());
     check_operator_class(element, type);
   }
   assign_index_identifiers(index, "idx");

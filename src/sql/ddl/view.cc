@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "sql/binder/collation.h"
 #include "sql/binder/traversal.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
@@ -52,6 +53,7 @@ std::vector<catalog::Column> define_columns(const Query& query, const Node& alia
     }
     check_column_type(name, output.expression.type);
     columns.push_back({name, get_next_column_number(columns), output.expression.type});
+    columns.back().collation = require_collation({&output.expression, 1});
   }
   return columns;
 }
@@ -127,9 +129,10 @@ void check_replacement(const Table& old_view, const Table& new_view) {
   }
   for (const catalog::Column& column : old_view.columns) {
     const catalog::Column& new_column = new_view.get_column(column.number);
-    if (new_column.name != column.name || new_column.type != column.type) {
+    if (new_column.name != column.name || new_column.type != column.type ||
+        new_column.collation != column.collation) {
       throw Error(sql_state::kInvalidTableDefinition, "cannot change {} of view column \"{}\"",
-                  new_column.name != column.name ? "name" : "data type", column.name);
+                  new_column.name != column.name ? "name" : "data type or collation", column.name);
     }
   }
 }

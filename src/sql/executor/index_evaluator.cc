@@ -38,12 +38,14 @@ class SessionIndexEvaluator final : public transaction::IndexEvaluator {
 
   std::unique_ptr<StandaloneEvaluator> compile_expression(const std::string& text,
                                                           const catalog::Table& table,
+                                                          const catalog::Index& index,
                                                           types::Type type) {
     if (text.empty()) {
       return nullptr;
     }
-    const BindEnvironment environment{*session_.get_transaction().get_catalog(),
-                                      session_.get_functions()};
+    BindEnvironment environment{*session_.get_transaction().get_catalog(),
+                                session_.get_functions()};
+    environment.uses_unicode_rules |= index.replaced_oid != kInvalidOid;
     return std::make_unique<StandaloneEvaluator>(
         bind_table_expression(*parse_expression(text), table, type, "index expressions",
                               environment),
@@ -55,9 +57,10 @@ class SessionIndexEvaluator final : public transaction::IndexEvaluator {
     if (const auto cached = indexes_.find(index.storage_id); cached != indexes_.end()) {
       return cached->second;
     }
-    CompiledIndex compiled{compile_expression(index.predicate, table, types::kBool)};
+    CompiledIndex compiled{compile_expression(index.predicate, table, index, types::kBool)};
     for (const catalog::IndexElement& element : index.elements) {
-      compiled.elements.push_back(compile_expression(element.expression, table, element.type));
+      compiled.elements.push_back(
+          compile_expression(element.expression, table, index, element.type));
     }
     if (indexes_.size() == kMaxIndexCount) {
       indexes_.clear();

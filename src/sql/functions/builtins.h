@@ -9,6 +9,7 @@ namespace walshift::sql {
 void add_aggregate_functions(FunctionRegistry& registry);
 void add_array_functions(FunctionRegistry& registry);
 void add_bytea_functions(FunctionRegistry& registry);
+void add_case_functions(FunctionRegistry& registry, CharacterRules rules);
 void add_comparison_operators(FunctionRegistry& registry);
 void add_datetime_constructors(FunctionRegistry& registry);
 void add_datetime_field_functions(FunctionRegistry& registry);
@@ -21,7 +22,7 @@ void add_json_functions(FunctionRegistry& registry);
 void add_math_functions(FunctionRegistry& registry);
 void add_number_formatting(FunctionRegistry& registry);
 void add_pattern_operators(FunctionRegistry& registry);
-void add_regexp_functions(FunctionRegistry& registry);
+void add_regexp_functions(FunctionRegistry& registry, CharacterRules rules);
 void add_sequence_functions(FunctionRegistry& registry);
 void add_series_functions(FunctionRegistry& registry);
 void add_string_functions(FunctionRegistry& registry);

@@ -98,6 +98,8 @@ struct Function {
   // The last parameter has the element type and matches one or more arguments, or also none if it
   // has a default value. The implementation receives them as separate arguments.
   bool is_variadic = false;
+  // VARIADIC with a NULL array passes no arguments, instead of making the result NULL.
+  bool accepts_null_array = false;
   // An untyped literal that matches kAny keeps the type unknown instead of becoming text.
   bool accepts_unknown = false;
   // Several threads may call it at once for one session.
@@ -106,6 +108,9 @@ struct Function {
   std::function<types::Value(const FunctionCall&)> evaluate;
   std::function<RowGenerator(const FunctionCall&)> generate;
   std::function<std::unique_ptr<Accumulator>()> make_accumulator;
+
+  // Set if the result depends on the collation: the same function under CharacterRules::kAscii.
+  std::shared_ptr<const Function> ascii_variant;
 
   bool is_operator() const { return !std::isalpha(name[0]) && name[0] != '_'; }
   bool is_set_returning() const { return generate != nullptr; }

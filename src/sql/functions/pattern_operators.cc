@@ -70,37 +70,47 @@ Value convert_like_escape(const FunctionCall& call) {
   return Value::from_text(result);
 }
 
-bool match_like(const Value& text, std::string_view pattern, bool ignores_case) {
-  return ignores_case
-             ? match_like_pattern(convert_to_lower(text.get_text()), convert_to_lower(pattern))
-             : match_like_pattern(text.get_text(), pattern);
+bool match_like(const Value& text, std::string_view pattern, bool ignores_case,
+                CharacterRules rules) {
+  return ignores_case ? match_like_pattern(convert_case(text.get_text(), LetterCase::kLower, rules),
+                                           convert_case(pattern, LetterCase::kLower, rules))
+                      : match_like_pattern(text.get_text(), pattern);
 }
 
-bool match_regular_expression(const Value& text, std::string_view pattern, bool ignores_case) {
-  return RegularExpression::compile_pattern(pattern, ignores_case).has_match(text);
+bool match_regular_expression(const Value& text, std::string_view pattern, bool ignores_case,
+                              CharacterRules rules) {
+  return RegularExpression::compile_pattern(pattern, ignores_case, rules, text.get_text())
+      .has_match(text);
 }
 
-// Adds `symbol` with its negated (!) and case-insensitive (*) forms.
+// Adds the operator `symbol` and its negation. A final * makes it ignore case.
 void add_match_operators(FunctionRegistry& registry, const std::string& symbol,
-                         bool (*match)(const Value&, std::string_view, bool)) {
+                         CharacterRules rules) {
+  const auto match = symbol.starts_with("~~") ? match_like : match_regular_expression;
+  const bool ignores_case = symbol.ends_with('*');
   for (const bool is_negated : {false, true}) {
-    for (const bool ignores_case : {false, true}) {
-      const std::string name = (is_negated ? "!" : "") + symbol + (ignores_case ? "*" : "");
-      // The overload for character(n) keeps the trailing spaces, which a cast to text would remove.
-      for (const Oid type : {kText, kBpchar}) {
-        registry.add_scalar(name, {type, kText}, kBool, [=](const FunctionCall& call) {
-          return Value::from_bool(match(call[0], call[1].get_text(), ignores_case) != is_negated);
-        });
-      }
+    // The overload for character(n) keeps the trailing spaces, which a cast to text would remove.
+    for (const Oid type : {kText, kBpchar}) {
+      registry.add_scalar(
+          (is_negated ? "!" : "") + symbol, {type, kText}, kBool, [=](const FunctionCall& call) {
+            return Value::from_bool(match(call[0], call[1].get_text(), ignores_case, rules) !=
+                                    is_negated);
+          });
     }
+  }
+}
+
+void add_collated_operators(FunctionRegistry& registry, CharacterRules rules) {
+  for (const char* symbol : {"~~*", "~", "~*"}) {
+    add_match_operators(registry, symbol, rules);
   }
 }
 
 }  // namespace
 
 void add_pattern_operators(FunctionRegistry& registry) {
-  add_match_operators(registry, "~~", match_like);
-  add_match_operators(registry, "~", match_regular_expression);
+  add_match_operators(registry, "~~", CharacterRules::kAscii);
+  registry.add_collated_functions(add_collated_operators);
   registry.add_scalar("like_escape", {kText, kText}, kText, convert_like_escape);
 }
 

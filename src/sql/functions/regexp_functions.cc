@@ -11,8 +11,8 @@ namespace {
 using namespace types;
 using Match = RegularExpression::Match;
 
-RegularExpression compile_argument(const FunctionCall& call, std::string_view flags,
-                                   bool allows_global = false) {
+RegularExpression compile_argument(const FunctionCall& call, CharacterRules rules,
+                                   std::string_view flags, bool allows_global = false) {
   bool ignores_case = false;
   for (const char flag : flags) {
     if (flag == 'i' || flag == 'c') {
@@ -24,7 +24,8 @@ RegularExpression compile_argument(const FunctionCall& call, std::string_view fl
                   "invalid regular expression options for this function: \"{}\"", flags);
     }
   }
-  return RegularExpression::compile_pattern(call[1].get_text(), ignores_case);
+  return RegularExpression::compile_pattern(call[1].get_text(), ignores_case, rules,
+                                            call[0].get_text());
 }
 
 bool has_global_flag(const Value& flags) { return std::ranges::count(flags.get_text(), 'g') > 0; }
@@ -37,11 +38,11 @@ Value make_group_array(const Match& match) {
   return Value::from_array(std::move(groups));
 }
 
-RowGenerator generate_matches(const FunctionCall& call) {
+RowGenerator generate_matches(const FunctionCall& call, CharacterRules rules) {
   constexpr size_t kRowOverhead = 128;
   std::vector<Row> rows;
   size_t size = 0;
-  compile_argument(call, call[2].get_text(), true)
+  compile_argument(call, rules, call[2].get_text(), true)
       .visit_matches(call[0], has_global_flag(call[2]), true, [&](const Match& match) {
         rows.push_back({make_group_array(match)});
         check_new_value_size(size += kRowOverhead + get_expanded_size(rows.back()[0]));
@@ -76,11 +77,11 @@ void append_replacement(std::string& output, std::string_view replacement, const
   }
 }
 
-Value replace_matches(const FunctionCall& call) {
+Value replace_matches(const FunctionCall& call, CharacterRules rules) {
   const std::string_view text = call[0].get_text();
   std::string output;
   auto position = text.begin();
-  compile_argument(call, call[3].get_text(), true)
+  compile_argument(call, rules, call[3].get_text(), true)
       .visit_matches(call[0], has_global_flag(call[3]), has_group_reference(call[2].get_text()),
                      [&](const Match& match) {
                        output.append(std::exchange(position, match[0].end()), match[0].begin());
@@ -89,11 +90,11 @@ Value replace_matches(const FunctionCall& call) {
   return Value::from_text(output.append(position, text.end()));
 }
 
-Row split_at_matches(const FunctionCall& call) {
+Row split_at_matches(const FunctionCall& call, CharacterRules rules) {
   const std::string_view text = call[0].get_text();
   Row parts;
   auto position = text.begin();
-  compile_argument(call, call[2].get_text())
+  compile_argument(call, rules, call[2].get_text())
       .visit_matches(call[0], true, false, [&](const Match& match) {
         // An empty match does not split at either end of `text` or directly after another match.
         if (match[0].begin() < text.end() && match[0].end() > position) {
@@ -106,8 +107,8 @@ Row split_at_matches(const FunctionCall& call) {
   return parts;
 }
 
-RowGenerator generate_parts(const FunctionCall& call) {
-  return [parts = split_at_matches(call), index = size_t{0}](Row& row) mutable {
+RowGenerator generate_parts(const FunctionCall& call, CharacterRules rules) {
+  return [parts = split_at_matches(call, rules), index = size_t{0}](Row& row) mutable {
     const bool has_row = index < parts.size();
     if (has_row) {
       row = {parts[index++]};
@@ -118,29 +119,35 @@ RowGenerator generate_parts(const FunctionCall& call) {
 
 }  // namespace
 
-void add_regexp_functions(FunctionRegistry& registry) {
+void add_regexp_functions(FunctionRegistry& registry, CharacterRules rules) {
+  const auto bind_rules = [rules](auto* function) {
+    return [=](const FunctionCall& call) { return function(call, rules); };
+  };
   const FunctionParameter flags(kText, "flags", Value::from_text(""));
-  registry.add_scalar("regexp_replace", {kText, kText, kText, flags}, kText, replace_matches);
-  registry.add_scalar("regexp_like", {kText, kText, flags}, kBool, [](const FunctionCall& call) {
-    return Value::from_bool(compile_argument(call, call[2].get_text()).has_match(call[0]));
+  registry.add_scalar("regexp_replace", {kText, kText, kText, flags}, kText,
+                      bind_rules(replace_matches));
+  registry.add_scalar("regexp_like", {kText, kText, flags}, kBool, [=](const FunctionCall& call) {
+    return Value::from_bool(compile_argument(call, rules, call[2].get_text()).has_match(call[0]));
   });
-  registry.add_scalar("regexp_count", {kText, kText}, kInt4, [](const FunctionCall& call) {
+  registry.add_scalar("regexp_count", {kText, kText}, kInt4, [=](const FunctionCall& call) {
     int64_t match_count = 0;
-    compile_argument(call, "").visit_matches(call[0], true, false,
-                                             [&](const Match&) { ++match_count; });
+    compile_argument(call, rules, "").visit_matches(call[0], true, false, [&](const Match&) {
+      ++match_count;
+    });
     return Value::from_integer(match_count);
   });
   registry.add_scalar(
-      "regexp_match", {kText, kText, flags}, kTextArray, [](const FunctionCall& call) {
-        const Match match = compile_argument(call, call[2].get_text()).find_match(call[0], true);
+      "regexp_match", {kText, kText, flags}, kTextArray, [=](const FunctionCall& call) {
+        const Match match =
+            compile_argument(call, rules, call[2].get_text()).find_match(call[0], true);
         return match.empty() ? Value() : make_group_array(match);
       });
-  registry.add_scalar("substring", {kText, kText}, kText, [](const FunctionCall& call) {
-    const Match match = compile_argument(call, "").find_match(call[0], true);
+  registry.add_scalar("substring", {kText, kText}, kText, [=](const FunctionCall& call) {
+    const Match match = compile_argument(call, rules, "").find_match(call[0], true);
     return match.empty() ? Value() : Value::from_text(match[match.size() > 1 ? 1 : 0]);
   });
-  registry.add_scalar("regexp_substr", {kText, kText}, kText, [](const FunctionCall& call) {
-    const Match match = compile_argument(call, "").find_match(call[0], false);
+  registry.add_scalar("regexp_substr", {kText, kText}, kText, [=](const FunctionCall& call) {
+    const Match match = compile_argument(call, rules, "").find_match(call[0], false);
     return match.empty() ? Value() : Value::from_text(match[0]);
   });
   // Without this overload, the pattern and escape character would be read as positions.
@@ -149,15 +156,15 @@ void add_regexp_functions(FunctionRegistry& registry) {
   });
   registry.add_scalar(
       "regexp_split_to_array", {kText, kText, flags}, kTextArray,
-      [](const FunctionCall& call) { return Value::from_array(split_at_matches(call)); });
+      [=](const FunctionCall& call) { return Value::from_array(split_at_matches(call, rules)); });
   registry.add_function({.name = "regexp_split_to_table",
                          .parameters = {kText, kText, flags},
                          .result_type = kText,
-                         .generate = generate_parts});
+                         .generate = bind_rules(generate_parts)});
   registry.add_function({.name = "regexp_matches",
                          .parameters = {kText, kText, flags},
                          .result_type = kTextArray,
-                         .generate = generate_matches});
+                         .generate = bind_rules(generate_matches)});
 }
 
 }  // namespace walshift::sql

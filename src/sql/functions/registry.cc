@@ -17,7 +17,7 @@ using namespace types;
 // Wraps `implementation` so that it receives the elements of the last argument separately.
 template <typename Result>
 void expand_last_argument(std::function<Result(const FunctionCall&)>& implementation,
-                          bool is_strict, bool reads_null_as_empty) {
+                          bool is_strict, bool accepts_null_array) {
   if (!implementation) {
     return;
   }
@@ -27,7 +27,7 @@ void expand_last_argument(std::function<Result(const FunctionCall&)>& implementa
     if (!array.is_null()) {
       std::ranges::copy(array.get_array().elements, std::back_inserter(arguments));
     }
-    if ((array.is_null() && !reads_null_as_empty) ||
+    if ((array.is_null() && !accepts_null_array) ||
         (is_strict && std::ranges::any_of(arguments, &Value::is_null))) {
       if constexpr (std::is_same_v<Result, Value>) {
         return Value();
@@ -42,10 +42,10 @@ void expand_last_argument(std::function<Result(const FunctionCall&)>& implementa
 
 Function make_variadic_array_adapter(Function function) {
   FunctionParameter& parameter = function.parameters.back();
-  const bool is_optional = parameter.default_value.has_value();
+
   parameter = {parameter.type == kAny ? kAnyArray : get_array_type(parameter.type), parameter.name};
   function.is_variadic = false;
-  expand_last_argument(function.evaluate, function.is_strict, is_optional);
+  expand_last_argument(function.evaluate, function.is_strict, function.accepts_null_array);
   expand_last_argument(function.generate, function.is_strict, false);
   return function;
 }
@@ -115,8 +115,9 @@ FunctionRegistry::FunctionRegistry() {
   add_json_functions(*this);
   add_math_functions(*this);
   add_number_formatting(*this);
+  add_collated_functions(add_case_functions);
   add_pattern_operators(*this);
-  add_regexp_functions(*this);
+  add_collated_functions(add_regexp_functions);
   add_series_functions(*this);
   add_string_functions(*this);
   // The functions above at most read the session. Later ones may change it.
@@ -142,6 +143,22 @@ void FunctionRegistry::add_function(Function function) {
   }
   std::list<Function>& overloads = overloads_[function.name];
   replace_overload(overloads, std::move(function));
+}
+
+void FunctionRegistry::add_collated_functions(void (*add_variant)(FunctionRegistry&,
+                                                                  CharacterRules)) {
+  FunctionRegistry ascii{Overloads()};
+  FunctionRegistry unicode{Overloads()};
+  add_variant(ascii, CharacterRules::kAscii);
+  add_variant(unicode, CharacterRules::kUnicode);
+  for (auto& [name, overloads] : unicode.overloads_) {
+    auto variant = ascii.overloads_[name].begin();
+    for (Function& function : overloads) {
+      variant->is_parallel_safe = true;
+      function.ascii_variant = std::make_shared<Function>(*variant++);
+      add_function(std::move(function));
+    }
+  }
 }
 
 void FunctionRegistry::add_precondition(std::string_view name,

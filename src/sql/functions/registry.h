@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/functions/character_rules.h"
 #include "sql/functions/function.h"
 
 namespace walshift::sql {
@@ -43,6 +44,9 @@ class FunctionRegistry {
                   std::function<types::Value(const FunctionCall&)> evaluate,
                   Volatility volatility = Volatility::kImmutable);
 
+  // Adds functions that depend on the collation. `add_variant` adds them for one set of rules.
+  void add_collated_functions(void (*add_variant)(FunctionRegistry&, CharacterRules));
+
   // Makes the existing overloads of the scalar or set-returning function `name` call `check` first.
   void add_precondition(std::string_view name,
                         const std::function<void(const FunctionCall&)>& check);
@@ -68,6 +72,8 @@ class FunctionRegistry {
 
  private:
   using Overloads = std::map<std::string, std::list<Function>, std::less<>>;
+
+  explicit FunctionRegistry(Overloads overloads) : overloads_(std::move(overloads)) {}
 
   Overloads overloads_;
   // For each variadic function, an adapter whose last parameter is an array.

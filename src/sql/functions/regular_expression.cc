@@ -2,6 +2,7 @@
 
 #include <re2/re2.h>
 
+#include <boost/locale/utf.hpp>
 #include <map>
 
 #include "common/error.h"
@@ -20,18 +21,42 @@ constexpr std::string_view kClassStart = "[\\x00";
   throw Error(sql_state::kInvalidRegularExpression, "invalid regular expression: {}", cause);
 }
 
-// Emits only constructs that both engines read alike. Classes and case folding cover ASCII, as in
-// the C collation.
+constexpr char32_t kMaxAscii = 0x7F;
+constexpr char32_t kMaxCharacter = 0x10FFFF;
+
+struct TranslationOptions {
+  bool ignores_case;
+  CharacterRules rules;
+  // Classes end here. All of Unicode takes a thousand times the instructions that ASCII does.
+  char32_t max_class_member;
+  bool has_frames;
+
+  auto operator<=>(const TranslationOptions&) const = default;
+};
+
+// Returns the last character whose encoding is as long as the longest in `text`.
+char32_t find_character_bound(std::string_view text) {
+  uint8_t max_byte = 0;
+  for (const char byte : text) {
+    max_byte = std::max<uint8_t>(max_byte, byte);
+  }
+  return max_byte < 0x80   ? kMaxAscii
+         : max_byte < 0xE0 ? 0x7FF
+         : max_byte < 0xF0 ? 0xFFFF
+                           : kMaxCharacter;
+}
+
+// Emits only constructs that both engines read alike.
 class PatternTranslator {
  public:
-  PatternTranslator(std::string_view pattern, bool ignores_case)
-      : scanner_(pattern), ignores_case_(ignores_case) {
+  PatternTranslator(std::string_view pattern, const TranslationOptions& options)
+      : scanner_(pattern), options_(options) {
     if (pattern.starts_with("***")) {
       throw_unsupported("the prefix *** in a regular expression");
     }
     if (pattern.starts_with("(?i)")) {
       scanner_ = types::Scanner(pattern.substr(4));
-      ignores_case_ = true;
+      options_.ignores_case = true;
     }
     for (bool is_repeatable = false; !scanner_.is_at_end();) {
       if (!translate_quantifier()) {
@@ -54,7 +79,7 @@ class PatternTranslator {
     if (!is_bound && character != '*' && character != '+' && character != '?') {
       return false;
     }
-    has_ambiguous_groups |= output.ends_with(')');
+    has_ambiguous_groups |= follows_group_;
     output += scanner_.read_character();
     if (is_bound) {
       const int64_t minimum = translate_repetition_count(0);
@@ -86,6 +111,7 @@ class PatternTranslator {
   // Returns true if a quantifier may follow the token.
   bool translate_token() {
     const char character = scanner_.read_character();
+    follows_group_ = character == ')';
     if (character == '(' && scanner_.consume('?')) {
       if (!scanner_.consume(':')) {
         throw_unsupported("lookaround or an embedded option in a regular expression");
@@ -93,14 +119,10 @@ class PatternTranslator {
       output += "(?:";
       return false;
     }
-    if (std::string_view("().^$|").find(character) != std::string_view::npos) {
+    if (std::string_view("()^$|").find(character) != std::string_view::npos) {
       has_ambiguous_groups |= character == '|';
       output += character;
-      return character == ')' || character == '.';
-    }
-    if (character == '[') {
-      translate_bracket_expression();
-      return true;
+      return follows_group_;
     }
     for (const auto& [letter, assertion] : {std::pair{'A', "\\A"}, {'Z', "\\z"}, {'y', "\\b"}}) {
       if (character == '\\' && scanner_.consume(letter)) {
@@ -108,9 +130,17 @@ class PatternTranslator {
         return false;
       }
     }
-    output += ignores_case_ ? kClassStart : "[";
-    translate_class_member(character, false);
-    output += ']';
+    output += options_.has_frames ? "(?:.\\x00" : "";
+    if (character == '.') {
+      output += character;
+    } else if (character == '[') {
+      translate_bracket_expression();
+    } else {
+      output += options_.ignores_case ? kClassStart : "[";
+      translate_class_member(character, false);
+      output += ']';
+    }
+    output += options_.has_frames ? ".)" : "";
     return true;
   }
 
@@ -138,41 +168,82 @@ class PatternTranslator {
     }
     for (const auto& [letter, name] : {std::pair{'d', "digit"}, {'s', "space"}, {'w', "word"}}) {
       if (first == '\\' && absl::ascii_tolower(next) == letter) {
-        output += fmt::format("[:{}{}:]", scanner_.read_character() == letter ? "" : "^", name);
+        append_class(name, /*is_negated=*/scanner_.read_character() != letter);
         return;
       }
     }
-    const std::string low = read_literal(first);
-    std::string high = low;
+    const char32_t low = read_literal(first);
     if (is_in_brackets && is_at_range_operator() && scanner_.consume('-')) {
       if (scanner_.peek_character() == '[') {
         throw_unsupported("a range that ends with [ in a regular expression");
       }
-      high = read_literal(scanner_.read_character());
+      translate_range(low, read_literal(scanner_.read_character()));
+    } else if (options_.ignores_case) {
+      append_both_cases(low);
+    } else {
+      append_range(low, low);
     }
-    output += escape_literal(low) + '-' + escape_literal(high);
-    for (char letter = 'A'; ignores_case_ && letter <= 'z'; ++letter) {
-      if (const std::string_view member(&letter, 1);
-          absl::ascii_isalpha(letter) && low <= member && member <= high) {
-        output += {absl::ascii_tolower(letter), absl::ascii_toupper(letter)};
-      }
+  }
+
+  void translate_range(char32_t low, char32_t high) {
+    append_range(low, high);
+    if (options_.ignores_case) {
+      const std::span<const char32_t> letters = list_cased_characters();
+      std::for_each(std::ranges::lower_bound(letters, std::min(low, high)),
+                    std::ranges::upper_bound(letters, high),
+                    [&](char32_t letter) { append_both_cases(letter); });
     }
   }
 
   void translate_named_class() {
-    const std::string_view name = scanner_.read_while([](char byte) { return byte != ']'; });
-    constexpr std::string_view kNames[] = {
-        ":alnum:", ":alpha:", ":ascii:", ":blank:", ":digit:", ":graph:", ":lower:",
-        ":print:", ":punct:", ":space:", ":upper:", ":word:",  ":xdigit:"};
-    if (!scanner_.consume(']') || std::ranges::count(kNames, name) == 0) {
-      throw_unsupported(fmt::format("[{}] in a regular expression", name));
+    const std::string_view text = scanner_.read_while([](char byte) { return byte != ']'; });
+    const std::string_view name = text.size() > 2 && text[0] == ':' && text.ends_with(':')
+                                      ? text.substr(1, text.size() - 2)
+                                      : "";
+    if (!scanner_.consume(']') || list_class_ranges(name).empty()) {
+      throw_unsupported(fmt::format("[{}] in a regular expression", text));
     }
-    const bool is_folded = ignores_case_ && (name == ":lower:" || name == ":upper:");
-    output += fmt::format("[{}]", is_folded ? ":alpha:" : name);
+    const bool is_folded = options_.ignores_case && (name == "lower" || name == "upper");
+    append_class(is_folded ? "alpha" : name, /*is_negated=*/false);
   }
 
-  // Returns the UTF-8 character that starts with the consumed byte `first`.
-  std::string read_literal(char first) {
+  void append_class(std::string_view name, bool is_negated) {
+    char32_t gap_start = 0;
+    for (const auto& [first, last] : list_class_ranges(name)) {
+      if (first > options_.max_class_member) {
+        break;
+      }
+      const char32_t end = std::min(last, options_.max_class_member);
+      if (!is_negated) {
+        append_range(first, end);
+      } else if (first > gap_start) {
+        append_range(gap_start, first - 1);
+      }
+      gap_start = end + 1;
+    }
+    if (is_negated) {
+      append_range(gap_start, kMaxCharacter);
+    }
+  }
+
+  void append_both_cases(char32_t character) {
+    for (const auto map : {map_to_lower, map_to_upper}) {
+      const char32_t mapped = map(character, options_.rules);
+      append_range(mapped, mapped);
+    }
+  }
+
+  void append_range(uint32_t low, uint32_t high) {
+    constexpr size_t kMaxOutputSize = size_t{16} << 20;
+    output += low == high ? fmt::format("\\x{{{:x}}}", low)
+                          : fmt::format("\\x{{{:x}}}-\\x{{{:x}}}", low, high);
+    if (output.size() > kMaxOutputSize) {
+      throw_invalid_pattern("regular expression is too complex");
+    }
+  }
+
+  // Returns the character that starts with the consumed byte `first`.
+  char32_t read_literal(char first) {
     const bool is_escaped = first == '\\';
     first = is_escaped ? scanner_.read_character() : first;
     if (first == '\0') {
@@ -185,33 +256,36 @@ class PatternTranslator {
       }
       first = "\a\b\\\f\n\r\t\v"[index];
     }
-    return first +
-           std::string(scanner_.read_while([](char byte) { return (byte & 0xC0) == 0x80; }));
-  }
-
-  static std::string escape_literal(const std::string& character) {
-    return character.size() == 1 ? fmt::format("\\x{:02x}", int{character[0]}) : character;
+    const std::string bytes =
+        first + std::string(scanner_.read_while([](char byte) { return (byte & 0xC0) == 0x80; }));
+    auto position = bytes.begin();
+    return boost::locale::utf::utf_traits<char>::decode_valid(position);
   }
 
   types::Scanner scanner_;
-  bool ignores_case_;
+  TranslationOptions options_;
+  bool follows_group_ = false;
 };
 
 }  // namespace
 
-RegularExpression RegularExpression::compile_pattern(std::string_view pattern, bool ignores_case) {
+RegularExpression RegularExpression::compile_pattern(std::string_view pattern, bool ignores_case,
+                                                     CharacterRules rules, std::string_view text) {
   constexpr size_t kMaxCachedExpressions = 32;
   constexpr size_t kMaxPatternSize = 1 << 20;
   if (pattern.size() > kMaxPatternSize) {
     throw_invalid_pattern("pattern is longer than 1 MiB");
   }
-  thread_local std::map<std::pair<std::string, bool>, RegularExpression> cache;
+  const char32_t bound = rules == CharacterRules::kAscii ? kMaxAscii : find_character_bound(text);
+  const TranslationOptions translation{ignores_case, rules, bound,
+                                       bound > kMaxAscii && pattern.find("\\y") != pattern.npos};
+  thread_local std::map<std::pair<std::string, TranslationOptions>, RegularExpression> cache;
   if (cache.size() > kMaxCachedExpressions) {
     cache.clear();
   }
-  RegularExpression& expression = cache[{std::string(pattern), ignores_case}];
+  RegularExpression& expression = cache[{std::string(pattern), translation}];
   if (!expression.program_) {
-    const PatternTranslator translator(pattern, ignores_case);
+    const PatternTranslator translator(pattern, translation);
     RE2::Options options(RE2::Quiet);
     options.set_dot_nl(true);
     options.set_longest_match(true);
@@ -221,6 +295,7 @@ RegularExpression RegularExpression::compile_pattern(std::string_view pattern, b
       throw_invalid_pattern(program->error().substr(0, program->error().find(':')));
     }
     expression.program_ = std::move(program);
+    expression.has_frames_ = translation.has_frames;
     expression.has_non_greedy_quantifier_ = translator.has_non_greedy_quantifier;
     expression.has_ambiguous_groups_ = translator.has_ambiguous_groups;
   }

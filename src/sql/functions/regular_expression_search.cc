@@ -1,8 +1,12 @@
 // The methods of RegularExpression that search a text.
 #include <re2/re2.h>
 
+#include <boost/locale/utf.hpp>
+
 #include "runtime/task.h"
 #include "sql/functions/regular_expression.h"
+#include "types/byte_loops.h"
+#include "types/input_memory.h"
 #include "types/text.h"
 
 namespace walshift::sql {
@@ -14,6 +18,24 @@ using Match = RegularExpression::Match;
 constexpr size_t kMaxShortStepCount = size_t{1} << 16;
 constexpr size_t kMaxInlineStepCount = size_t{1} << 24;
 
+constexpr size_t kFrameSize = 3;
+
+// See RegularExpression::has_frames_.
+types::Value add_frames(std::string_view text) {
+  types::check_new_value_size(text.size() * (1 + kFrameSize));
+  const std::span<const CharacterRange> word_ranges = list_class_ranges("word");
+  std::string framed;
+  types::YieldCounter counter;
+  for (auto position = text.begin(); position != text.end(); counter.count_iteration()) {
+    const auto start = position;
+    const char32_t character = boost::locale::utf::utf_traits<char>::decode_valid(position);
+    const auto range = std::ranges::lower_bound(word_ranges, character, {}, &CharacterRange::last);
+    const char marker = range != word_ranges.end() && range->first <= character ? 'w' : ' ';
+    framed.append({marker, '\0'}).append(start, position) += marker;
+  }
+  return types::Value::from_text(framed);
+}
+
 // A search for successive matches.
 struct Search {
   bool is_finished() const { return offset > text.size(); }
@@ -21,9 +43,16 @@ struct Search {
 
   std::optional<Match> find_next_match() {
     std::vector<re2::StringPiece> groups(group_count);
-    if (!program->Match({text.data(), text.size()}, std::exchange(offset, SIZE_MAX), text.size(),
-                        RE2::UNANCHORED, groups.data(), group_count)) {
-      return std::nullopt;
+    for (size_t start = std::exchange(offset, SIZE_MAX);; ++start) {
+      if (!program->Match({text.data(), text.size()}, start, text.size(), RE2::UNANCHORED,
+                          groups.data(), group_count)) {
+        return std::nullopt;
+      }
+      // An empty match can lie inside a frame.
+      start = has_frames ? groups[0].data() - text.data() : text.size();
+      if (start == text.size() || text.substr(start + 1).starts_with('\0')) {
+        break;
+      }
     }
     Match match;
     for (const re2::StringPiece& group : groups) {
@@ -42,6 +71,7 @@ struct Search {
   std::string_view text;
   int group_count = 0;  // Includes the whole match.
   bool is_global = false;
+  bool has_frames = false;
   size_t offset = 0;
 };
 
@@ -68,8 +98,8 @@ std::vector<Match> find_match_batch(Search& search, const std::shared_ptr<const 
 }
 
 void run_search(const std::shared_ptr<const RE2>& program, const types::Value& text,
-                int group_count, bool is_global, const auto& visit) {
-  for (Search search{program.get(), text.get_text(), group_count, is_global};
+                int group_count, bool is_global, bool has_frames, const auto& visit) {
+  for (Search search{program.get(), text.get_text(), group_count, is_global, has_frames};
        !search.is_finished();) {
     const size_t step_count = search.get_max_step_count();
     // A copy of a short value would not keep the searched bytes alive.
@@ -92,7 +122,8 @@ void run_search(const std::shared_ptr<const RE2>& program, const types::Value& t
 
 bool RegularExpression::has_match(const types::Value& text) const {
   bool has_match = false;
-  run_search(program_, text, 0, /*is_global=*/false, [&](const Match&) { has_match = true; });
+  run_search(program_, has_frames_ ? add_frames(text.get_text()) : text, has_frames_ ? 1 : 0,
+             /*is_global=*/false, has_frames_, [&](const Match&) { has_match = true; });
   return has_match;
 }
 
@@ -112,7 +143,26 @@ void RegularExpression::visit_matches(const types::Value& text, bool is_global, 
   if (group_count > 1 && has_ambiguous_groups_) {
     throw_unsupported("extracting groups from a regular expression with | or a quantified group");
   }
-  run_search(program_, text, group_count, is_global, visit);
+  if (!has_frames_) {
+    run_search(program_, text, group_count, is_global, has_frames_, visit);
+    return;
+  }
+  const types::Value framed = add_frames(text.get_text());
+  const auto get_unframed_size = [](std::string_view part) {
+    return part.size() - kFrameSize * std::ranges::count(part, '\0');
+  };
+  // The start of the previous match, in both texts.
+  auto framed_start = framed.get_text().begin();
+  size_t offset = 0;
+  run_search(program_, framed, group_count, is_global, has_frames_, [&](Match match) {
+    offset += get_unframed_size({framed_start, match[0].begin()});
+    framed_start = match[0].begin();
+    for (std::string_view& group : match) {
+      group = text.get_text().substr(offset + get_unframed_size({framed_start, group.begin()}),
+                                     get_unframed_size(group));
+    }
+    visit(match);
+  });
 }
 
 }  // namespace walshift::sql

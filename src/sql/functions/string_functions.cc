@@ -267,15 +267,6 @@ std::string reverse_characters(std::string_view text) {
   return result;
 }
 
-std::string capitalize_words(std::string_view text) {
-  std::string result;
-  for (const char byte : text) {
-    const bool is_in_word = !result.empty() && absl::ascii_isalnum(result.back());
-    result += is_in_word ? absl::ascii_tolower(byte) : absl::ascii_toupper(byte);
-  }
-  return result;
-}
-
 Value encode_code_point(const FunctionCall& call) {
   const int64_t code_point = call[0].get_integer();
   if (code_point <= 0 || !boost::locale::utf::is_valid_codepoint(code_point)) {
@@ -324,13 +315,14 @@ void add_concatenation_functions(FunctionRegistry& registry) {
   registry.add_scalar("||", {kAnyNonArray, kText}, kText, concatenate_as_text, Volatility::kStable);
 
   const auto add_variadic = [&](const char* name, std::vector<FunctionParameter> parameters,
-                                auto evaluate) {
+                                auto evaluate, bool accepts_null_array = false) {
     registry.add_function({.name = name,
                            .parameters = std::move(parameters),
                            .result_type = kText,
                            .volatility = Volatility::kStable,
                            .is_strict = false,
                            .is_variadic = true,
+                           .accepts_null_array = accepts_null_array,
                            .evaluate = evaluate});
   };
   add_variadic("concat", {kAny},
@@ -338,7 +330,7 @@ void add_concatenation_functions(FunctionRegistry& registry) {
   add_variadic("concat_ws", {kText, kAny}, [](const FunctionCall& call) {
     return call[0].is_null() ? Value() : join_arguments(call, 1, call[0].get_text());
   });
-  add_variadic("format", {kText, {kAny, "", Value()}}, apply_format);
+  add_variadic("format", {kText, {kAny, "", Value()}}, apply_format, /*accepts_null_array=*/true);
 }
 
 void add_length_functions(FunctionRegistry& registry) {
@@ -363,6 +355,17 @@ void add_length_functions(FunctionRegistry& registry) {
 }
 
 }  // namespace
+
+void add_case_functions(FunctionRegistry& registry, CharacterRules rules) {
+  const auto add_conversion = [&](const char* name, LetterCase letter_case) {
+    registry.add_scalar(name, {kText}, kText, [=](const FunctionCall& call) {
+      return Value::from_text(convert_case(call[0].get_text(), letter_case, rules));
+    });
+  };
+  add_conversion("lower", LetterCase::kLower);
+  add_conversion("upper", LetterCase::kUpper);
+  add_conversion("initcap", LetterCase::kCapitalized);
+}
 
 void add_string_functions(FunctionRegistry& registry) {
   add_concatenation_functions(registry);
@@ -408,9 +411,6 @@ void add_string_functions(FunctionRegistry& registry) {
       return Value::from_text(convert(call[0].get_text()));
     });
   };
-  add_conversion("lower", convert_to_lower);
-  add_conversion("upper",
-                 [](std::string_view text) { return absl::AsciiStrToUpper(std::string(text)); });
   add_conversion("quote_ident", quote_identifier);
   add_conversion("quote_literal", quote_literal);
   registry.add_scalar("quote_literal", {kAnyElement}, kText, quote_value, Volatility::kStable);
@@ -421,7 +421,6 @@ void add_string_functions(FunctionRegistry& registry) {
                          .is_strict = false,
                          .evaluate = quote_value});
   add_conversion("reverse", reverse_characters);
-  add_conversion("initcap", capitalize_words);
 }
 
 }  // namespace walshift::sql

@@ -148,8 +148,6 @@ bool can_filter_early(const Query& query, size_t index) {
          std::ranges::none_of(query.row_functions, is_read);
 }
 
-void push_into_item(FromItem& item, Expressions conditions);
-
 // `conditions` read the result of `query` from `variables`.
 void push_into_query(Query& query, VariableRange variables, const Expressions& conditions,
                      SkippedSteps steps) {
@@ -170,8 +168,7 @@ void push_into_query(Query& query, VariableRange variables, const Expressions& c
   Conditions translated = translate_conditions(conditions, outputs, steps);
   if (query.is_grouped) {
     push_below_grouping(query, list_pointers(translated), query.having.has_value());
-  } else if (query.from && query.from->kind == FromKind::kSetOperation) {
-    push_into_item(*query.from, list_pointers(translated));
+
   } else {
     add_input_conditions(query, std::move(translated));
   }
@@ -212,8 +209,9 @@ bool can_guard(const Expression& condition) {
   return is_infallible(is_match ? condition.arguments[0] : condition);
 }
 
+// Side effects keep their written order.
 void move_guards_first(Expression* condition) {
-  if (condition != nullptr && condition->kind == ExpressionKind::kAnd) {
+  if (condition != nullptr && condition->kind == ExpressionKind::kAnd && !is_volatile(*condition)) {
     Conditions others;
     for (Expression& operand : std::exchange(condition->arguments, {})) {
       (can_guard(operand) ? condition->arguments : others).push_back(std::move(operand));
@@ -233,7 +231,12 @@ void push_down_conditions(const QueryLevel& level) {
   }
   move_guards_first(where);
   if (level.from != nullptr && level.from->kind != FromKind::kTable) {
-    push_into_item(*level.from, where != nullptr ? split_conjunction(*where) : Expressions());
+    Expressions conditions = where != nullptr ? split_conjunction(*where) : Expressions();
+    if (level.query != nullptr && level.query->late_filter && level.from->kind != FromKind::kJoin) {
+      std::ranges::copy(split_conjunction(*level.query->late_filter),
+                        std::back_inserter(conditions));
+    }
+    push_into_item(*level.from, std::move(conditions));
   }
 }
 

@@ -26,8 +26,8 @@ bool has_side_effects(const Usage& usage) {
   return usage.is_volatile || !usage.row_locked_tables.empty();
 }
 
-// Turns each WITH query that has one reference into a subquery, unless it would then run
-// repeatedly.
+// Turns each WITH query that has one reference into a subquery. If that could run repeatedly, its
+// item keeps `common_table`, for restore_common_table.
 void inline_common_tables(BoundStatement& statement) {
   // Null stands for a reference that must stay.
   absl::flat_hash_map<const CommonTable*, FromItem*> references;
@@ -41,14 +41,13 @@ void inline_common_tables(BoundStatement& statement) {
   if (references.empty()) {
     return;
   }
+  absl::flat_hash_set<const CommonTable*> repeatedly_read_tables;
   visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
     if (level.query == nullptr) {
       return;
     }
     if (const Usage usage(*level.query); usage.is_correlated()) {
-      for (const CommonTable* table : usage.common_tables) {
-        references[table] = nullptr;
-      }
+      repeatedly_read_tables.insert(usage.common_tables.begin(), usage.common_tables.end());
     }
   });
   for (const auto& [table, item] : references) {
@@ -56,8 +55,15 @@ void inline_common_tables(BoundStatement& statement) {
         !has_side_effects(Usage(*table))) {
       item->kind = FromKind::kSubquery;
       item->query = std::move(const_cast<CommonTable*>(table)->query);
-      item->common_table = nullptr;
+      item->common_table = repeatedly_read_tables.contains(table) ? table : nullptr;
     }
+  }
+}
+
+void restore_common_table(FromItem& item, bool /*is_nullable*/) {
+  if (item.query && item.common_table != nullptr && !Usage(*item.query).is_correlated()) {
+    item.kind = FromKind::kCommonTable;
+    const_cast<CommonTable*>(item.common_table)->query = std::move(item.query);
   }
 }
 
@@ -208,6 +214,8 @@ BoundStatement rewrite_statement(BoundStatement statement) {
     remove_unused_results(level);
     push_down_conditions(level);
   });
+  visit_levels(statement, LevelOrder::kInnerFirst,
+               [](const QueryLevel& level) { visit_leaf_items(level.from, restore_common_table); });
   return statement;
 }
 

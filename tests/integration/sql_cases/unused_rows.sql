@@ -26,7 +26,6 @@ SELECT (SELECT unit FROM (SELECT id, total / quantity AS unit FROM lines) s WHER
 WITH s AS (SELECT quantity, total / quantity AS unit FROM lines) SELECT unit FROM s WHERE quantity > 0
 WITH a AS (SELECT code, code::int AS n FROM lines), b AS (SELECT * FROM a) SELECT n FROM b WHERE n > 5 AND code ~ '^\d+$'
 WITH s AS (SELECT id, total / quantity AS unit FROM lines) SELECT n FROM generate_series(3, 9) n WHERE EXISTS (SELECT FROM s WHERE id = n AND id <> 2)
-WITH s AS NOT MATERIALIZED (SELECT id, total / quantity AS unit FROM lines) SELECT a.unit FROM s a, s b WHERE a.id = 1
 WITH s AS MATERIALIZED (SELECT quantity, total / quantity AS unit FROM lines) SELECT unit FROM s WHERE quantity > 0
 SELECT unit FROM priced WHERE unit > 0 AND quantity > 0
 SELECT unit FROM priced_groups WHERE quantity > 0

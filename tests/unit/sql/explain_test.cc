@@ -41,8 +41,9 @@ Limit (actual rows=3.00 loops=1)
 }
 
 TEST_F(ExplainTest, DescribesHashJoinsAndSubqueries) {
-  EXPECT_EQ(explain_query("WITH w AS (SELECT 1 AS one) SELECT FROM t LEFT JOIN t u USING (name) "
-                          "WHERE t.id = (SELECT one FROM w)"),
+  EXPECT_EQ(explain_query(
+                "WITH w AS MATERIALIZED (SELECT 1 AS one) SELECT FROM t LEFT JOIN t u USING (name) "
+                "WHERE t.id = (SELECT one FROM w)"),
             R"(
 Hash Left Join
   Hash Cond: (t.name = t_1.name)

@@ -1,0 +1,11 @@
+CREATE TABLE names (id int PRIMARY KEY, name text, code text CHECK (code = upper(code)))
+CREATE UNIQUE INDEX unique_names ON names (lower(name))
+CREATE INDEX word_names ON names (name) WHERE name ~ '^\w+$'
+CREATE UNIQUE INDEX ascii_names ON names (lower(name COLLATE "C"))
+INSERT INTO names VALUES (1, 'MÜLLER', 'A'), (2, 'müller', 'B'), (3, 'ŁÓDŹ', 'ö'), (4, 'Ada', 'C')
+CREATE TABLE amounts (amount text)
+CREATE INDEX amount_values ON amounts ((regexp_replace(amount, '\W', '', 'g')::int))
+INSERT INTO amounts VALUES ('12 €'), ('7 ł')
+CREATE PUBLICATION matches FOR TABLE names WHERE (name ILIKE 'ä%') WITH (publish = 'insert')
+SELECT pg_create_logical_replication_slot('matches', 'pgoutput')
+INSERT INTO names VALUES (5, 'Äbefore'), (6, 'älower')
