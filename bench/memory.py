@@ -5,11 +5,14 @@ The limit is 1.5 times memory_budget plus 128 KiB per session. Each scenario has
 
 import contextlib
 import itertools
+import multiprocessing
+import os
 import re
+import select
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
@@ -140,6 +143,31 @@ def run_large_parameters(cluster: Cluster, session_count: int) -> None:
         "SELECT length(%b), pg_sleep(0.05)", [document]))
 
 
+@add_scenario(session_count=100)
+def run_large_rows(cluster: Cluster, session_count: int) -> None:
+    document = os.urandom(4 * MIB)
+
+    def write_and_read(connection: Connection, index: int) -> None:
+        connection.execute("INSERT INTO documents VALUES (%s, %b)", [index, document])
+        connection.execute("BEGIN")
+        connection.execute("SELECT body FROM documents WHERE id = %s", [index])
+        # A client that reads late.
+        connection.pgconn.send_query(b"SELECT body FROM documents WHERE id = %d" % index)
+        time.sleep(3)
+        while connection.pgconn.is_busy():
+            select.select([connection], [], [])
+            connection.pgconn.consume_input()
+
+    cluster.get_primary().execute("CREATE TABLE documents (id int PRIMARY KEY, body bytea)")
+    run_sessions(cluster, session_count, write_and_read)
+
+
+@add_scenario(session_count=100)
+def run_concurrent_casts(cluster: Cluster, session_count: int) -> None:
+    query = "SELECT jsonb_array_length(('[' || repeat('1,', 500000) || '1]')::jsonb)"
+    run_sessions(cluster, session_count, lambda connection, _: connection.execute(query))
+
+
 @add_scenario(session_count=800)
 def run_idle_buffers(cluster: Cluster, session_count: int) -> None:
     def fill_buffers(connection: Connection, _: int) -> None:
@@ -242,29 +270,32 @@ def run_stalled_decoding_functions(cluster: Cluster, session_count: int) -> None
     stall_consumers(cluster, session_count, stalled_consumers.FunctionConsumer)
 
 
+def commit_orders(dsn: str, is_stopping: threading.Event) -> list[float]:
+    durations = []
+    with psycopg.connect(dsn, autocommit=True) as connection:
+        while not is_stopping.wait(0.005):
+            start_time = time.monotonic()
+            connection.execute("INSERT INTO memory_orders DEFAULT VALUES")
+            durations.append(time.monotonic() - start_time)
+    return durations
+
+
 @contextlib.contextmanager
 def run_orders(primary: Server) -> Iterator[list[float]]:
-    """Commits orders until the block ends. Yields the list of their durations in seconds."""
+    """Commits orders until the block ends. Then the list has their durations in seconds."""
     durations: list[float] = []
-    is_stopping = threading.Event()
-    order_ids = itertools.count()
-
-    def commit_orders() -> None:
-        with primary.connect() as connection:
-            while not is_stopping.wait(0.005):
-                start_time = time.monotonic()
-                connection.execute("INSERT INTO memory_orders VALUES (%s)", [next(order_ids)])
-                durations.append(time.monotonic() - start_time)
-
-    primary.execute("CREATE TABLE memory_orders (id bigint PRIMARY KEY)")
-    with ThreadPoolExecutor() as executor:
-        futures = [executor.submit(commit_orders) for _ in range(ORDER_SESSION_COUNT)]
+    primary.execute("CREATE TABLE memory_orders (id bigserial PRIMARY KEY)")
+    # Threads would wait for the interpreter's lock behind those of the scenario.
+    with multiprocessing.Manager() as manager, ProcessPoolExecutor(ORDER_SESSION_COUNT) as executor:
+        is_stopping = manager.Event()
+        futures = [executor.submit(commit_orders, primary.dsn, is_stopping)
+                   for _ in range(ORDER_SESSION_COUNT)]
         try:
             yield durations
         finally:
             is_stopping.set()
         for future in futures:
-            future.result()
+            durations += future.result()
 
 
 def read_peak_memory(pid: int) -> int:

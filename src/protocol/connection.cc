@@ -26,6 +26,16 @@ void check_not_closed(size_t received_size) {
   }
 }
 
+// For a client that has stalled with memory of `pool`.
+void check_no_waiters(const runtime::MemoryPool& pool, std::string_view holder) {
+  if (pool.has_waiters()) {
+    throw Error(sql_state::kConnectionFailure,
+                "terminating connection because its {} holds memory that other sessions need",
+                holder)
+        .mark_fatal();
+  }
+}
+
 }  // namespace
 
 std::optional<Message> Connection::read_message(TimePoint deadline,
@@ -94,6 +104,7 @@ std::optional<std::string_view> Connection::read_frame(size_t type_size, TimePoi
 bool Connection::acquire_message_memory(size_t frame_size, TimePoint deadline,
                                         runtime::Interrupts interrupts) {
   shrink_input();
+  release_kept_memory();
   try {
     message_memory_ = message_pool.acquire_memory({frame_size, holds_locks_, deadline, interrupts});
   } catch (Error& error) {
@@ -111,12 +122,7 @@ bool Connection::acquire_message_memory(size_t frame_size, TimePoint deadline,
 
 void Connection::wait_for_input(TimePoint deadline) {
   if (message_memory_ && get_monotonic_time() >= stall_deadline_) {
-    if (message_pool.has_waiters()) {
-      throw Error(sql_state::kConnectionFailure,
-                  "terminating connection because its incomplete message holds memory that other "
-                  "sessions need")
-          .mark_fatal();
-    }
+    check_no_waiters(message_pool, "incomplete message");
     stall_deadline_ = make_deadline(kStallTimeout / 10);
   }
   socket_.wait_readable(message_memory_ ? std::min(deadline, stall_deadline_) : deadline);
@@ -216,6 +222,20 @@ void Connection::flush(TimePoint deadline) {
     throw;
   }
   clear_output();
+}
+
+void Connection::flush_pooled_output(const runtime::MemoryPool& pool) {
+  while (!try_flush()) {
+    const TimePoint deadline = make_deadline(kStallTimeout);
+    try {
+      socket_.wait_writable(deadline, runtime::Interrupts::kFatalOnly);
+    } catch (const Error&) {
+      if (get_monotonic_time() < deadline) {
+        throw;
+      }
+      check_no_waiters(pool, "unread result");
+    }
+  }
 }
 
 bool Connection::try_flush() {

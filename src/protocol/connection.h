@@ -49,8 +49,15 @@ class Connection {
   void set_holds_locks(bool holds_locks) { holds_locks_ = holds_locks; }
   bool holds_locks() const { return holds_locks_; }
 
-  // Returns the memory of the last message, or null if it is small.
-  const runtime::MemoryPool::GrantPtr& get_message_memory() const { return message_memory_; }
+  // Keeps the grant of the last message for what was made from it, such as parameters, at most
+  // until the next large message.
+  void keep_message_memory() {
+    if (message_memory_) {
+      kept_memory_ = message_memory_;
+    }
+  }
+  bool has_kept_memory() const { return kept_memory_ != nullptr; }
+  void release_kept_memory() { kept_memory_.reset(); }
 
   // Frees the buffers that have grown. Invalidates the last message.
   void shrink_buffers();
@@ -62,6 +69,10 @@ class Connection {
   // Sends the output buffer. A missed `deadline` counts as a lost connection. After any failure
   // the socket is shut down, because a partial message may have been sent.
   void flush(TimePoint deadline = kNoDeadline);
+
+  // Like flush, for output that holds memory of `pool`. Ends the connection if the client stops
+  // reading while others wait for that memory.
+  void flush_pooled_output(const runtime::MemoryPool& pool);
 
   // Sends what the socket accepts without waiting. Returns true if nothing remains.
   bool try_flush();
@@ -101,6 +112,7 @@ class Connection {
   std::string input_;  // The unread bytes are [input_start_, input_end_).
   runtime::MemoryPool::GrantPtr message_memory_;  // For the frame at the start of input_.
   TimePoint stall_deadline_;                      // For the next bytes of that frame.
+  runtime::MemoryPool::GrantPtr kept_memory_;
   bool holds_locks_ = false;
   size_t input_start_ = 0;
   size_t input_end_ = 0;

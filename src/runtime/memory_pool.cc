@@ -12,8 +12,8 @@ constexpr size_t kMinCapacity = size_t{16} << 20;
 
 // Nothing signals that work memory became free, or that the holders of grants are stalled.
 constexpr Duration kPollInterval = 100ms;
-// How long a request that is alone waits for work memory.
-constexpr Duration kWorkMemoryTimeout = 1s;
+// For a request that is optional, or alone and waiting for work memory.
+constexpr Duration kShortStallTimeout = 1s;
 
 void wake_first_task(const std::deque<Task*>& tasks) {
   if (!tasks.empty()) {
@@ -90,10 +90,10 @@ MemoryPool::GrantPtr MemoryPool::acquire_memory(const Request& request) {
         return grant;
       }
     }
-    if (now >= request.deadline) {
+    if (now >= request.deadline || (request.is_optional && stall_duration >= kShortStallTimeout)) {
       return nullptr;
     }
-    if (stall_duration >= (lane.grant_count == 0 ? kWorkMemoryTimeout : stall_timeout_)) {
+    if (stall_duration >= (lane.grant_count == 0 ? kShortStallTimeout : stall_timeout_)) {
       throw_out_of_memory(request.size, lane.grant_count);
     }
     task.check_interrupts(request.interrupts);

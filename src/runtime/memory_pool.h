@@ -30,6 +30,7 @@ class MemoryPool {
     bool holds_locks = false;
     TimePoint deadline = kNoDeadline;
     Interrupts interrupts = Interrupts::kAll;
+    bool is_optional = false;  // Gets null after a stall of a second, instead of 53200.
   };
 
   // `purpose` is a literal that completes "out of memory for ...". Each borrowed byte is charged

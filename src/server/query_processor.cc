@@ -283,7 +283,7 @@ class QueryProcessor {
     for (const types::Value& parameter : parameters) {
       parameter_size += parameter.get_shared_size() == 0 ? 0 : types::get_expanded_size(parameter);
     }
-    session_.get_request_memory().hold_message();
+    connection_.keep_message_memory();
     auto portal = std::make_shared<Portal>(std::move(statement), std::move(parameters),
                                            std::move(result_formats), parameter_size);
     if (!portal_name.empty() && portal->get_statement().is_select()) {
@@ -377,7 +377,6 @@ class QueryProcessor {
     } else {
       write_empty_message(output, BackendType::kPortalSuspended);
     }
-    session_.get_request_memory().release_message();
     session_.end_statement();
   }
 

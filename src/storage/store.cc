@@ -8,6 +8,7 @@
 #include "common/check.h"
 #include "common/checksum.h"
 #include "common/memory_budget.h"
+#include "runtime/row_admission.h"
 #include "runtime/task.h"
 #include "storage/batch.h"
 #include "storage/nonblocking_read.h"
@@ -75,10 +76,18 @@ bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
   if (!runtime::Task::get_current().is_coroutine() || !(try_read() || try_read_after_yield())) {
     runtime::run_blocking([&] { status = database.Get(options, key, &value); });
   }
-  if (!status.IsNotFound()) {
-    check_status(status, "read");
+  if (status.IsNotFound()) {
+    return false;
   }
-  return status.ok();
+  check_status(status, "read");
+  if (auto* admission = runtime::RowAdmission::find_for_row(value.size());
+      admission != nullptr && !admission->try_admit_row(value.size())) [[unlikely]] {
+    // Any number of tasks can be waiting, so they must not keep their values.
+    const size_t size = std::exchange(value, {}).size();
+    admission->admit_row(size);
+    return read_stored_value(database, snapshot, key, value);
+  }
+  return true;
 }
 
 // Reduces a batch to one RocksDB operation per key where it can, and keeps the caches current.

@@ -221,6 +221,13 @@ Oid Transaction::allocate_oid() {
   return static_cast<Oid>(get_primary_state().get_counters().allocate_value(get_oid_sequence()));
 }
 
+void Transaction::end_large_statement() {
+  if (workspace_ != nullptr) {
+    std::string().swap(workspace_->get_value_buffer());
+    workspace_->spill_if_due();
+  }
+}
+
 void Transaction::add_keyless_write(EntryType type, std::string_view value) {
   Workspace& workspace = get_workspace();
   workspace.spill_if_due();

@@ -107,6 +107,9 @@ class Transaction {
   // REPEATABLE READ, such as LOCK TABLE.
   void begin_statement(bool is_query = true);
 
+  // Charges or spills the last rows of a statement, which otherwise waits for the next write.
+  void end_large_statement();
+
   // Waits for the view's dependency_lsn, and advances its snapshot that far. The first read does
   // this, so only a portal that reads later than it is opened needs to call it.
   const StatementView& prepare_read();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/memory_budget.h"
+#include "runtime/row_admission.h"
 #include "transaction/key_gap.h"
 #include "transaction/lock/spilled_locks.h"
 #include "transaction/transaction.h"
@@ -29,7 +30,13 @@ class Workspace {
   // A spill replaces the write set, which owns the results of copy_bytes.
   WriteSet& get_write_set() { return *write_set_; }
   const std::shared_ptr<WriteSet>& share_write_set() { return write_set_; }
-  std::string_view copy_bytes(std::string_view bytes) { return write_set_->copy_bytes(bytes); }
+  // Can wait for the memory of a large row.
+  std::string_view copy_bytes(std::string_view bytes) {
+    if (auto* admission = runtime::RowAdmission::find_for_row(bytes.size())) [[unlikely]] {
+      admission->admit_row(bytes.size());
+    }
+    return write_set_->copy_bytes(bytes);
+  }
   std::string& get_value_buffer() { return value_buffer_; }
   KeyGap& get_key_gap() { return key_gap_; }
 

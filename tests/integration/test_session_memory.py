@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import socket
 import struct
 from concurrent.futures import ThreadPoolExecutor
@@ -129,3 +130,22 @@ def test_client_that_stalls_inside_a_message_gives_up_its_memory(connect):
         client.sendall(b"Q" + struct.pack("!I", 40 * MIB) + b" " * 39 * MIB)
         assert other.execute("SELECT length(%b)", [b"x" * 8 * MIB]).fetchone() == (8 * MIB,)
         assert b"incomplete message" in client.recv(1000)
+
+
+def test_client_that_stops_reading_a_large_row_gives_up_its_memory(node, connect):
+    stalled, other = connect(), connect()
+    stalled.pgconn.send_query(b"SELECT repeat('x', 30000000)")
+    select.select([stalled], [], [], 60)
+    assert capture_outcome(other, "SELECT repeat('x', 8000000)") == [("x" * 8_000_000,)]
+    wait_until(lambda: not node.execute("SELECT 1 FROM pg_stat_activity WHERE pid = %s",
+                                        [stalled.info.backend_pid]), "the session to end")
+
+
+def test_idle_transactions_spill_their_last_large_row(node, connect):
+    sessions = [connect() for _ in range(20)]
+    for session in sessions:
+        session.execute("BEGIN; INSERT INTO scans VALUES (1, repeat('x', 3000000))")
+    assert count_spill_files(node) >= 8
+    for session in sessions:
+        session.execute("COMMIT")
+    assert node.fetch_value("SELECT sum(length(note)) FROM scans") == 60_000_000

@@ -137,7 +137,7 @@ CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters
       throw make_no_block_error("LOCK TABLE");
     }
     session.wait_for_lease();
-    session.get_request_memory().record_execution(*plan_);
+    session.get_request_memory().begin_execution(*plan_);
     // The engine can replace the plan before it throws.
     const absl::Cleanup plan_update = [&, old_plan = plan_.get()] {
       if (plan_.get() != old_plan) [[unlikely]] {
@@ -248,13 +248,13 @@ std::optional<std::string> Portal::send_rows(Session& session, uint64_t max_row_
                                              bool is_resumed) {
   const ResultColumns* columns = statement_->find_result_columns();
   protocol::Connection& connection = session.get_connection();
+  const RequestMemory& memory = session.get_request_memory();
   uint64_t row_count = 0;
   while (const auto row = fetch_row()) {
-    {
+    session.send_row(*cursor_, *row, statement_->get_plan().get(), [&] {
       protocol::MessageWriter writer(connection.get_output(), BackendType::kDataRow);
       write_row_fields(writer, *row, *columns, result_formats_, session.get_format_options());
-    }
-    session.flush_row(*cursor_);
+    });
     if (++row_count == max_row_count) {
       return std::nullopt;
     }
@@ -264,8 +264,12 @@ std::optional<std::string> Portal::send_rows(Session& session, uint64_t max_row_
     // The tag counts only the rows of the last Execute message.
     tag.replace(separator + 1, std::string::npos, std::to_string(row_count));
   }
+  if (memory.has_grants() && statement_->get_plan()) [[unlikely]] {
+    session.get_transaction().end_large_statement();
+  }
   // The caller still has to ask whether the statement needs its own transaction.
-  if (get_memory_size() > kMaxUnchargedStatementSize && !statement_->needs_own_transaction()) {
+  if ((get_memory_size() > kMaxUnchargedStatementSize || memory.has_grants()) &&
+      !statement_->needs_own_transaction()) {
     cursor_ = std::make_unique<sql::MaterializedCursor>(tag);
     release_statement();
   }

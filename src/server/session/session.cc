@@ -282,10 +282,7 @@ void Session::send_ready_for_query() {
   }
 }
 
-void Session::flush_row(sql::Cursor& cursor) {
-  if (row_memory_ == nullptr) {
-    return connection_.flush_if_full();
-  }
+void Session::flush_granted_row(sql::Cursor& cursor) {
   constexpr size_t kBlockSize = 64 << 10;
   cursor.discard_row();
   QueuedOutput output(connection_, get_node().get_database().get_spill_directory());

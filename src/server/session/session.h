@@ -157,9 +157,16 @@ class Session final : public sql::SessionContext {
   // A function that returns a large row keeps the row's grant here.
   std::shared_ptr<void>& get_row_memory() { return row_memory_; }
 
-  // Bounds the output buffer after a row of `cursor` was added to it. Before it waits for the
-  // client, it frees a row that has a grant.
-  void flush_row(sql::Cursor& cursor);
+  // Like RequestMemory::send_row, for the current `row` of `cursor`. A row that already has a grant
+  // is freed before the session waits for its client.
+  void send_row(sql::Cursor& cursor, std::span<const types::Value> row, const sql::Plan* plan,
+                const auto& write_row) {
+    if (row_memory_ == nullptr) [[likely]] {
+      return request_memory_.send_row(row, plan, write_row);
+    }
+    write_row();
+    flush_granted_row(cursor);
+  }
 
  private:
   // Returns the value of the setting "role" for `name`. Its number is the OID, or 0 for "none".
@@ -167,6 +174,7 @@ class Session final : public sql::SessionContext {
   void refresh_primary_term();
   void set_primary_term(Term term);
   void report_changed_settings();
+  void flush_granted_row(sql::Cursor& cursor);
 
   const ServerContext& server_;
   protocol::Connection& connection_;

@@ -135,6 +135,7 @@ void TransactionBlock::commit() {
   if (!session_.get_deferred_checks().violations.empty()) {
     run_deferred_checks();
   }
+  session_.get_request_memory().reserve_for_commit();
   session_.get_status().is_committing.store(true, std::memory_order_relaxed);
   session_.get_status().task->set_urgent(false);
   const TimePoint start_time = get_monotonic_time();
@@ -154,7 +155,7 @@ void TransactionBlock::rollback() {
 void TransactionBlock::end_transaction(bool is_committed) {
   transaction_.reset();
   session_.get_status().task->set_urgent(false);
-  session_.get_connection().set_holds_locks(false);
+  session_.get_request_memory().end_transaction();
   savepoints_ = std::vector<NamedSavepoint>();
   session_.get_deferred_checks() = {};
   has_multiple_statements_ = false;

@@ -203,8 +203,8 @@ uint64_t copy_to_client(Session& session, PreparedStatement& query, const CopyOp
   };
   uint64_t row_count = 0;
   for (; cursor->fetch_row(); ++row_count) {
-    write_row(cursor->get_row());
-    session.flush_row(*cursor);
+    const std::span<const types::Value> row = cursor->get_row();
+    session.send_row(*cursor, row, query.get_plan().get(), [&] { write_row(row); });
   }
   if (options.format == CopyFormat::kBinary) {
     MessageWriter writer(output, BackendType::kCopyData);

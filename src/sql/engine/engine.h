@@ -27,7 +27,7 @@ class SessionContext;
 class StatementPlan;
 class TextStore;
 
-// A prepared statement. Immutable, and shared between sessions.
+// A prepared statement. Shared between sessions, and immutable apart from its memory accounting.
 class Plan {
  public:
   virtual ~Plan();
@@ -49,12 +49,17 @@ class Plan {
   bool try_make_resident() const;
   bool is_resident() const { return is_resident_.load(std::memory_order_relaxed); }
 
+  // The size of a large row that the plan has returned recently, or 0.
+  size_t get_large_row_size() const { return large_row_size_.load(std::memory_order_relaxed); }
+  void set_large_row_size(size_t size) const { large_row_size_ = size; }
+
  protected:
   void set_memory_size(size_t size_without_statement);
 
  private:
   size_t memory_size_ = 0;
   mutable std::atomic<bool> is_resident_ = false;
+  mutable std::atomic<size_t> large_row_size_ = 0;
 };
 using PlanPtr = std::shared_ptr<const Plan>;
 

@@ -1,0 +1,29 @@
+#include "runtime/row_admission.h"
+
+#include <absl/container/flat_hash_map.h>
+
+namespace walshift::runtime {
+namespace {
+
+std::mutex instances_mutex;
+absl::flat_hash_map<const Task*, RowAdmission*> instances;
+
+}  // namespace
+
+RowAdmission::RowAdmission() {
+  const std::lock_guard lock(instances_mutex);
+  instances[&Task::get_current()] = this;
+}
+
+RowAdmission::~RowAdmission() {
+  const std::lock_guard lock(instances_mutex);
+  instances.erase(&Task::get_current());
+}
+
+RowAdmission* RowAdmission::find_current() {
+  const std::lock_guard lock(instances_mutex);
+  const auto entry = instances.find(&Task::get_current());
+  return entry == instances.end() ? nullptr : entry->second;
+}
+
+}  // namespace walshift::runtime
