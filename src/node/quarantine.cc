@@ -17,13 +17,17 @@ namespace fs = std::filesystem;
 constexpr std::string_view kQuarantineName = "corrupt";
 constexpr std::string_view kUnrecoveredName = "unrecovered";
 
-// The WAL enters a quarantine last, so the next attempt completes one that a crash has interrupted.
-Path find_unused_path(const Path& directory, std::string_view name) {
-  Path path = directory / name;
-  for (int number = 2; fs::exists(get_wal_directory(path)); ++number) {
+// Returns `path`, or the first numbered variant of it, that has no entry `entry_name`.
+Path find_unused_path(Path path, const Path& entry_name) {
+  for (int number = 2; fs::exists(path / entry_name); ++number) {
     path.replace_extension(std::to_string(number));
   }
   return path;
+}
+
+// The WAL enters a quarantine last, so the next attempt completes one that a crash has interrupted.
+Path find_next_quarantine(const Path& directory) {
+  return find_unused_path(directory / kQuarantineName, get_wal_directory({}));
 }
 
 std::vector<Path> list_quarantines(const Path& directory) {
@@ -86,7 +90,7 @@ void quarantine_data(const Path& directory) {
                           [](const Path& path) { return fs::exists(get_store_directory(path)); })) {
     fs::remove_all(get_store_directory(directory));
   }
-  const Path quarantine = find_unused_path(directory, kQuarantineName);
+  const Path quarantine = find_next_quarantine(directory);
   create_directories_durably(quarantine);
   fs::create_directory(get_wal_directory(directory));
   for (const Path& path : {get_control_path(directory), get_store_directory(directory),
@@ -103,7 +107,7 @@ void quarantine_data(const Path& directory) {
 
 void quarantine_wal(const Path& directory, Lsn start_lsn) {
   const Path source = get_wal_directory(directory);
-  const Path target = get_wal_directory(find_unused_path(directory, kQuarantineName));
+  const Path target = get_wal_directory(find_next_quarantine(directory));
   create_directories_durably(target);
   const std::vector<Lsn> start_lsns = wal::Segment::list_segments(source);
   std::vector<Path> paths(fs::directory_iterator(source), {});
@@ -125,7 +129,7 @@ void release_quarantines(const Path& directory, const wal::TermHistory& history,
       fs::remove_all(quarantine);
       log_info("recovered from the other members; removed the corrupt files");
     } else {
-      const Path path = find_unused_path(directory, kUnrecoveredName);
+      const Path path = find_unused_path(directory / kUnrecoveredName, ".");
       fs::rename(quarantine, path);
       log_warning("the corrupt files may have WAL that the cluster lacks; keeping them in \"{}\"",
                   path.native());

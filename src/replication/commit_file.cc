@@ -25,8 +25,9 @@ CommitFile::CommitFile(const Path& directory, const wal::Wal& wal)
   if (bytes.size() == encode_position({}).size()) {
     ByteReader reader(std::string_view(bytes).substr(sizeof(kFormatVersion)));
     const wal::LogPosition position{reader.read_fixed<Term>(), reader.read_fixed<Lsn>()};
-    if (bytes == encode_position(position) && wal.contains(position)) {
-      lsn_ = position.lsn;
+    if (bytes == encode_position(position)) {
+      lsn_ = wal.contains(position) ? position.lsn : kInvalidLsn;
+      was_wal_older_ = wal.get_flush_position() < position;
     }
   }
 }

@@ -16,6 +16,9 @@ class CommitFile {
   // Returns the saved LSN, or kInvalidLsn. Does not block.
   Lsn get_lsn() const { return lsn_; }
 
+  // Returns whether the WAL ended before the saved position when the file was opened.
+  bool was_wal_older() const { return was_wal_older_; }
+
   // `lsn` must be committed and flushed. Logs a failure.
   void save_lsn(Lsn lsn);
 
@@ -23,6 +26,7 @@ class CommitFile {
   const Path path_;
   const wal::Wal& wal_;
   Lsn lsn_ = kInvalidLsn;
+  bool was_wal_older_ = false;
   FailureLog failure_log_;
 };
 

@@ -33,9 +33,10 @@ consensus::Configuration make_configuration(const Options& options, uint64_t ran
           random_seed};
 }
 
-consensus::DurableState load_durable_state(const Path& directory, wal::Wal& wal) {
+consensus::DurableState load_durable_state(const Path& directory, wal::Wal& wal,
+                                           const CommitFile& commit_file) {
   consensus::DurableState state = load_vote_file(directory);
-  if (wal.has_lost_durable_records()) {
+  if (wal.has_lost_durable_records() || commit_file.was_wal_older()) {
     state.is_recovering = true;
     save_vote_file(directory, state);
     wal.clear_lost_durable_records();
@@ -60,8 +61,8 @@ class Replicator::Implementation final : private consensus::Environment {
         socket_listener_(loop_, runtime::parse_address(configured_address_)),
         witness_file_(options_),
         consensus_(make_configuration(options_, incarnation_), *this, witness_file_.get_witness(),
-                   load_durable_state(options_.directory, wal), commit_watermark_.get_lsn(),
-                   get_monotonic_time()),
+                   load_durable_state(options_.directory, wal, commit_file_),
+                   commit_watermark_.get_lsn(), get_monotonic_time()),
         address_verifier_(loop_, options_, incarnation_),
         network_(loop_, options_, incarnation_,
                  {std::bind_front(&Implementation::handle_connection_change, this),

@@ -14,6 +14,10 @@ constexpr size_t kUpdateOverheadSize = 160;
 constexpr size_t kMoveSize = size_t{256} << 10;  // Bounds the wait of a commit and of the applier.
 constexpr Duration kMoveRetryInterval = 1s;
 
+size_t get_memory_limit() {
+  return std::clamp(get_work_memory_limit() / 16, kMoveSize, KeyUpdateLog::kMaxMemorySize);
+}
+
 size_t get_update_size(const std::pair<const RowLocation, std::string>& update) {
   return kUpdateOverheadSize + update.first.key.size() + update.second.size();
 }
@@ -75,10 +79,10 @@ void KeyUpdateLog::add_update(const KeyUpdate& update, Lsn commit_lsn) {
   insertion_order_.push_back(
       updates_.emplace(RowLocation{std::string(update.old_key), commit_lsn}, update.new_key).first);
   memory_size_ += get_update_size(*insertion_order_.back());
-  if (memory_size_ > kMaxMemorySize) [[unlikely]] {
+  if (memory_size_ > get_memory_limit()) [[unlikely]] {
     move_finished_.wait_until(
         lock, [this] { return !is_moving_; }, kNoDeadline, runtime::Interrupts::kNone);
-    if (memory_size_ > kMaxMemorySize && get_monotonic_time() >= retry_time_) {
+    if (memory_size_ > get_memory_limit() && get_monotonic_time() >= retry_time_) {
       move_oldest_updates_to_disk(lock);
     }
   }

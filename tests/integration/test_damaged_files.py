@@ -4,13 +4,14 @@ import shutil
 
 import pytest
 
+from bench.server import parse_lsn
 from bench.system import CommandError, wait_until
 from tests.integration.node_support import flip_bit
 
 ROW_COUNT = 40
 LIST_ROWS = "SELECT id, label FROM items ORDER BY id"
 EXPECTED_ROWS = [(index, f"label{index:04}") for index in range(ROW_COUNT)]
-PATTERNS = ["control", "vote", "wal", "wal/terms", "wal/synced", "wal/*.wal", "store",
+PATTERNS = ["control", "vote", "committed", "wal", "wal/terms", "wal/synced", "wal/*.wal", "store",
             "store/CURRENT", "store/MANIFEST-*", "store/*.sst"]
 
 
@@ -137,6 +138,24 @@ def test_forced_single_node_continues_before_corrupt_wal(node, tmp_path):
     node.pid = node.get_status()["pid"]
     assert node.execute(LIST_ROWS) == EXPECTED_ROWS[:30]
     check_unrecovered_wal(node)
+
+
+def test_single_node_detects_older_wal_that_covers_its_checkpoint(node, tmp_path):
+    insert_rows(node.cluster, EXPECTED_ROWS[:10])
+    node.stop()
+    shutil.copytree(node.directory, tmp_path / "older")
+    node.start()
+    insert_rows(node.cluster, EXPECTED_ROWS[10:])
+    committed_path = node.directory / "committed"
+    end_lsn = parse_lsn(node.fetch_value("SELECT pg_current_wal_lsn()"))
+    wait_until(lambda: end_lsn.to_bytes(8, "little") in committed_path.read_bytes(),
+               "the saved commit LSN")
+    node.kill()
+    node.remove_witness()
+    damage_path(node.directory, "wal", "older", tmp_path / "older")
+    with pytest.raises(CommandError):
+        node.start()
+    assert [each["code"] for each in node.get_status()["problems"]] == ["outdated_disk"]
 
 
 def test_single_node_needs_no_wal_before_its_checkpoint(node, tmp_path):

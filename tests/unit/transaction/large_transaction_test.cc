@@ -81,6 +81,31 @@ TEST_F(LargeTransactionTest, OlderSnapshotReadsStorageThatWasDroppedUnderAnOverl
   EXPECT_EQ(make_item(values), items[2]);
 }
 
+TEST_F(LargeTransactionTest, SmallRecordsThatDrainWideRowsArePublishedInBoundedBatches) {
+  applier = {};
+  Lsn lsn = wal.get_insert_watermark().get_lsn();
+  const Lsn begin_lsn = lsn;
+  const auto apply_record = [&](wal::RecordType type, std::string payload, const Entry* entry) {
+    if (entry != nullptr) {
+      encode_entry(*entry, payload);
+    }
+    ++lsn;
+    database->apply_record({lsn - 1, lsn, type, payload});
+  };
+  const std::string row(Database::kMaxBatchSize / 2, 'x');
+  const std::array keys{make_key(1), make_key(2), make_key(3), make_key(4)};
+  for (const std::string& key : keys) {
+    const Entry entry{.type = EntryType::kPut, .key = key, .value = row};
+    apply_record(wal::RecordType::kChunk, wal::start_chunked_payload(begin_lsn), &entry);
+  }
+  apply_record(wal::RecordType::kCommit, wal::start_chunked_payload(begin_lsn), nullptr);
+  for (const std::string& key : keys) {
+    const Entry entry{.type = EntryType::kErase, .key = key};
+    apply_record(wal::RecordType::kLeanTransaction, "", &entry);
+    EXPECT_LT(lsn - database->get_applied_watermark().get_lsn(), 2);
+  }
+}
+
 TEST_F(LargeTransactionTest, SpilledInsertExcludesDuplicate) {
   auto large = begin_transaction();
   large->insert_row(table, make_row({-1, -1, 0}));
