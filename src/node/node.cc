@@ -27,17 +27,21 @@ bool can_recover_from_peers(const NodeOptions& options) {
   return member_count >= 3;
 }
 
+bool try_quarantine_records(const NodeOptions& options, Lsn end_lsn) {
+  const bool can_truncate =
+      (can_recover_from_peers(options) ||
+       replication::load_vote_file(options.directory).is_primary_forced) &&
+      storage::read_applied_lsn(get_store_directory(options.directory)) <= end_lsn;
+  if (can_truncate) {
+    quarantine_wal(options.directory, end_lsn);
+  }
+  return can_truncate;
+}
+
 wal::WalOptions make_wal_options(const NodeOptions& options, Lsn redo_lsn) {
   return {.directory = get_wal_directory(options.directory),
           .redo_lsn = redo_lsn,
-          .try_quarantine_records = [&options](Lsn end_lsn) {
-            if (!can_recover_from_peers(options) &&
-                !replication::load_vote_file(options.directory).is_primary_forced) {
-              return false;
-            }
-            quarantine_wal(options.directory, end_lsn);
-            return true;
-          }};
+          .try_quarantine_records = std::bind_front(try_quarantine_records, std::cref(options))};
 }
 
 storage::StoreOptions make_store_options(const NodeOptions& options, Lsn redo_lsn) {

@@ -43,8 +43,7 @@ def damage_path(directory, pattern, damage, older_directory):
         return False
     if damage in ("missing", "older"):
         shutil.rmtree(path) if path.is_dir() else path.unlink()
-        if damage == "older":
-            older_path = max(older_directory.glob(pattern))
+        if damage == "older" and (older_path := max(older_directory.glob(pattern), default=None)):
             (shutil.copytree if older_path.is_dir() else shutil.copy)(older_path, path)
     elif damage == "truncated":
         contents = path.read_bytes().rstrip(b"\0")
@@ -138,6 +137,16 @@ def test_forced_single_node_continues_before_corrupt_wal(node, tmp_path):
     node.pid = node.get_status()["pid"]
     assert node.execute(LIST_ROWS) == EXPECTED_ROWS[:30]
     check_unrecovered_wal(node)
+
+
+def test_forced_single_node_keeps_wal_that_its_row_store_has(node, tmp_path):
+    prepare_node(node, tmp_path / "older")
+    damage_path(node.directory, "control", "older", tmp_path / "older")
+    flip_row(node, 15)
+    damaged_files = read_data_files(node.directory)
+    with pytest.raises(CommandError):
+        node.cluster.run_command("force-primary", "--to", node.name, "--accept-data-loss")
+    assert read_data_files(node.directory) == damaged_files
 
 
 def test_single_node_detects_older_wal_that_covers_its_checkpoint(node, tmp_path):

@@ -53,7 +53,7 @@ TEST_F(ClusterTest, RunningMajorityKeepsItsCommitsFromAForcedPrimary) {
   TestNode& forced = get_node(4);
   forced.stop();
   replicate_record("a");
-  force_primary_at_next_start(forced.options.directory, 4, /*highest_known_term=*/0);
+  force_primary_at_next_start(forced.options.directory, /*highest_known_term=*/0);
   forced.start();
   ASSERT_TRUE(wait_until([&] { return forced.replicator->get_catch_up_lsn().has_value(); }));
   replicate_record("b");
