@@ -67,6 +67,7 @@ TEST_F(LargeTransactionTest, LocksOnlyItsOwnRows) {
 }
 
 TEST_F(LargeTransactionTest, OlderSnapshotReadsStorageThatWasDroppedUnderAnOverlay) {
+  commit_amount(2, ++items[2][2]);  // Drains the row from the overlay of its insert.
   is_drain_paused = true;
   auto reader = begin_transaction(IsolationLevel::kRepeatableRead);
   EXPECT_EQ(scan_items(*reader), items);
