@@ -35,4 +35,5 @@ would otherwise grow exponentially.
 
 ## Remaining gap
 
-A `NOT MATERIALIZED` query with several references is still computed whole. A join condition is not copied into a subquery.
+A `NOT MATERIALIZED` query with several references is still computed whole. A join condition reaches a
+subquery only through the constants that it implies.

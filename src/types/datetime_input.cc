@@ -203,7 +203,8 @@ class DatetimeParser {
   void add_compound_token(std::string_view token) {
     Scanner lookahead = scanner_;
     lookahead.skip_spaces();
-    if (type_ == kTime ? fields_ == 0 && !lookahead.read_digits().empty() && lookahead.consume(':')
+    if (type_ == kTime ? token.data() == trim_spaces(text_).data() &&
+                             !lookahead.read_digits().empty() && lookahead.consume(':')
                        : prefix_ == Prefix::kNone && !has_fields(kMonth | kDay)) {
       add_date(token);
     } else if (absl::ascii_isdigit(token[0])) {

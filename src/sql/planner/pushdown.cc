@@ -174,14 +174,47 @@ void push_into_query(Query& query, VariableRange variables, const Expressions& c
   }
 }
 
+bool is_variable(const Expression& expression) {
+  return expression.kind == ExpressionKind::kVariable;
+}
+
+// True if `condition` cannot fail, and is not true while its variables are all NULL.
+bool rejects_nulls(const Expression& condition) {
+  const bool is_not_null_test = condition.kind == ExpressionKind::kNot &&
+                                condition.arguments[0].kind == ExpressionKind::kIsNull;
+  const Expression& test = is_not_null_test ? condition.arguments[0] : condition;
+  return (is_not_null_test || is_comparison(test)) && is_infallible(test) &&
+         std::ranges::any_of(test.arguments, is_variable);
+}
+
+// Returns `b = 1` for `a = 1 AND a = b`, where `b` is one of `variables`.
+Conditions derive_conditions(const Expressions& conditions, VariableRange variables) {
+  Definitions equal_variables;
+  for (const Expression* condition : conditions) {
+    const std::vector<Expression>& operands = condition->arguments;
+    if (is_comparison(*condition) && condition->function->name == "=" &&
+        std::ranges::all_of(operands, is_variable) && operands[0].type == operands[1].type) {
+      for (const size_t i : {0, 1}) {
+        if (operands[i].index - variables.first < variables.count) {
+          equal_variables[operands[1 - i].index] = &operands[i];
+        }
+      }
+    }
+  }
+  return translate_conditions(conditions, equal_variables, {true, true});
+}
+
 // Any row of `item` that fails one of `conditions` has no effect on the result.
 void push_into_item(FromItem& item, Expressions conditions) {
   const bool is_set_operation = item.kind == FromKind::kSetOperation;
   // A subquery without FROM, such as the projection of a view, has no input to filter.
   if (!conditions.empty() && item.query && (is_set_operation || item.query->from)) {
     const bool is_union = item.set_operator == SetOperator::kUnion;
+    const Conditions derived = derive_conditions(conditions, item.variables);
+    Expressions all_conditions = list_pointers(derived);
+    all_conditions.insert(all_conditions.end(), conditions.begin(), conditions.end());
     for (Query* query : list_item_queries(item)) {
-      push_into_query(*query, item.variables, conditions,
+      push_into_query(*query, item.variables, all_conditions,
                       {is_set_operation && !(is_union && item.keeps_duplicates), !is_union});
     }
   }
@@ -190,11 +223,12 @@ void push_into_item(FromItem& item, Expressions conditions) {
   }
   for (size_t i = 0; i < item.children.size(); ++i) {
     Expressions child_conditions;
+    std::ranges::copy_if(conditions, std::back_inserter(child_conditions),
+                         [&](const Expression* condition) {
+                           return !item.is_nullable_child(i) || rejects_nulls(*condition);
+                         });
     if (item.condition && !item.is_nullable_child(1 - i)) {
-      child_conditions = split_conjunction(*item.condition);
-    }
-    if (!item.is_nullable_child(i)) {
-      child_conditions.insert(child_conditions.begin(), conditions.begin(), conditions.end());
+      std::ranges::copy(split_conjunction(*item.condition), std::back_inserter(child_conditions));
     }
     push_into_item(item.children[i], std::move(child_conditions));
   }

@@ -8,7 +8,7 @@ namespace {
 
 using catalog::Catalog;
 
-constexpr Oid kDefaultCollationOid = 100;
+constexpr Oid kDefaultCollationOid = types::kCollations[0].oid;
 
 void add_type_row(const types::TypeInfo& type, RowBuilder& rows) {
   const bool is_pseudo =
@@ -58,12 +58,17 @@ void add_access_method_rows(const Catalog&, RowBuilder& rows) {
 }
 
 void add_collation_rows(const Catalog&, RowBuilder& rows) {
-  rows.add_row({{"oid", kDefaultCollationOid}, {"collname", "default"}});
+  for (const types::CollationInfo& info : types::kCollations) {
+    rows.add_row({{"oid", info.oid},
+                  {"collname", std::string(info.name)},
+                  {"collprovider", info.oid == kDefaultCollationOid ? 'd' : 'c'}});
+  }
 }
 
 void add_database_rows(const Catalog& catalog, RowBuilder& rows) {
   rows.add_row({{"oid", kDatabaseOid},
                 {"datname", rows.get_session().get_database_name()},
+                {"datctype", catalog.has_unicode_rules() ? "C.UTF-8" : "C"},
                 {"datacl", make_grant_list(catalog, kDatabaseOid)}});
 }
 
@@ -98,7 +103,7 @@ void add_global_catalogs(VirtualTableRegistry& registry) {
            "oid:oid datname:name datdba:oid=10 encoding:int4=6 datlocprovider:char=c "
            "datistemplate:bool=f datallowconn:bool=t datconnlimit:int4=-1 dattablespace:oid=1663 "
            "datcollate:text=C "
-           "datctype:text=C datlocale:text daticulocale:text daticurules:text datacl:_text",
+           "datctype:text datlocale:text daticulocale:text daticurules:text datacl:_text",
            add_database_rows},
 
           {"pg_enum", 3501, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name",

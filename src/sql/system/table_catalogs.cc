@@ -88,6 +88,10 @@ void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
       const bool has_type = !column.is_dropped || !types::is_user_type(column.type.oid);
       add_attribute(oid, column.number,
                     VirtualColumn{column.name, has_type ? column.type : types::kInt4});
+      if (column.collation != types::Collation::kDefault) {
+        rows.update_last_row(
+            {{"attcollation", types::kCollations[static_cast<int>(column.collation)].oid}});
+      }
       rows.update_last_row(
           {{"attnotnull", column.is_not_null},
            {"atthasdef", find_visible_default(column, options.environment).has_value()},

@@ -17,4 +17,5 @@ SELECT lower(c) FROM (SELECT code FROM towns GROUP BY 1 UNION ALL SELECT 'É') s
 SELECT lower(tag) FROM towns, unnest(tags) tag
 CREATE VIEW town_codes AS SELECT code || 'É' AS code FROM towns; CREATE TABLE town_copies AS TABLE town_codes
 SELECT lower(a.code), lower(b.code) FROM town_codes a, town_copies b
+SELECT attname, collname FROM pg_attribute JOIN pg_collation c ON c.oid = attcollation WHERE attrelid = 'towns'::regclass AND attname <> 'label'
 ALTER TABLE towns ALTER code TYPE text

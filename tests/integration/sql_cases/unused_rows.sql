@@ -27,6 +27,8 @@ WITH s AS (SELECT quantity, total / quantity AS unit FROM lines) SELECT unit FRO
 WITH a AS (SELECT code, code::int AS n FROM lines), b AS (SELECT * FROM a) SELECT n FROM b WHERE n > 5 AND code ~ '^\d+$'
 WITH s AS (SELECT id, total / quantity AS unit FROM lines) SELECT n FROM generate_series(3, 9) n WHERE EXISTS (SELECT FROM s WHERE id = n AND id <> 2)
 WITH s AS MATERIALIZED (SELECT quantity, total / quantity AS unit FROM lines) SELECT unit FROM s WHERE quantity > 0
+SELECT unit FROM lines l LEFT JOIN (SELECT quantity, sum(total / quantity) AS unit FROM lines GROUP BY 1) s ON s.quantity = l.quantity WHERE s.quantity > 0
+SELECT unit FROM lines l LEFT JOIN (SELECT quantity, sum(total / quantity) AS unit FROM lines GROUP BY 1) s ON s.quantity = l.quantity WHERE l.quantity = 4
 SELECT unit FROM priced WHERE unit > 0 AND quantity > 0
 SELECT unit FROM priced_groups WHERE quantity > 0
 SELECT unit FROM priced_twice WHERE id - 2 <> 0
