@@ -17,6 +17,11 @@ JsonWriter& JsonWriter::write_key(std::string_view key) {
 }
 
 void JsonWriter::write_string(std::string_view text) {
+  // Without the margin, the closing quote would reallocate and copy a long text.
+  constexpr size_t kMargin = 4096;
+  if (text.size() > kMargin) {
+    output_.reserve(output_.size() + text.size() + kMargin);
+  }
   begin_value();
   types::append_json_string(output_, text);
 }

@@ -69,7 +69,11 @@ void OutputQueue::take_block(std::string& output) {
     total_memory_size -= block.size;
     reservation_.release_bytes(block.size);
   }
-  output += block.bytes;
+  if (output.empty()) {
+    output.swap(block.bytes);
+  } else {
+    output += block.bytes;
+  }
   size_ -= block.size;
   blocks_.pop_front();
   if (blocks_.empty()) {

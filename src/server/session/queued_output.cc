@@ -4,7 +4,10 @@ namespace walshift::server {
 
 void QueuedOutput::write_bytes(std::string_view bytes, size_t buffer_size) {
   for (size_t offset = 0; offset < bytes.size(); offset += buffer_size) {
-    if ((get_buffer() += bytes.substr(offset, buffer_size)).size() >= buffer_size) {
+    const std::string_view block = bytes.substr(offset, buffer_size);
+    if (is_backlogged_ && tail_.empty() && block.size() == buffer_size) {
+      queue_.add_block(block);
+    } else if ((get_buffer() += block).size() >= buffer_size) {
       try_flush();
     }
   }

@@ -16,7 +16,7 @@ class QueuedOutput {
   // Callers append to this buffer. The result is valid until the next flush.
   std::string& get_buffer() { return is_backlogged_ ? tail_ : connection_.get_output(); }
 
-  // Appends `bytes`, and calls try_flush whenever the buffer reaches `buffer_size`.
+  // Appends `bytes`, and sends or queues the buffer whenever it reaches `buffer_size`.
   void write_bytes(std::string_view bytes, size_t buffer_size);
 
   // Sends what the socket accepts, and queues the rest. Returns true if nothing remains.
