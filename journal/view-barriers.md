@@ -4,7 +4,7 @@
 
 The binder replaced a simple view by its tables and conditions, and the planner applied each
 condition as early as it could. `SELECT * FROM own_rows WHERE secret::int > 0` therefore failed with
-a hidden row's value in the message. `tests/integration/test_information_leaks.py` runs 27 queries
+a hidden row's value in the message. `tests/integration/test_information_leaks.py` first ran 27 queries
 on 10 views, with and without hidden rows: 6 of the views gave different outcomes. Besides WHERE, the
 channels are join keys, LATERAL items, and the select list of a view that the reader defines.
 

@@ -40,6 +40,9 @@ VIEWS = INDEXED_VIEWS | {
     "grouped": """SELECT id, secret, grade FROM salaries GROUP BY 1, 2, 3
                   HAVING min(tenant) = 'reader'""",
     "united": "TABLE filtered UNION TABLE joined",
+    "excepted": """SELECT id, secret, grade FROM salaries
+                   EXCEPT SELECT id, secret, grade FROM salaries WHERE tenant <> 'reader'""",
+    "common": f"WITH visible AS ({JOINED}) SELECT DISTINCT * FROM visible",
     "wrapped": f"SELECT * FROM ({JOINED}) AS subquery",
 }
 QUERIES = [
@@ -58,6 +61,8 @@ QUERIES = [
     "SELECT id FROM {} v WHERE id = 1 AND (SELECT id > 0 FROM probes)",
     "SELECT id FROM {} v WHERE EXISTS (SELECT FROM probes p WHERE p.id = secret::int)",
     "SELECT id FROM (SELECT * FROM {}) v WHERE secret::int > 0",
+    "WITH c AS (TABLE {}) SELECT id FROM c WHERE secret::int > 0",
+    "SELECT id FROM (TABLE {0} UNION ALL TABLE {0}) v WHERE 1 / grade = 1",
     "SELECT max(secret::int) FROM {} v",
     "SELECT secret FROM {} v GROUP BY 1 HAVING secret::int > 0",
     "SELECT v.id FROM {} v JOIN probes p ON p.id = secret::int",

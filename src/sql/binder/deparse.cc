@@ -72,7 +72,7 @@ class Deparser {
           fmt::format("a type change under an expression that uses {} as two types", text));
     }
     return (node["sval"] ? text : "(" + text + ")") +
-           "::" + deparse_type(first->second, environment_.catalog);
+           "::" + environment_.catalog.format_exact_type(first->second);
   }
 
   std::vector<std::string> format_elements(const Node& list) const {

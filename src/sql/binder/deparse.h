@@ -19,10 +19,6 @@ struct Renaming {
 std::string deparse_expression(const Node& expression, const BindEnvironment& environment,
                                const Renaming& renaming = {});
 
-inline std::string deparse_type(types::Type type, const catalog::Catalog& catalog) {
-  return catalog.format_exact_type(type);
-}
-
 // Returns what follows a sort key, such as " DESC NULLS LAST", without the defaults.
 std::string deparse_order(types::KeyOrder order);
 
