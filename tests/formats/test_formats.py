@@ -17,8 +17,12 @@ ARCHIVE_NAMES = sorted({"version_1.tar.xz",
 
 
 def check_results(node, results):
+    """A migration may be running. Its copies of indexes are then listed, and must disappear."""
     for query, expected_rows in results.items():
-        assert [list(row) for row in node.execute(query)] == expected_rows, query
+        rows = [list(row) for row in node.execute(query)
+                if not re.fullmatch(r"pg_unicode_\d+", str(row[0]))]
+        assert rows == expected_rows, query
+        wait_until(lambda: len(node.execute(query)) == len(expected_rows), "the migration to end")
 
 
 def restore_archive(archive_name, node, tmp_path):
