@@ -1,7 +1,7 @@
 # What `cmake --install` copies, and the Debian package that `cpack` makes of it.
 set(documentation_directory share/doc/walshift)
 
-install(FILES walshift@.service DESTINATION lib/systemd/system)
+install(FILES walshift@.service walshift-gateway@.service DESTINATION lib/systemd/system)
 install(FILES node.toml DESTINATION share/walshift)
 install(DIRECTORY monitoring/ DESTINATION share/walshift)
 install(FILES ../README.md ../CHANGELOG.md DESTINATION ${documentation_directory})

@@ -7,6 +7,7 @@
 #include "cli/cluster_commands.h"
 #include "cli/directory_guards.h"
 #include "cli/force_commands.h"
+#include "cli/gateway_command.h"
 #include "cli/hosts_file.h"
 #include "cli/membership_commands.h"
 #include "cli/status_report.h"
@@ -29,6 +30,7 @@ struct Arguments {
   std::string backup_directory;
   ClusterOptions cluster;
   NodeAddition addition;
+  GatewayArguments gateway;
   bool as_json = false;
   bool repeats = false;
   bool checks_health = false;
@@ -247,6 +249,35 @@ void add_backup_commands(CLI::App& app, Arguments& arguments) {
       [&] { restore_backup(arguments.backup_directory, arguments.path, arguments.cluster); });
 }
 
+void add_gateway_command(CLI::App& app, GatewayArguments& arguments) {
+  CLI::App* gateway =
+      app.add_subcommand("gateway", "Relay client sessions to the primary, in the foreground");
+  gateway->add_option("--listen-address", arguments.listen_address, "The address for clients")
+      ->required()
+      ->type_name("HOST:PORT");
+  gateway
+      ->add_option("--nodes", arguments.node_addresses, "Client addresses of one or more members")
+      ->required()
+      ->delimiter(',')
+      ->type_name("HOST:PORT");
+  gateway
+      ->add_option("--ca-file", arguments.authority_path,
+                   "The authority of the nodes' certificates")
+      ->type_name("FILE");
+  CLI::Option* key =
+      gateway->add_option("--key-file", arguments.key_path, "The private key of --cert-file")
+          ->type_name("FILE");
+  key->needs(gateway
+                 ->add_option("--cert-file", arguments.certificate_path,
+                              "The certificate for clients on other machines")
+                 ->type_name("FILE")
+                 ->needs(key));
+  gateway
+      ->add_option("--http-address", arguments.http_address, "The address for /health and /metrics")
+      ->type_name("HOST:PORT");
+  gateway->callback([&] { run_gateway(arguments); });
+}
+
 void add_wal_commands(CLI::App& app, Arguments& arguments) {
   CLI::App* wal = app.add_subcommand("wal", "Inspect a node's WAL")->require_subcommand(1);
   const auto add_command = [&](const char* name, const char* description,
@@ -278,6 +309,7 @@ int run_command(int argument_count, char** argument_values) {
   add_serve_command(app, arguments);
   add_cluster_commands(app, arguments);
   add_backup_commands(app, arguments);
+  add_gateway_command(app, arguments.gateway);
   add_wal_commands(app, arguments);
   raise_file_limit();
   try {

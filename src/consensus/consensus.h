@@ -68,6 +68,9 @@ class Environment {
   virtual TimePoint get_disk_wait_start() const = 0;
   virtual ReplayProgress get_replay_progress() const = 0;
 
+  // Returns whether the writers are ready for a requested transfer. Is called until they are.
+  virtual bool prepare_transfer() { return true; }
+
   // Appends the term-start record and lets writers append until end_term.
   virtual void begin_term(Term term) = 0;
   virtual void end_term() = 0;
@@ -162,6 +165,9 @@ class Consensus {
   // Asks the primary, if one is known, to transfer leadership here. Repeat it until that happens.
   void request_leadership();
 
+  // Call it when the result of Environment::prepare_transfer has become true.
+  void continue_transfer(TimePoint now);
+
   // Makes this node the primary of a new history epoch, without votes, which can lose commits.
   // Throws 55000 if a primary works or this node does not reach an election quorum.
   void force_election(TimePoint now);
@@ -230,6 +236,7 @@ class Consensus {
     Lsn target_lsn = kInvalidLsn;  // The successor must flush this before the next step.
     TimePoint deadline = kNever;
     bool is_log_closed = false;
+    bool is_requested = false;  // By an operator, so there is time for prepare_transfer.
   };
 
   // consensus.cc
@@ -308,8 +315,7 @@ class Consensus {
   void send_heartbeats(TimePoint now);
   void evaluate_quorum(TimePoint now);
   bool is_commit_current(TimePoint now) const;
-  void begin_transfer(NodeId successor_id, TimePoint now);
-  void continue_transfer(TimePoint now);
+  void begin_transfer(NodeId successor_id, TimePoint now, bool is_requested = false);
 
   // standby.cc
   void process_message(MemberState& sender, const Heartbeat& heartbeat, TimePoint now);

@@ -215,16 +215,22 @@ bool Consensus::is_commit_current(TimePoint now) const {
 void Consensus::process_message(MemberState& sender, const TransferRequest& request,
                                 TimePoint now) {
   if (is_primary() && request.term == state_.term) {
-    begin_transfer(sender.id, now);
+    // While the writers prepare, each repeated request makes the successor catch up again.
+    if (transfer_ && transfer_->is_requested && transfer_->successor_id == sender.id &&
+        sender.progress.acknowledgment.flush_position.lsn >= transfer_->target_lsn) {
+      transfer_.reset();
+    }
+    begin_transfer(sender.id, now, /*is_requested=*/true);
     continue_transfer(now);
   }
 }
 
-void Consensus::begin_transfer(NodeId successor_id, TimePoint now) {
+void Consensus::begin_transfer(NodeId successor_id, TimePoint now, bool is_requested) {
   // A commit quorum can be too small to elect the successor. Resigning would then stop all writes.
   if (!transfer_ && membership_.has_voter(successor_id) &&
       has_responsive_quorum(membership_, get_election_quorum, now)) {
-    transfer_ = {successor_id, environment_.get_insert_position().lsn, now + get_lease_duration()};
+    transfer_ = {successor_id, environment_.get_insert_position().lsn, now + get_lease_duration(),
+                 false, is_requested};
   }
 }
 
@@ -241,7 +247,8 @@ void Consensus::continue_transfer(TimePoint now) {
       transfer_.reset();
       return;
     }
-    if (successor_lsn < transfer_->target_lsn) {
+    if (successor_lsn < transfer_->target_lsn ||
+        (transfer_->is_requested && !environment_.prepare_transfer())) {
       return;
     }
     environment_.end_term();

@@ -178,6 +178,7 @@ class Decoder::Implementation {
       case EntryType::kPut:
       case EntryType::kPatch:
       case EntryType::kErase:
+      case EntryType::kSessionTag:
         return;
       case EntryType::kCatalogChange: {
         ByteReader reader(entry.value);

@@ -22,7 +22,7 @@ runtime::MemoryPool message_pool("a client message", /*copy_count=*/4);
 
 void check_not_closed(size_t received_size) {
   if (received_size == 0) {
-    throw Error(sql_state::kConnectionFailure, "client closed the connection").mark_fatal();
+    throw Error(sql_state::kConnectionFailure, "the peer closed the connection").mark_fatal();
   }
 }
 
@@ -44,7 +44,38 @@ std::optional<Message> Connection::read_message(TimePoint deadline,
   if (!frame) {
     return std::nullopt;
   }
+  input_offset_ += frame->size();
   return Message{static_cast<FrontendType>(frame->front()), frame->substr(1 + kLengthSize)};
+}
+
+FrontendType Connection::peek_message_type() {
+  while (!has_buffered_input()) {
+    if (message_memory_) [[unlikely]] {
+      shrink_input();
+    }
+    add_input(transport_->read_some(reserve_input()));
+  }
+  return static_cast<FrontendType>(input_[input_start_]);
+}
+
+bool Connection::has_buffered_message() const {
+  const size_t frame_size = get_frame_size(1);
+  return frame_size != 0 && frame_size <= input_end_ - input_start_;
+}
+
+std::string_view Connection::try_read_bytes() {
+  if (!has_buffered_input()) {
+    if (const std::optional<size_t> size = transport_->try_read(reserve_input())) {
+      add_input(*size);
+    }
+  }
+  const size_t start = std::exchange(input_start_, input_end_);
+  return {input_.data() + start, input_end_ - start};
+}
+
+void Connection::prepend_input(std::string_view bytes) {
+  input_.insert(input_start_, bytes);
+  input_end_ += bytes.size();
 }
 
 std::optional<std::string_view> Connection::read_startup_packet(TimePoint deadline) {
@@ -88,8 +119,8 @@ std::optional<std::string_view> Connection::read_frame(size_t type_size, TimePoi
       return std::nullopt;
     }
     if (deadline == kNoDeadline && !message_memory_) {
-      add_input(socket_.read_some(reserve_input(), kNoDeadline, interrupts));
-    } else if (const std::optional<size_t> size = socket_.try_read(reserve_input())) {
+      add_input(transport_->read_some(reserve_input(), kNoDeadline, interrupts));
+    } else if (const std::optional<size_t> size = transport_->try_read(reserve_input())) {
       add_input(*size);
       stall_deadline_ = message_memory_ ? make_deadline(kStallTimeout) : kNoDeadline;
     } else if (get_monotonic_time() >= deadline) {
@@ -125,7 +156,7 @@ void Connection::wait_for_input(TimePoint deadline) {
     check_no_waiters(message_pool, "incomplete message");
     stall_deadline_ = make_deadline(kStallTimeout / 10);
   }
-  socket_.wait_readable(message_memory_ ? std::min(deadline, stall_deadline_) : deadline);
+  transport_->wait_readable(message_memory_ ? std::min(deadline, stall_deadline_) : deadline);
 }
 
 void Connection::shrink_input() {
@@ -172,19 +203,24 @@ void Connection::decrypt_input() {
   }
 }
 
-void Connection::start_tls(const runtime::TlsContext& context, TimePoint deadline) {
+void Connection::start_tls(const runtime::TlsContext& context, TimePoint deadline,
+                           const std::optional<std::string>& server_name) {
   flush(deadline);
   // These bytes could have been injected, and would be read as if they had been encrypted.
   if (input_start_ != input_end_) {
     throw Error(sql_state::kProtocolViolation, "received unencrypted data after SSL request")
         .mark_fatal();
   }
-  tls_ = context.create_session(runtime::TlsRole::kServer);
+  tls_ =
+      context.create_session(server_name ? runtime::TlsRole::kClient : runtime::TlsRole::kServer);
+  if (server_name && !server_name->empty()) {
+    tls_->require_peer_name(*server_name);
+  }
   while (!tls_->continue_handshake()) {
     prepare_output();
     flush(deadline);
     const std::span<char> buffer = reserve_input();
-    const size_t size = socket_.read_some(buffer, deadline);
+    const size_t size = transport_->read_some(buffer, deadline);
     check_not_closed(size);
     tls_->add_ciphertext({buffer.data(), size});
   }
@@ -214,10 +250,11 @@ void Connection::flush(TimePoint deadline) {
   if (get_unsent_size() == 0) {
     return;
   }
+  ++flush_count_;
   try {
-    socket_.write_all(std::string_view(prepare_output()).substr(sent_size_), deadline);
+    transport_->write_all(std::string_view(prepare_output()).substr(sent_size_), deadline);
   } catch (const Error&) {
-    socket_.shut_down();
+    transport_->shut_down();
     clear_output();
     throw;
   }
@@ -228,7 +265,7 @@ void Connection::flush_pooled_output(const runtime::MemoryPool& pool) {
   while (!try_flush()) {
     const TimePoint deadline = make_deadline(kStallTimeout);
     try {
-      socket_.wait_writable(deadline, runtime::Interrupts::kFatalOnly);
+      transport_->wait_writable(deadline, runtime::Interrupts::kFatalOnly);
     } catch (const Error&) {
       if (get_monotonic_time() < deadline) {
         throw;
@@ -241,7 +278,8 @@ void Connection::flush_pooled_output(const runtime::MemoryPool& pool) {
 bool Connection::try_flush() {
   std::string& output = prepare_output();
   if (get_unsent_size() != 0) {
-    sent_size_ += socket_.try_write(std::string_view(output).substr(sent_size_));
+    ++flush_count_;
+    sent_size_ += transport_->try_write(std::string_view(output).substr(sent_size_));
   }
   if (get_unsent_size() == 0) {
     clear_output();

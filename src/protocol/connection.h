@@ -17,12 +17,15 @@ namespace walshift::protocol {
 inline constexpr size_t kMaxStartupMessageSize = 10'000;
 inline constexpr size_t kMaxMessageSize = size_t{256} << 20;
 
-// The server's end of a client connection, with an input and an output buffer. One task uses it.
+// A connection of PostgreSQL messages, with an input and an output buffer. One task uses it.
 // A lost connection throws a fatal 08006, broken framing a fatal 08P01, and a large message
 // that has waited for memory in vain a fatal 53200. By default, only fatal interrupts end a wait.
 class Connection {
  public:
-  explicit Connection(runtime::Socket socket) : socket_(std::move(socket)) {}
+  explicit Connection(std::shared_ptr<runtime::Transport> transport)
+      : transport_(std::move(transport)) {}
+  explicit Connection(runtime::Socket socket)
+      : Connection(std::make_shared<runtime::Socket>(std::move(socket))) {}
 
   // Returns the next message, or nullopt at `deadline`. Does not flush. The body is valid until
   // the next read. An interrupt loses no input.
@@ -33,11 +36,27 @@ class Connection {
   // Like read_message, but never waits.
   std::optional<Message> try_read_message() { return read_message(TimePoint::min()); }
 
+  // Waits for the first byte of the next message, and consumes nothing.
+  FrontendType peek_message_type();
+
+  bool has_buffered_input() const { return input_start_ != input_end_; }
+  bool has_buffered_message() const;
+
+  // Consumes the input that is available without waiting. It is valid until the next read.
+  std::string_view try_read_bytes();
+  void prepend_input(std::string_view bytes);
+
+  // The total size of the messages that have been read, without startup packets.
+  uint64_t get_input_offset() const { return input_offset_; }
+  void set_input_offset(uint64_t offset) { input_offset_ = offset; }
+
   // Like read_message, for the first packets of a connection, which have no type byte.
   std::optional<std::string_view> read_startup_packet(TimePoint deadline);
 
-  // Sends the output buffer unencrypted, then runs the server's side of the TLS handshake.
-  void start_tls(const runtime::TlsContext& context, TimePoint deadline);
+  // Sends the output buffer unencrypted, then runs the TLS handshake. A client gives the
+  // `server_name` that the certificate must have, or an empty one to accept any.
+  void start_tls(const runtime::TlsContext& context, TimePoint deadline,
+                 const std::optional<std::string>& server_name = std::nullopt);
   bool is_encrypted() const { return tls_ != nullptr; }
   std::string compute_certificate_hash() const {
     return tls_ ? tls_->compute_certificate_hash() : std::string();
@@ -74,6 +93,9 @@ class Connection {
   // reading while others wait for that memory.
   void flush_pooled_output(const runtime::MemoryPool& pool);
 
+  // The number of calls of flush and try_flush that had output.
+  uint64_t get_flush_count() const { return flush_count_; }
+
   // Sends what the socket accepts without waiting. Returns true if nothing remains.
   bool try_flush();
 
@@ -88,7 +110,7 @@ class Connection {
   }
 
   // Input is decrypted as it arrives, so a wait for the socket's readiness also works with TLS.
-  runtime::Socket& get_socket() { return socket_; }
+  runtime::Transport& get_transport() { return *transport_; }
 
  private:
   static constexpr size_t kFlushThreshold = 64 << 10;
@@ -107,7 +129,7 @@ class Connection {
   std::string& prepare_output();  // Returns the buffer that `sent_size_` refers to.
   void clear_output();
 
-  runtime::Socket socket_;
+  const std::shared_ptr<runtime::Transport> transport_;
   size_t max_message_size_ = kMaxStartupMessageSize;
   std::string input_;  // The unread bytes are [input_start_, input_end_).
   runtime::MemoryPool::GrantPtr message_memory_;  // For the frame at the start of input_.
@@ -118,6 +140,8 @@ class Connection {
   size_t input_end_ = 0;
   std::string output_;
   size_t sent_size_ = 0;
+  uint64_t input_offset_ = 0;
+  uint64_t flush_count_ = 0;
   std::unique_ptr<runtime::TlsSession> tls_;
   std::string encrypted_output_;
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "common/format_version.h"
+
 namespace walshift::protocol {
 namespace {
 
@@ -13,6 +15,11 @@ constexpr size_t kLongCancelKeySize = 32;
 constexpr uint32_t kCancelRequestCode = 80877102;
 constexpr uint32_t kSslRequestCode = 80877103;
 constexpr uint32_t kGssEncryptionRequestCode = 80877104;
+
+// Walshift's own requests. The low half is the newest format version of the sender.
+constexpr uint32_t kLinkRequestMajor = 0x574C;
+constexpr uint32_t kResumeRequestMajor = 0x5752;
+constexpr char kLinkAcceptance = 'L';
 
 enum class AuthenticationCode : int32_t {
   kOk = 0,
@@ -72,17 +79,87 @@ std::string_view read_sasl_response(Connection& connection, TimePoint deadline) 
   return message.body;
 }
 
+void write_packet(std::string& output, uint32_t code, std::string_view body) {
+  ByteWriter writer(output);
+  writer.write_big_endian(static_cast<uint32_t>(2 * sizeof(uint32_t) + body.size()));
+  writer.write_big_endian(code);
+  writer.write_bytes(body);
+}
+
+std::string_view find_error_message(std::string_view body) {
+  for (MessageReader reader(body); !reader.is_at_end();) {
+    if (const std::string_view field = reader.read_c_string(); field.starts_with('M')) {
+      return field.substr(1);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
-std::variant<StartupRequest, CancelRequest> read_first_request(Connection& connection,
-                                                               const runtime::TlsContext* tls,
-                                                               TimePoint deadline) {
+void write_request(std::string& output, const StartupRequest& request) {
+  std::string body;
+  for (const auto& [name, value] : request.parameters) {
+    body += name + '\0' + value + '\0';
+  }
+  write_packet(output, request.cancel_key_size == kLongCancelKeySize ? kProtocolVersion : 3 << 16,
+               body + '\0');
+}
+
+void write_request(std::string& output, const CancelRequest& request) {
+  std::string body;
+  ByteWriter(body).write_big_endian(request.process_id);
+  write_packet(output, kCancelRequestCode, body + request.cancel_key);
+}
+
+void write_request(std::string& output, const ResumeRequest& request) {
+  write_packet(output, kResumeRequestMajor << 16 | kNewestFormatVersion, request.token);
+}
+
+void request_link(Connection& connection, LinkSecurity security, const runtime::TlsContext* tls,
+                  TimePoint deadline) {
+  write_packet(connection.get_output(), kLinkRequestMajor << 16 | kNewestFormatVersion,
+               std::string(1, static_cast<char>(security)));
+  connection.flush(deadline);
+  const Message reply = check_not_timed_out(connection.read_message(deadline));
+  if (static_cast<char>(reply.type) != kLinkAcceptance) {
+    throw Error(sql_state::kConnectionFailure, "it refused: {}", find_error_message(reply.body));
+  }
+  // Members share one certificate, whose authority is their own.
+  if (security != LinkSecurity::kNone) {
+    connection.start_tls(*tls, deadline,
+                         security == LinkSecurity::kMemberCertificate
+                             ? ""
+                             : connection.get_transport().get_peer_address().host);
+  }
+}
+
+void accept_link(Connection& connection, const LinkRequest& request, const runtime::TlsContext* tls,
+                 TimePoint deadline) {
+  if (request.security != LinkSecurity::kNone && tls == nullptr) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState, "this node has no TLS certificate");
+  }
+  MessageWriter(connection.get_output(), static_cast<BackendType>(kLinkAcceptance))
+      .write_big_endian(kNewestFormatVersion);
+  if (request.security != LinkSecurity::kNone) {
+    connection.start_tls(*tls, deadline);
+  }
+}
+
+FirstRequest read_first_request(Connection& connection, const runtime::TlsContext* tls,
+                                TimePoint deadline) {
   constexpr int kMaxEncryptionRequestCount = 2;  // GSS, then SSL.
   for (int request_count = 0;; ++request_count) {
     MessageReader reader(check_not_timed_out(connection.read_startup_packet(deadline)));
     const auto code = reader.read_big_endian<uint32_t>();
     if (code == kCancelRequestCode) {
       return CancelRequest{reader.read_big_endian<int32_t>(), std::string(reader.get_remaining())};
+    }
+    if (code >> 16 == kLinkRequestMajor && !connection.is_encrypted()) {
+      return LinkRequest{reader.read_fixed<LinkSecurity>()};
+    }
+    if (code >> 16 == kResumeRequestMajor) {
+      return ResumeRequest{std::string(reader.get_remaining())};
     }
     if ((code != kSslRequestCode && code != kGssEncryptionRequestCode) ||
         request_count == kMaxEncryptionRequestCount || connection.is_encrypted()) {

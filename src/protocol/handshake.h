@@ -7,7 +7,7 @@
 #include "protocol/connection.h"
 #include "protocol/scram.h"
 
-// The messages that precede the first query. Both steps throw 08006 at `deadline`.
+// The messages that precede the first query. Each step throws 08006 at `deadline`.
 namespace walshift::protocol {
 
 struct StartupRequest {
@@ -20,11 +20,37 @@ struct CancelRequest {
   std::string cancel_key;
 };
 
+// Which of its certificates a node presents on a link.
+enum class LinkSecurity : uint8_t { kNone, kClientCertificate, kMemberCertificate };
+
+// From a relay: makes the connection a gateway::Link.
+struct LinkRequest {
+  LinkSecurity security = LinkSecurity::kNone;
+};
+
+// From a relay, on a stream of a link: continues a session.
+struct ResumeRequest {
+  std::string token;
+};
+
+using FirstRequest = std::variant<StartupRequest, CancelRequest, LinkRequest, ResumeRequest>;
+
 // Starts TLS on request unless `tls` is null, declines GSS encryption, and negotiates a later minor
 // protocol version down to 3.2.
-std::variant<StartupRequest, CancelRequest> read_first_request(Connection& connection,
-                                                               const runtime::TlsContext* tls,
-                                                               TimePoint deadline);
+FirstRequest read_first_request(Connection& connection, const runtime::TlsContext* tls,
+                                TimePoint deadline);
+
+// Each appends the packet from which read_first_request returns `request`.
+void write_request(std::string& output, const StartupRequest& request);
+void write_request(std::string& output, const CancelRequest& request);
+void write_request(std::string& output, const ResumeRequest& request);
+
+// The two ends of a link's handshake. `tls` is null if this end has no such certificate. The first
+// throws the node's refusal.
+void request_link(Connection& connection, LinkSecurity security, const runtime::TlsContext* tls,
+                  TimePoint deadline);
+void accept_link(Connection& connection, const LinkRequest& request, const runtime::TlsContext* tls,
+                 TimePoint deadline);
 
 // Returns whether the client knows the password. On success, AuthenticationOk is in the output
 // buffer. If `is_known_user` is false, the exchange looks the same as for a wrong password.

@@ -49,6 +49,12 @@ enum class BackendType : char {
   kPortalSuspended = 's',
   kReadyForQuery = 'Z',
   kRowDescription = 'T',
+
+  // Only between a node and a relay (gateway/messages.h).
+  kResumePoint = '!',
+  kResumeToken = '#',
+  kResumeRetry = '$',  // This node is not the primary.
+  kSideEffect = '%',   // The current request must be neither repeated nor reported as failed.
 };
 
 struct Message {

@@ -21,6 +21,7 @@ struct Options {
   std::vector<Member> members;
   uint64_t system_identifier = 0;
   std::string peer_secret;
+  std::string client_address;                      // Is announced to the peers, for PeerStatus.
   std::shared_ptr<const runtime::TlsContext> tls;  // If null, all members must be on loopback.
   Path directory;                                  // Holds the file "vote". Must exist.
   Lsn committed_lsn = kInvalidLsn;  // Known to be committed, such as the row store's applied LSN.
@@ -31,6 +32,9 @@ struct Options {
 
   // Returns the oldest version that a peer may speak. The Replicator sets it.
   std::function<FormatVersion()> get_cluster_version = [] { return kFormatVersion1; };
+
+  // See consensus::Environment. Must not block.
+  std::function<bool()> prepare_transfer = [] { return true; };
 
   // Called when the node learns that it is no longer a member. Must not block.
   std::function<void()> on_removed = [] {};

@@ -25,7 +25,7 @@ constexpr Duration kCommitSaveInterval = 1s;
 constexpr uint64_t kMinPeerWalKeepSize = uint64_t{16} << 20;
 
 // The first byte of a frame on a control channel.
-enum class ControlTag : char { kConsensus = 'c', kApplication = 'a' };
+enum class ControlTag : char { kConsensus = 'c', kApplication = 'a', kClientAddress = 'd' };
 
 consensus::Configuration make_configuration(const Options& options, uint64_t random_seed) {
   validate_options(options);
@@ -107,6 +107,7 @@ class Replicator::Implementation final : private consensus::Environment {
     return listener_.get_replay_progress();
   }
   void begin_term(Term term) override { wal_.begin_term(term); }
+  bool prepare_transfer() override { return options_.prepare_transfer(); }
   void end_term() override { wal_.end_term(); }
   void publish_commit_lsn(Lsn commit_lsn) override { commit_watermark_.advance_to(commit_lsn); }
 
@@ -272,6 +273,10 @@ class Replicator::Implementation final : private consensus::Environment {
     const NodeId peer_id = channel.get_peer_id();
     peer_incarnations_[peer_id] = channel.get_peer_incarnation();
     consensus_.set_peer_version(peer_id, channel.get_version());
+    if (is_connected && channel.get_version() >= kFormatVersion2) {
+      network_.send_frame(peer_id,
+                          static_cast<char>(ControlTag::kClientAddress) + options_.client_address);
+    }
     consensus_.handle_connection_change(peer_id, is_connected, get_monotonic_time());
     publish_changes();
   }
@@ -281,6 +286,11 @@ class Replicator::Implementation final : private consensus::Environment {
       if (!consensus_.get_membership().has_removed(peer_id)) {
         listener_.on_message_received(peer_id, frame.substr(1));
       }
+      return;
+    }
+    if (static_cast<ControlTag>(frame.front()) == ControlTag::kClientAddress) {
+      const std::lock_guard lock(mutex_);
+      client_addresses_[peer_id] = frame.substr(1);
       return;
     }
     if (static_cast<ControlTag>(frame.front()) != ControlTag::kConsensus) {
@@ -503,6 +513,7 @@ class Replicator::Implementation final : private consensus::Environment {
   std::mutex mutex_;
   runtime::WaitQueue status_changed_;
   Status status_;
+  std::map<NodeId, std::string> client_addresses_;
   bool is_stopped_ = false;
 
   // Only for the loop's thread.
@@ -571,6 +582,14 @@ void Replicator::request_reseed() {
   });
 }
 
+void Replicator::continue_transfer() {
+  Implementation& state = *implementation_;
+  state.loop_.post([&state] {
+    state.consensus_.continue_transfer(get_monotonic_time());
+    state.publish_changes();
+  });
+}
+
 void Replicator::release_peer_wal() {
   const Lsn commit_lsn = get_commit_watermark().get_lsn();
   implementation_->peer_hold_->advance_to(subtract_saturating(commit_lsn, kMinPeerWalKeepSize));
@@ -578,7 +597,11 @@ void Replicator::release_peer_wal() {
 
 Status Replicator::get_status() const {
   const std::lock_guard lock(implementation_->mutex_);
-  return implementation_->status_;
+  Status status = implementation_->status_;
+  for (PeerStatus& peer : status.peers) {
+    peer.client_address = implementation_->client_addresses_[peer.id];
+  }
+  return status;
 }
 
 Incarnation Replicator::get_incarnation() const { return implementation_->incarnation_; }

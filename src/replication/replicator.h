@@ -63,6 +63,9 @@ class Replicator {
   // Throws 55000 if a primary works or this node does not reach an election quorum.
   void force_election();
 
+  // Call it when the result of Options::prepare_transfer has become true. Does not block.
+  void continue_transfer();
+
   // Passes a seed (reseed.h) to `write_frame`. Blocks the calling task.
   void send_backup(std::function<void(std::string_view frame)> write_frame);
 

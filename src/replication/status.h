@@ -24,6 +24,7 @@ struct PeerStatus {
   Lsn flush_lsn = kInvalidLsn;
   NodeId upstream_id = kNoNode;
   FormatVersion version = kFormatVersion1;  // Negotiated by the latest connection.
+  std::string client_address;               // Empty until the peer has announced it.
 };
 
 struct Status {

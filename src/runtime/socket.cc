@@ -172,13 +172,6 @@ void Socket::wait_writable(TimePoint deadline, Interrupts interrupts) {
   }
 }
 
-void Socket::write_all(std::string_view bytes, TimePoint deadline, Interrupts interrupts) {
-  for (bytes.remove_prefix(try_write(bytes)); !bytes.empty();
-       bytes.remove_prefix(try_write(bytes))) {
-    wait_writable(deadline, interrupts);
-  }
-}
-
 size_t Socket::try_write(std::string_view bytes) {
   if (bytes.empty()) {
     return 0;

@@ -75,6 +75,10 @@ TlsSession::TlsSession(SSL_CTX& context, TlsRole role) : ssl_(SSL_new(&context),
   }
 }
 
+void TlsSession::require_peer_name(const std::string& name) {
+  check_result(SSL_set1_host(ssl_.get(), name.c_str()));
+}
+
 void TlsSession::add_ciphertext(std::string_view ciphertext) {
   // OpenSSL would never consume these bytes.
   if ((SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0) {

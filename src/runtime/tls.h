@@ -21,6 +21,9 @@ class TlsSession {
  public:
   TlsSession(SSL_CTX& context, TlsRole role);
 
+  // Makes the handshake fail unless the peer's certificate is for the host name or address `name`.
+  void require_peer_name(const std::string& name);
+
   void add_ciphertext(std::string_view ciphertext);
 
   // Returns true once the handshake is complete, and false if it needs more ciphertext.

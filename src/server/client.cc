@@ -8,8 +8,7 @@
 #include "common/log.h"
 #include "node/node.h"
 #include "protocol/handshake.h"
-#include "server/query_processor.h"
-#include "server/session/session.h"
+#include "server/session_runner.h"
 #include "sql/access/privileges.h"
 
 namespace walshift::server {
@@ -135,71 +134,78 @@ Oid authenticate_user(const ServerContext& server, protocol::Connection& connect
       role == nullptr) {
     Error error(sql_state::kInvalidPassword, "password authentication failed for user \"{}\"",
                 user->second);
-    log_warning("{}: {}", format_address(connection.get_socket().get_peer_address()), error.what());
+    log_warning("{}: {}", format_address(connection.get_transport().get_peer_address()),
+                error.what());
     throw error;
   }
   return role->oid;
 }
 
-void authorize_connection(const catalog::Catalog& catalog, const SessionOptions& options) {
-  const catalog::Role* role = sql::find_role(catalog, options.user_oid);
-  if (role == nullptr || !role->can_login) {
-    throw Error(sql_state::kInvalidAuthorizationSpecification,
-                "role \"{}\" is not permitted to log in", options.user_name);
-  }
-  const sql::Authorizer authorizer(catalog, role->oid);
-  if (options.is_replication) {
-    authorizer.check_replication("start WAL sender");
-  }
-  authorizer.check_privilege(sql::kDatabaseOid, sql::privilege::kConnect);
+void handle_cancel_request(const ServerContext& server, const protocol::CancelRequest& request) {
+  server.sessions.visit_sessions([&request](const SessionStatus& status) {
+    if (status.cancel_process_id == request.process_id &&
+        are_secrets_equal(status.cancel_key, request.cancel_key)) {
+      cancel_statement(status);
+    }
+  });
 }
 
-void serve_connection(const ServerContext& server, protocol::Connection& connection) {
+void serve_connection(const ServerContext& server, protocol::Connection& connection,
+                      LinkState* link, const RelayService::StreamAcceptor& accept_stream) {
   const std::shared_ptr<const SettingSnapshot> settings = server.settings.get_snapshot();
   const TimePoint deadline =
       make_deadline(settings->values.get_duration(Setting::kAuthenticationTimeout));
-  const auto first_request =
-      read_first_request(connection, settings->tls ? &*settings->tls : nullptr, deadline);
+  const runtime::TlsContext* tls = settings->tls && link == nullptr ? &*settings->tls : nullptr;
+  const protocol::FirstRequest first_request = read_first_request(connection, tls, deadline);
   if (const auto* request = std::get_if<protocol::CancelRequest>(&first_request)) {
-    server.sessions.visit_session(request->process_id, [request](const SessionStatus& status) {
-      if (are_secrets_equal(status.cancel_key, request->cancel_key)) {
-        cancel_statement(status);
-      }
-    });
-    return;
+    if (link == nullptr) {
+      server.relay.forward_cancel_request(*request);
+    }
+    return handle_cancel_request(server, *request);
+  }
+  if (const auto* request = std::get_if<protocol::LinkRequest>(&first_request); request && !link) {
+    server.relay.serve_link(connection, *request, tls, deadline, accept_stream);
+  }
+  if (const auto* request = std::get_if<protocol::ResumeRequest>(&first_request); request && link) {
+    const SessionIdentity identity =
+        server.relay.get_token_authority().verify_token(request->token);
+    link->has_authenticated_session = true;
+    return resume_relayed_session(server, connection, identity, deadline);
+  }
+  const auto* request = std::get_if<protocol::StartupRequest>(&first_request);
+  if (request == nullptr) {
+    throw Error(sql_state::kProtocolViolation, "expected a startup packet");
   }
 
-  const auto& request = std::get<protocol::StartupRequest>(first_request);
-  if (!connection.is_encrypted() && settings->values.get_number(Setting::kRequireSsl) != 0) {
+  if (!(link != nullptr ? link->is_encrypted : connection.is_encrypted()) &&
+      settings->values.get_number(Setting::kRequireSsl) != 0) {
     throw Error(sql_state::kInvalidAuthorizationSpecification, "the server requires TLS")
-        .with_hint("Connect with sslmode=verify-full.");
+        .with_hint(link != nullptr ? "Start the gateway with --ca-file."
+                                   : "Connect with sslmode=verify-full.");
   }
   if (server.node.get_role() == node::Role::kRecovering) {
     throw Error(sql_state::kCannotConnectNow, "the database system is starting up")
         .with_detail("The node has not caught up with a primary yet.");
   }
-  const Oid user_oid = authenticate_user(server, connection, request, deadline);
-  SessionOptions options = parse_session_options(request, settings->values);
+  const Oid user_oid = authenticate_user(server, connection, *request, deadline);
+  SessionOptions options = parse_session_options(*request, settings->values);
   options.user_oid = user_oid;
-  options.cancel_key = generate_random_bytes(request.cancel_key_size);
+  options.cancel_key = generate_random_bytes(request->cancel_key_size);
   authorize_connection(*server.node.get_database().get_catalog(), options);
-  runtime::Task::get_current().set_urgent(options.is_replication);
-  Session session(server, connection, std::move(options));
-  {
-    protocol::MessageWriter writer(connection.get_output(), protocol::BackendType::kBackendKeyData);
-    writer.write_big_endian(session.get_process_id());
-    writer.write_bytes(session.get_status().cancel_key);
+  if (link == nullptr) {
+    return run_direct_session(server, connection, std::move(options));
   }
-  session.send_ready_for_query();
-  process_queries(session);
+  link->has_authenticated_session = true;
+  run_relayed_session(server, connection, std::move(options));
 }
 
 }  // namespace
 
-void serve_client(const ServerContext& server, runtime::Socket socket) {
-  protocol::Connection connection(std::move(socket));
+void serve_client(const ServerContext& server, std::shared_ptr<runtime::Transport> transport,
+                  LinkState* link, const RelayService::StreamAcceptor& accept_stream) {
+  protocol::Connection connection(std::move(transport));
   try {
-    serve_connection(server, connection);
+    serve_connection(server, connection, link, accept_stream);
   } catch (Error& error) {
     protocol::write_error(connection.get_output(), std::move(error).mark_fatal());
   }

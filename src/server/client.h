@@ -1,12 +1,14 @@
 #pragma once
 
-#include "runtime/socket.h"
+#include "server/relay/relay_service.h"
 
 namespace walshift::server {
 
 struct ServerContext;
 
-// Serves one connection from its first packet to its end, on the current coroutine.
-void serve_client(const ServerContext& server, runtime::Socket socket);
+// Serves one connection until it ends. `link` is set if `transport` is a stream of a relay's link.
+// If the connection becomes a link itself, `accept_stream` receives its streams.
+void serve_client(const ServerContext& server, std::shared_ptr<runtime::Transport> transport,
+                  LinkState* link, const RelayService::StreamAcceptor& accept_stream);
 
 }  // namespace walshift::server

@@ -23,26 +23,37 @@ ClientListener::ClientListener(const ServerContext& server)
   accept_loop_.spawn([this] { accept_clients(); });
 }
 
-ClientListener::~ClientListener() { accept_loop_.stop(); }
+ClientListener::~ClientListener() {
+  accept_loop_.stop();
+  server_.relay.close_links();
+}
 
 void ClientListener::accept_clients() {
+  while (true) {
+    start_client(std::make_shared<runtime::Socket>(listener_.accept(session_loop_)), nullptr);
+  }
+}
+
+void ClientListener::start_client(std::shared_ptr<runtime::Transport> transport,
+                                  std::shared_ptr<LinkState> link) {
   // The margin admits handshakes, cancel requests, and the connections that will be sent 53300.
   constexpr size_t kConnectionMargin = 1000;
-  while (true) {
-    const auto socket = std::make_shared<runtime::Socket>(listener_.accept(session_loop_));
-    const auto settings = server_.settings.get_snapshot();
-    session_loop_.set_max_thread_count(get_max_worker_count(settings->values));
-    const bool is_admitted =
-        ++connection_count_ <=
-        std::min(settings->values.get_number(Setting::kMaxConnections) + kConnectionMargin,
-                 get_max_client_socket_count());
-    session_loop_.spawn([this, socket, is_admitted] {
-      const absl::Cleanup cleanup = [&] { --connection_count_; };
-      if (is_admitted) {
-        serve_client(server_, std::move(*socket));
-      }
-    });
+  const auto settings = server_.settings.get_snapshot();
+  session_loop_.set_max_thread_count(get_max_worker_count(settings->values));
+  if (++connection_count_ >
+      std::min(settings->values.get_number(Setting::kMaxConnections) + kConnectionMargin,
+               get_max_client_socket_count())) {
+    --connection_count_;
+    return;
   }
+  session_loop_.spawn([this, transport = std::move(transport), link = std::move(link)]() mutable {
+    const absl::Cleanup cleanup = [&] { --connection_count_; };
+    if (link) {
+      static_cast<gateway::LinkStream&>(*transport).bind_to_current_task();
+    }
+    serve_client(server_, std::move(transport), link.get(),
+                 std::bind_front(&ClientListener::start_client, this));
+  });
 }
 
 }  // namespace walshift::server

@@ -6,6 +6,7 @@
 
 namespace walshift::server {
 
+struct LinkState;
 struct ServerContext;
 
 // Accepts client connections and runs a coroutine for each. The destructor ends all sessions.
@@ -17,6 +18,7 @@ class ClientListener {
 
  private:
   void accept_clients();
+  void start_client(std::shared_ptr<runtime::Transport> transport, std::shared_ptr<LinkState> link);
 
   const ServerContext& server_;
   std::atomic<size_t> connection_count_ = 0;

@@ -2,6 +2,8 @@
 
 #include "common/log.h"
 #include "server/logical/replication_command.h"
+#include "server/relay/relay_service.h"
+#include "server/relay/resumption.h"
 #include "server/session/session.h"
 #include "server/utility/utility.h"
 #include "types/input_memory.h"
@@ -55,9 +57,29 @@ class QueryProcessor {
  public:
   explicit QueryProcessor(Session& session) : session_(session) {}
 
-  void process_messages() {
-    for (auto message = read_message(); message.type != FrontendType::kTerminate;
-         message = read_message()) {
+  void resume_session(const ResumedSession& resumed) {
+    using enum gateway::TransactionState;
+    if (resumed.commit) {
+      return recover_response(*resumed.commit);
+    }
+    const auto& [point, has_output] = resumed.resumption;
+    if (point.transaction_state >= kInBlock) {
+      block_.restore_lost_block(/*is_reported=*/point.transaction_state == kInFailedBlock);
+    }
+    is_skipping_until_sync_ = point.is_skipping_until_sync;
+    is_request_lost_ = has_output || point.transaction_state == kImplicit;
+  }
+
+  SessionEnd process_messages() {
+    while (true) {
+      if (block_.get_state() == TransactionBlock::State::kIdle && !is_skipping_until_sync_ &&
+          !is_request_lost_ && !admit_transaction()) {
+        return SessionEnd::kHandover;
+      }
+      const protocol::Message message = read_message();
+      if (message.type == FrontendType::kTerminate) {
+        return SessionEnd::kTerminated;
+      }
       if (is_skipping_until_sync_ && message.type != FrontendType::kSync) {
         continue;
       }
@@ -67,6 +89,10 @@ class QueryProcessor {
         session_.end_statement();
       }
       try {
+        if (is_request_lost_) [[unlikely]] {
+          is_request_lost_ = false;
+          throw make_lost_transaction_error();
+        }
         dispatch_message(message);
       } catch (const Error& error) {
         report_error(error);
@@ -79,6 +105,8 @@ class QueryProcessor {
           message.type == FrontendType::kFunctionCall) {
         is_skipping_until_sync_ = false;
         session_.send_ready_for_query();
+      } else if (is_skipping_until_sync_) {
+        flush_output();  // A client that sent Flush instead of Sync waits for the error.
       } else {
         connection_.flush_if_full();
       }
@@ -86,6 +114,56 @@ class QueryProcessor {
   }
 
  private:
+  // Waits for the next message. Returns false if it belongs on another node.
+  bool admit_transaction() {
+    SessionStatus& status = session_.get_status();
+    status.is_admitted.store(false, std::memory_order_release);
+    has_bound_portal_ = false;
+    session_.release_request_memory();
+    if (connection_.peek_message_type() == FrontendType::kTerminate) {
+      return true;
+    }
+    session_.get_server().relay.get_demotion_policy().admit_session(status);
+    return !session_.should_move();
+  }
+
+  // Answers input that has committed on another node. Of its messages, only those that change the
+  // prepared statements run again.
+  void recover_response(const CommitTag& commit) {
+    const size_t output_size = connection_.get_output().size();
+    while (connection_.get_input_offset() < commit.input_offset) {
+      const protocol::Message message = read_message();
+      try {
+        if (message.type == FrontendType::kParse || message.type == FrontendType::kClose) {
+          dispatch_message(message);
+        } else if (message.type == FrontendType::kQuery) {
+          statements_.remove_statement("");
+        }
+      } catch (const Error& error) {
+        throw make_unknown_outcome_error(error.get_message());
+      }
+    }
+    block_.rollback();
+    session_.end_statement();
+    connection_.get_output().replace(output_size, std::string::npos, commit.response->output);
+    if (commit.response->ends_request) {
+      session_.send_ready_for_query();
+    }
+  }
+
+  void flush_output() {
+    if (SessionRelay* relay = session_.get_relay()) {
+      relay->write_resume_point(is_skipping_until_sync_);
+    }
+    connection_.flush();
+  }
+
+  void expect_commit(std::string_view command_tag, bool ends_request) {
+    if (SessionRelay* relay = session_.get_relay()) {
+      relay->expect_commit(command_tag, ends_request);
+    }
+  }
+
   protocol::Message read_message() {
     // A client that pipelines reads never makes its session wait.
     runtime::yield_if_due(runtime::Interrupts::kFatalOnly);
@@ -125,10 +203,15 @@ class QueryProcessor {
       case FrontendType::kClose:
         return handle_close(read_target(reader));
       case FrontendType::kSync:
+        expect_commit("", /*ends_request=*/true);
         return commit_implicit_transaction();
       case FrontendType::kFlush:
+        // asyncpg ends a preparation with Flush. Its idle session must not delay a switchover.
+        if (!has_bound_portal_) {
+          commit_implicit_transaction();
+        }
         is_paused_by_flush_ = true;
-        return connection_.flush();
+        return flush_output();
       case FrontendType::kFunctionCall:
         throw_unsupported("the fast-path function call protocol");
       case FrontendType::kCopyData:
@@ -162,8 +245,6 @@ class QueryProcessor {
     }
     session_.discard_deferred_advances();
     protocol::write_error(connection_.get_output(), error);
-    // A client that sent Flush instead of Sync waits for this message.
-    connection_.flush();
     is_skipping_until_sync_ = true;
   }
 
@@ -228,10 +309,14 @@ class QueryProcessor {
 
   void execute_simple_statement(PreparedStatementPtr statement, types::Row parameters,
                                 bool is_last) {
+    if (is_last && session_.get_relay() != nullptr && statement->is_unchained_commit()) {
+      expect_commit("COMMIT", /*ends_request=*/true);
+    }
     const std::string tag =
         Portal(std::move(statement), std::move(parameters)).execute_with_description(session_);
     // A client takes the last CommandComplete as the confirmation of the commit.
     if (is_last) {
+      expect_commit(tag, /*ends_request=*/true);
       commit_implicit_transaction();
     } else {
       runtime::yield_if_due();
@@ -271,6 +356,7 @@ class QueryProcessor {
     session_.begin_statement();
     PreparedStatementPtr statement = statements_.load_statement(reader.read_c_string());
     statement->check_transaction_state(session_);
+    has_bound_portal_ = true;
     block_.get_transaction();  // Its end closes the portal.
     types::Row parameters = read_parameters(reader, statement->get_parameter_types());
     Formats result_formats;
@@ -368,6 +454,9 @@ class QueryProcessor {
     if (!portal_name.empty()) {
       start_unnamed_query();
     }
+    if (session_.get_relay() != nullptr && portal->get_statement().is_unchained_commit()) {
+      expect_commit("COMMIT", /*ends_request=*/false);
+    }
     std::string& output = connection_.get_output();
     if (portal->get_statement().is_empty()) {
       write_empty_message(output, BackendType::kEmptyQueryResponse);
@@ -408,10 +497,18 @@ class QueryProcessor {
   Formats parameter_formats_;  // A member so that Bind reuses its capacity.
   bool is_skipping_until_sync_ = false;
   bool is_paused_by_flush_ = false;
+  bool has_bound_portal_ = false;  // In the current transaction.
+  bool is_request_lost_ = false;   // The next message gets 40001.
 };
 
 }  // namespace
 
-void process_queries(Session& session) { QueryProcessor(session).process_messages(); }
+SessionEnd process_queries(Session& session, const ResumedSession* resumed) {
+  QueryProcessor processor(session);
+  if (resumed != nullptr) {
+    processor.resume_session(*resumed);
+  }
+  return processor.process_messages();
+}
 
 }  // namespace walshift::server

@@ -3,8 +3,15 @@
 namespace walshift::server {
 
 class Session;
+struct ResumedSession;
 
-// Answers simple and extended queries until the client sends Terminate. Throws only fatal errors.
-void process_queries(Session& session);
+enum class SessionEnd {
+  kTerminated,
+  kHandover,  // The next message is unread, and belongs on another node.
+};
+
+// Answers the client's messages until one of those ends, or throws a fatal error. `resumed`, if
+// set, says where the previous node left off.
+SessionEnd process_queries(Session& session, const ResumedSession* resumed = nullptr);
 
 }  // namespace walshift::server

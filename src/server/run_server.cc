@@ -14,12 +14,15 @@
 #include "node/node.h"
 #include "runtime/certificate.h"
 #include "runtime/crash_report.h"
+#include "runtime/signals.h"
 #include "runtime/worker.h"
 #include "server/client_listener.h"
 #include "server/cluster_creation.h"
 #include "server/http/http_server.h"
 #include "server/logical/registration.h"
 #include "server/migration_task.h"
+#include "server/relay/relay_service.h"
+#include "server/relay/resume_reporter.h"
 #include "server/session/node_settings.h"
 #include "server/session/session.h"
 #include "server/system/administration.h"
@@ -29,26 +32,11 @@ namespace {
 
 constexpr int kReopenSignal = SIGUSR1;
 
-// How long a commit may wait for its outcome after the node has stepped down. A partitioned node
-// cannot learn the outcome, and its clients must move on to the new primary.
-constexpr Duration kCommitResolutionTimeout = 5s;
-
-// How long a session may then take to send its error. A wait for a hung disk cannot be interrupted.
-constexpr Duration kDisconnectionTimeout = 1s;
-
 constexpr Duration kProblemLogInterval = 1s;
 
 constexpr Duration kPurgeInterval = 50ms;
 
-// Returns the signals that the main thread waits for. Threads that start later inherit the mask.
-sigset_t configure_process() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, kReopenSignal);
-  sigaddset(&signals, SIGHUP);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+void configure_process() {
   std::signal(SIGPIPE, SIG_IGN);
   runtime::install_crash_handler();
   umask(S_IRWXG | S_IRWXO);
@@ -58,13 +46,12 @@ sigset_t configure_process() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
-  return signals;
 }
 
 // Returns the first signal other than SIGHUP, which reloads the settings.
-int wait_for_stop_signal(const sigset_t& signals, const ServerContext& server) {
+int wait_for_stop_signal(const runtime::SignalSet& signals, const ServerContext& server) {
   int signal_number = 0;
-  while (sigwait(&signals, &signal_number) == 0 && signal_number == SIGHUP) {
+  while ((signal_number = signals.wait_for_signal()) == SIGHUP) {
     try {
       reload_settings(server);
     } catch (const Error& error) {
@@ -82,6 +69,7 @@ node::NodeOptions make_node_options(const Configuration& configuration, const Se
   options.replication.peer_secret = read_secret_file(configuration.peer_secret_file);
   options.replication.tls =
       runtime::load_certificate_directory(configuration.certificate_directory);
+  options.replication.client_address = get_client_address(configuration);
   options.replication.members = list_members(configuration);
   options.replication.on_removed = [] { kill(getpid(), SIGTERM); };
   set_memory_budget(settings.get_number(Setting::kMemoryBudget));
@@ -124,66 +112,34 @@ void configure_cluster_creation(const Path& configuration_path, bool creates_clu
   }
 }
 
-void disconnect_demoted_sessions(const SessionRegistry& sessions, Term writable_term,
-                                 bool includes_commits) {
-  sessions.visit_sessions([=](const SessionStatus& status) {
-    const Term term = status.primary_term;
-    if (term != 0 && term != writable_term &&
-        (status.is_committing ? includes_commits : !status.is_replication)) {
-      status.task->interrupt(make_demotion_error());
-    }
-  });
-}
-
-void shut_down_demoted_sockets(const SessionRegistry& sessions, Term last_demoted_term) {
-  sessions.visit_sessions([=](const SessionStatus& status) {
-    const Term term = status.primary_term;
-    if (term != 0 && term <= last_demoted_term && !status.is_replication) {
-      status.socket->shut_down();
-    }
-  });
-}
-
 // Returns the signal that stopped the node.
 int serve_until_signal(SettingService& settings, const Path& configuration_path,
-                       bool creates_cluster, const sigset_t& signals) {
+                       bool creates_cluster, const runtime::SignalSet& signals) {
   const Configuration& configuration = settings.get_configuration();
   SessionRegistry sessions;
-  std::atomic<Term> last_writable_term = 0;
 
   std::unique_ptr<node::Node> node;
-  runtime::EventLoop timer_loop("demotion");
+  std::optional<RelayService> relay;
+  runtime::EventLoop timer_loop("timer");
   node::NodeOptions node_options =
       make_node_options(configuration, settings.get_snapshot()->values);
   configure_cluster_creation(configuration_path, creates_cluster, node_options);
-  node_options.on_writable_term_changed = [&] {
-    disconnect_demoted_sessions(sessions, node->get_writable_term(), /*includes_commits=*/false);
-    if (const Term writable_term = node->get_writable_term(); writable_term != 0) {
-      last_writable_term = writable_term;
-    } else {
-      timer_loop.spawn([&, demoted_term = last_writable_term.load()] {
-        runtime::sleep_for(kCommitResolutionTimeout);
-        disconnect_demoted_sessions(sessions, node->get_writable_term(), /*includes_commits=*/true);
-        runtime::sleep_for(kDisconnectionTimeout);
-        shut_down_demoted_sockets(sessions, demoted_term);
-      });
-    }
-  };
-  node_options.on_session_signal = [&](int32_t process_id, slot::Operation signal) {
-    sessions.visit_session(
-        process_id, signal == slot::Operation::kTerminate ? terminate_session : cancel_statement);
-  };
+  node_options.on_writable_term_changed = [&] { relay->handle_writable_term_change(); };
+  node_options.replication.prepare_transfer = [&] { return relay->prepare_switchover(); };
   node_options.on_reopen_required = [] { kill(getpid(), kReopenSignal); };
   node = node::open_node(node_options);
+  relay.emplace(configuration, *node, sessions, timer_loop);
 
   sql::Engine engine;
   register_administration_functions(engine.get_functions());
   register_statistics_views(engine.get_virtual_tables());
   register_logical_replication(engine);
   register_membership_functions(engine);
+  announce_function_side_effects(engine.get_functions());
   restrict_privileged_functions(engine.get_functions());
   DurationHistogram commit_durations;
-  const ServerContext server{configuration, *node, engine, sessions, settings, commit_durations};
+  const ServerContext server{configuration,    *node, engine, sessions, settings,
+                             commit_durations, *relay};
 
   const absl::Cleanup node_stopper = [&node] { node->stop(); };
   const ClientListener client_listener(server);
@@ -204,7 +160,8 @@ int serve_until_signal(SettingService& settings, const Path& configuration_path,
 }  // namespace
 
 void run_server(const Path& configuration_path, bool creates_cluster, void (*purge_memory)()) {
-  const sigset_t signals = configure_process();
+  const runtime::SignalSet signals({SIGTERM, SIGINT, kReopenSignal, SIGHUP});
+  configure_process();
   const runtime::Worker memory_purger("purge-memory", [purge_memory] {
     for (;; runtime::sleep_for(kPurgeInterval)) {
       purge_memory();

@@ -360,9 +360,9 @@ Lsn Transaction::append_commit_record() {
     });
   }
   if (!database_.wal_.get_log_logical_info()) {
-    std::string payload;
+    std::string payload = session_tag_entry_;
     workspace_->get_write_set().encode_lean_entries(payload);
-    if (payload.empty()) {
+    if (payload.size() == session_tag_entry_.size()) {
       return kInvalidLsn;
     }
     runtime::pause_at_injection_point("commit_after_lean_encoding");
@@ -400,6 +400,14 @@ void Transaction::release_locks_early(Lsn end_lsn) noexcept {
     runtime::yield_if_due(runtime::Interrupts::kNone);
   }
   workspace_->release_written_keys(end_lsn);
+}
+
+bool Transaction::try_set_session_tag(std::string_view tag) {
+  if (get_workspace().get_spill() != nullptr) {
+    return false;
+  }
+  encode_entry({.type = EntryType::kSessionTag, .value = tag}, session_tag_entry_);
+  return true;
 }
 
 Lsn Transaction::commit() {

@@ -237,6 +237,10 @@ class Transaction {
   Savepoint create_savepoint() const;
   void rollback_to_savepoint(const Savepoint& savepoint);
 
+  // `tag` goes into the commit record, if there is one. Returns false for a transaction that
+  // commits in chunks, which has no tag.
+  bool try_set_session_tag(std::string_view tag);
+
   // Returns when the changes are quorum-committed and visible: the record's end LSN, or kInvalidLsn
   // without changes. Ignores cancellation once the record is appended. Throws 40001 if the node's
   // term ended without the commit, or a fatal 08007 if a fatal interrupt left the outcome unknown.
@@ -314,6 +318,7 @@ class Transaction {
   TransactionOptions options_;
   Duration lock_timeout_{};
   Xid xid_ = 0;
+  std::string session_tag_entry_;
 
   StatementView view_;
   bool has_run_query_ = false;

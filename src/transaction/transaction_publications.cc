@@ -72,6 +72,7 @@ Lsn Transaction::append_rich_record(wal::RecordType type, std::string_view prefi
         {options_.is_maintenance && type == wal::RecordType::kRichTransaction ? 0 : get_xid(),
          get_wall_time()},
         payload);
+    payload += session_tag_entry_;
     const wal::AppendCondition condition = events.make_append_condition();
     if (events.needs_recording(publications_.first_id) &&
         database_.get_cluster_version() >= kFormatVersion2 && !publications_.has_omitted_entry) {

@@ -132,6 +132,13 @@ std::string TimeZone::normalize_setting(std::string_view value) {
   return file_name != nullptr ? *file_name : absl::AsciiStrToUpper(std::string(value));
 }
 
+std::optional<TimeZone> TimeZone::find_by_internal_name(const std::string& name) {
+  // Abseil would open any other name as a path.
+  const bool is_fixed_offset = name.starts_with("Fixed/UTC") && name.find('.') == std::string::npos;
+  absl::TimeZone zone;
+  return is_fixed_offset && absl::LoadTimeZone(name, &zone) ? TimeZone(zone) : find_by_name(name);
+}
+
 int64_t TimeZone::convert_to_local(WallTime time) const {
   if (!is_finite_timestamp(time) || zone_ == absl::TimeZone()) {
     return time;

@@ -37,6 +37,10 @@ class TimeZone {
   // Returns the spelling that PostgreSQL reports for a valid `value`. Drivers look it up exactly.
   static std::string normalize_setting(std::string_view value);
 
+  // Convert to and from a name that identifies the zone on every node.
+  std::string get_internal_name() const { return zone_.name(); }
+  static std::optional<TimeZone> find_by_internal_name(const std::string& name);
+
   // Convert between timestamptz and timestamp. Infinite values are returned unchanged.
   int64_t convert_to_local(WallTime time) const;
   WallTime convert_to_utc(int64_t local_time) const;

@@ -10,6 +10,7 @@
 #include "protocol/handshake.h"
 #include "replication/channel.h"
 #include "server/query_processor.h"
+#include "server/relay/relay_service.h"
 #include "server/session/node_settings.h"
 #include "server/session/session.h"
 #include "sql/access/privileges.h"
@@ -118,8 +119,15 @@ class Server {
                     .on_writable_term_changed = [] {}}};
   sql::Engine engine_;
   DurationHistogram commit_durations_;
-  const server::ServerContext context_{
-      settings_.get_configuration(), node_, engine_, sessions_, settings_, commit_durations_};
+  runtime::EventLoop relay_loop_{"relay"};
+  server::RelayService relay_{settings_.get_configuration(), node_, sessions_, relay_loop_};
+  const server::ServerContext context_{settings_.get_configuration(),
+                                       node_,
+                                       engine_,
+                                       sessions_,
+                                       settings_,
+                                       commit_durations_,
+                                       relay_};
   Oid user_oid_ = sql::kInitialRoleOid;
 };
 

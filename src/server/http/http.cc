@@ -47,8 +47,6 @@ void write_message(runtime::Stream& stream, http::message<kIsRequest, http::stri
   stream.write_all(output.view(), deadline);
 }
 
-}  // namespace
-
 void serve_http_request(runtime::Socket socket, const runtime::TlsContext* tls,
                         const std::function<HttpResponse(const HttpRequest&)>& handle_request) {
   runtime::Stream stream(std::move(socket));
@@ -77,6 +75,21 @@ void serve_http_request(runtime::Socket socket, const runtime::TlsContext* tls,
     message.body().clear();  // Content-Length remains that of GET.
   }
   write_message(stream, message, make_deadline(kTransferTimeout));
+}
+
+}  // namespace
+
+void serve_http_requests(runtime::Listener& listener, runtime::EventLoop& loop,
+                         const runtime::TlsContext* tls, const HttpHandler& handle_request) {
+  constexpr int kMaxConnectionCount = 256;
+  // Each connection has a reference.
+  const auto handler = std::make_shared<const HttpHandler>(handle_request);
+  while (true) {
+    auto socket = std::make_shared<runtime::Socket>(listener.accept(loop));
+    if (handler.use_count() <= kMaxConnectionCount) {
+      loop.spawn([socket, tls, handler] { serve_http_request(std::move(*socket), tls, *handler); });
+    }
+  }
 }
 
 HttpResponse send_http_request(runtime::EventLoop& loop, const std::string& address,

@@ -20,9 +20,13 @@ struct HttpResponse {
   std::string content_type = "text/plain; charset=utf-8";
 };
 
-// With `tls`, a request without TLS gets status 403 unless it comes from a loopback address.
-void serve_http_request(runtime::Socket socket, const runtime::TlsContext* tls,
-                        const std::function<HttpResponse(const HttpRequest&)>& handle_request);
+using HttpHandler = std::function<HttpResponse(const HttpRequest&)>;
+
+// Serves each connection in a coroutine of `loop`, which has one thread. With `tls`, a request
+// without TLS gets status 403 unless it comes from a loopback address.
+[[noreturn]] void serve_http_requests(runtime::Listener& listener, runtime::EventLoop& loop,
+                                      const runtime::TlsContext* tls,
+                                      const HttpHandler& handle_request);
 
 // Call it from a coroutine of `loop`. `tls` may be null.
 HttpResponse send_http_request(runtime::EventLoop& loop, const std::string& address,

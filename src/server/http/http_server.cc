@@ -1,6 +1,5 @@
 #include "server/http/http_server.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
@@ -13,8 +12,6 @@
 #include "server/session/session.h"
 
 namespace walshift::server {
-
-constexpr size_t kMaxHttpConnectionCount = 256;
 
 namespace {
 
@@ -71,18 +68,8 @@ void HttpServer::start() {
                 kMonitoringTokenFileName, error.what());
   }
   loop_.spawn([this] {
-    while (true) {
-      auto socket = std::make_shared<runtime::Socket>(listener_.accept(loop_));
-      if (connection_count_ == kMaxHttpConnectionCount) {
-        continue;
-      }
-      ++connection_count_;
-      loop_.spawn([this, socket] {
-        const absl::Cleanup release_connection = [this] { --connection_count_; };
-        serve_http_request(std::move(*socket), tls_.get(),
-                           std::bind_front(&HttpServer::handle_request, this));
-      });
-    }
+    serve_http_requests(listener_, loop_, tls_.get(),
+                        std::bind_front(&HttpServer::handle_request, this));
   });
 }
 

@@ -41,7 +41,6 @@ class HttpServer {
       runtime::load_certificate_directory(configuration_.certificate_directory);
   runtime::EventLoop loop_{"http"};
   runtime::Listener listener_;
-  size_t connection_count_ = 0;
 };
 
 }  // namespace walshift::server

@@ -26,13 +26,16 @@ slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOption
   }
   check_slot_options(creation.scope, creation.is_temporary, options);
   decoding::check_plugin_exists(creation.plugin);
+  if (creation.is_temporary) {
+    session.record_temporary_slot();
+  }
 
   creation.before_persist = [&session, use_snapshot = std::move(creation.before_persist)](
                                 const transaction::SnapshotPtr& snapshot) {
     if (use_snapshot) {
       use_snapshot(snapshot);
     }
-    if (session.get_connection().get_socket().is_closed_by_peer()) {
+    if (session.get_connection().get_transport().is_closed_by_peer()) {
       throw Error(sql_state::kConnectionFailure, "client closed the connection").mark_fatal();
     }
   };

@@ -58,18 +58,18 @@ std::atomic<int> stream_count = 0;
 bool is_termination(const Error& error) { return error.get_state() == sql_state::kAdminShutdown; }
 
 // Sends the buffered output and `error`, and closes the connection.
-void send_final_output(runtime::Socket& socket, QueuedOutput& output, const Error& error) {
-  const absl::Cleanup shut_down_socket = [&] { socket.shut_down(); };
+void send_final_output(runtime::Transport& transport, QueuedOutput& output, const Error& error) {
+  const absl::Cleanup shut_down_socket = [&] { transport.shut_down(); };
   const TimePoint deadline = make_deadline(kFinalOutputTimeout);
   protocol::write_error(output.get_buffer(), error);
   while (!output.try_flush()) {
-    socket.wait_writable(deadline, runtime::Interrupts::kNone);
+    transport.wait_writable(deadline, runtime::Interrupts::kNone);
   }
   // Feedback that arrives after the close would reset the connection and discard the kernel's
   // buffer.
   std::array<char, 4096> input;
-  while (get_monotonic_time() < deadline && socket.try_read(input) != size_t{0}) {
-    socket.wait_readable(deadline);
+  while (get_monotonic_time() < deadline && transport.try_read(input) != size_t{0}) {
+    transport.wait_readable(deadline);
   }
 }
 
@@ -109,7 +109,7 @@ class WalSender final : private decoding::MessageSink {
 
   ~WalSender() override {
     if (is_inside_message_) {
-      connection_.get_socket()
+      connection_.get_transport()
           .shut_down();  // The client would read an error as part of that message.
     }
     --stream_count;
@@ -245,13 +245,13 @@ class WalSender final : private decoding::MessageSink {
       const TimePoint deadline =
           timeout_ > 0s ? std::max(progress_time, last_reply_time_) + timeout_ : kNoDeadline;
       if (get_monotonic_time() >= deadline) {
-        connection_.get_socket().shut_down();
+        connection_.get_transport().shut_down();
         throw_timeout();
       }
       if (has_received_copy_done_) {
         // Further input belongs to the next command, and stays unread.
-        connection_.get_socket().wait_writable(deadline, runtime::Interrupts::kFatalOnly);
-      } else if (connection_.get_socket().wait_ready(/*is_write_pending=*/true, deadline)) {
+        connection_.get_transport().wait_writable(deadline, runtime::Interrupts::kFatalOnly);
+      } else if (connection_.get_transport().wait_ready(/*is_write_pending=*/true, deadline)) {
         read_client_messages();
       }
     } while (!output_.try_flush());
@@ -278,7 +278,7 @@ class WalSender final : private decoding::MessageSink {
   // Waits for input, `next_timer`, or new WAL and the next send interval. Returns false only if the
   // socket had no input.
   bool wait_for_work(TimePoint next_timer) {
-    runtime::Socket& socket = connection_.get_socket();
+    runtime::Transport& transport = connection_.get_transport();
     const TimePoint now = get_monotonic_time();
     const Duration interval =
         std::min(kSendIntervalPerStream * stream_count.load(), kMaxSendInterval);
@@ -288,7 +288,7 @@ class WalSender final : private decoding::MessageSink {
       // All streams use the same instants, so that one timer expiry serves them all.
       const TimePoint send_time = now + interval - now.time_since_epoch() % interval;
       for (; get_monotonic_time() < send_time; has_waited = true) {
-        if (socket.wait_readable(send_time)) {
+        if (transport.wait_readable(send_time)) {
           return true;
         }
       }
@@ -297,7 +297,7 @@ class WalSender final : private decoding::MessageSink {
       return !has_waited;
     }
     const runtime::Watermark::Alarm alarm(applied_watermark_, reader_.get_lsn() + 1);
-    return socket.wait_readable(next_timer);
+    return transport.wait_readable(next_timer);
   }
 
   // Returns true if it reached the end of the applied WAL.
@@ -523,7 +523,7 @@ void stream_changes(Session& session, const ReplicationCommand& command) {
     }
   } catch (const Error& error) {
     if (output.is_backlogged() || (is_termination(error) && output.get_unsent_size() != 0)) {
-      send_final_output(connection.get_socket(), output, error);
+      send_final_output(connection.get_transport(), output, error);
     }
     throw;
   }

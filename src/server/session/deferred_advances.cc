@@ -7,10 +7,10 @@
 
 namespace walshift::server {
 
-using OutputState = runtime::Socket::OutputState;
+using OutputState = runtime::Transport::OutputState;
 
 DeferredAdvances::~DeferredAdvances() {
-  session_.get_connection().get_socket().set_output_timeout(0s);
+  session_.get_connection().get_transport().set_output_timeout(0s);
 }
 
 DeferredAdvances::AcquisitionPtr DeferredAdvances::acquire_slot(const std::string& name) {
@@ -32,7 +32,7 @@ void DeferredAdvances::advance_slot(const AcquisitionPtr& acquisition, bool has_
     initial_write_count_ =
         std::min<uint64_t>(initial_write_count_, session_.get_transaction().get_view().write_count);
     // A client that has vanished must not keep the slot.
-    session_.get_connection().get_socket().set_output_timeout(
+    session_.get_connection().get_transport().set_output_timeout(
         session_.get_settings().get_duration(Setting::kWalSenderTimeout));
   } else if (!acquisitions_.contains(name)) {
     acquisition->commit_advance();
@@ -69,7 +69,7 @@ bool DeferredAdvances::prepare_advances() {
   }
   // First, so that other sessions do not wait for a slow client.
   session_.get_connection().flush();
-  session_.get_connection().get_socket().wait_for_output(OutputState::kTransmitted);
+  session_.get_connection().get_transport().wait_for_output(OutputState::kTransmitted);
   for (const auto& [name, acquisition] : acquisitions_) {
     acquisition->announce_release();
   }
@@ -77,7 +77,7 @@ bool DeferredAdvances::prepare_advances() {
 }
 
 void DeferredAdvances::commit_advances() {
-  session_.get_connection().get_socket().wait_for_output(OutputState::kAcknowledged);
+  session_.get_connection().get_transport().wait_for_output(OutputState::kAcknowledged);
   runtime::pause_at_injection_point("consumption_before_advance");
   for (const auto& [name, acquisition] : acquisitions_) {
     try {

@@ -96,6 +96,11 @@ bool PreparedStatement::needs_own_transaction() const {
          (root.has_type("DiscardStmt") && root["target"].get_string() == "DISCARD_ALL");
 }
 
+bool PreparedStatement::is_unchained_commit() const {
+  return utility_ != nullptr && root_->has_type("TransactionStmt") &&
+         (*root_)["kind"].get_string() == "TRANS_STMT_COMMIT" && !(*root_)["chain"].get_boolean();
+}
+
 std::string_view PreparedStatement::get_public_text() const {
   if (!is_empty() && root_->has_type("CreateRoleStmt")) {
     return "CREATE ROLE <redacted>";
@@ -103,8 +108,7 @@ std::string_view PreparedStatement::get_public_text() const {
   if (!is_empty() && root_->has_type("AlterRoleStmt")) {
     return "ALTER ROLE <redacted>";
   }
-  return !text_prefix_.empty() ? text_prefix_
-                               : (plan_ ? plan_->get_statement() : utility_statement_).text;
+  return !text_prefix_.empty() ? text_prefix_ : get_text();
 }
 
 const std::vector<types::Type>& PreparedStatement::get_parameter_types() const {
@@ -132,6 +136,12 @@ CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters
                 get_parameter_types().size());
   }
   session.get_transaction();
+  // The tag of a commit in the same request would not cover a change of the prepared statements.
+  if (session.get_relay() != nullptr &&
+      (needs_own_transaction() || (utility_ != nullptr && (root_->has_type("PrepareStmt") ||
+                                                           root_->has_type("DeallocateStmt"))))) {
+    session.announce_side_effect();
+  }
   if (plan_) {
     if (root_->has_type("LockStmt") && !session.get_transaction_block().is_in_block()) {
       throw make_no_block_error("LOCK TABLE");

@@ -52,6 +52,10 @@ class PreparedStatement {
   bool is_select() const { return is_select_; }
   // True if PostgreSQL refuses the statement inside a transaction block. Not for an empty query.
   bool needs_own_transaction() const;
+  bool is_unchained_commit() const;
+  std::string_view get_text() const {
+    return (plan_ ? plan_->get_statement() : utility_statement_).text;
+  }
   // Returns the text for pg_stat_activity, which omits anything that can be a password.
   std::string_view get_public_text() const;
   const std::vector<types::Type>& get_parameter_types() const;

@@ -15,14 +15,17 @@ Session::Session(const ServerContext& server, protocol::Connection& connection,
                  SessionOptions options)
     : server_(server), connection_(connection), settings_(std::move(options.settings)) {
   status_.task = runtime::Task::get_current().shared_from_this();
-  status_.socket = &connection.get_socket();
+  status_.transport = &connection.get_transport();
   status_.user_oid = options.user_oid;
   status_.cancel_key = std::move(options.cancel_key);
   status_.user_name = std::move(options.user_name);
   status_.database_name = std::move(options.database_name);
-  status_.client_address = connection.get_socket().get_peer_address();
+  status_.client_address =
+      options.client_address.value_or(connection.get_transport().get_peer_address());
+  status_.cancel_process_id = options.cancel_process_id;
   status_.start_time = get_wall_time();
   status_.is_replication = options.is_replication;
+  status_.task->set_urgent(options.is_replication);
   format_options_.object_names = &object_names_;
   format_options_.enums = &object_names_;
   settings_.set_default(Setting::kSessionAuthorization, status_.user_name);
@@ -30,6 +33,7 @@ Session::Session(const ServerContext& server, protocol::Connection& connection,
                                                            settings_.get_text(Setting::kRole)));
   refresh_primary_term();
   refresh_settings();
+  status_.can_move = can_move();
   server_.sessions.add_session(status_, get_node().get_node_id(),
                                settings_.get_number(Setting::kMaxConnections));
 }
@@ -84,10 +88,56 @@ void Session::set_primary_term(Term term) {
     return;
   }
   if (status_.primary_term != 0 && !status_.is_replication) {
-    throw make_demotion_error();
+    throw can_move() ? make_lost_transaction_error() : make_demotion_error();
   }
   status_.primary_term = term;
   reported_settings_version_ = 0;  // For in_hot_standby.
+}
+
+bool Session::can_move() const {
+  const auto is_own_slot = [this](const slot::Slot& slot) {
+    return slot.is_temporary &&
+           slot.owner == slot::SessionId{get_node().get_node_id(), status_.process_id};
+  };
+  // A replication connection moves only to reach the primary after a login on a standby.
+  return (!status_.is_replication || (relay_ != nullptr && status_.statement_start_time == 0)) &&
+         !transaction_block_.has_session_locks() &&
+         !(has_created_temporary_slot_ &&
+           std::ranges::any_of(get_node().get_slot_service().list_applied_slots(), is_own_slot)) &&
+         get_node().get_wal().get_cluster_version() >= kFormatVersion2;
+}
+
+bool Session::should_move() {
+  const Term term = get_node().get_writable_term();
+  if ((term == status_.primary_term && (term != 0 || relay_ == nullptr)) || !can_move())
+      [[likely]] {
+    return false;
+  }
+  if (term != 0) {
+    status_.primary_term = 0;
+    set_primary_term(term);
+  }
+  return term == 0;
+}
+
+void Session::import_settings(std::string_view bytes) {
+  for (protocol::MessageReader reader(bytes); !reader.is_at_end();) {
+    const std::string_view name = reader.read_string();
+    const bool is_default = reader.read_fixed<bool>();
+    const std::string text(reader.read_string());
+    if (!is_default) {
+      assign_setting(name, text, /*is_local=*/false);
+    } else if (const Setting setting = resolve_setting(name); setting == Setting::kRole) {
+      settings_.set_default_value(setting,
+                                  resolve_role(*get_node().get_database().get_catalog(), text));
+    } else {
+      check_user_setting(setting);
+      settings_.set_default(setting, text);
+    }
+  }
+  settings_.end_transaction(/*is_committed=*/true);
+  transaction_block_.rollback();
+  apply_settings();
 }
 
 void Session::wait_for_lease() {
@@ -113,7 +163,10 @@ void Session::begin_statement() {
     status_.task->set_statement_deadline(make_deadline(timeout));
   }
   status_.statement_start_time.store(get_wall_time(), std::memory_order_relaxed);
-  refresh_primary_term();
+  // On a former primary, a session that can move must still be able to end its transaction.
+  if (status_.primary_term == 0 || !status_.can_move) {
+    refresh_primary_term();
+  }
 }
 
 void Session::end_statement() {
@@ -275,8 +328,17 @@ void Session::send_ready_for_query() {
   const bool has_advances = deferred_advances_ != nullptr && deferred_advances_->prepare_advances();
   status_.state.store(state, std::memory_order_relaxed);
   write_ready_for_query(connection_.get_output(), transaction_status);
+  if (relay_ != nullptr) {
+    relay_->write_resume_point(/*is_skipping_until_sync=*/false);
+  }
   connection_.flush();
   connection_.shrink_buffers();
+  if (status_.can_move != can_move()) [[unlikely]] {
+    status_.can_move = !status_.can_move;
+    if (!status_.can_move) {
+      refresh_primary_term();  // A demotion during the request has not ended this session.
+    }
+  }
   if (has_advances) {
     std::exchange(deferred_advances_, nullptr)->commit_advances();
   }
@@ -291,7 +353,7 @@ void Session::flush_granted_row(sql::Cursor& cursor) {
     row_memory_.reset();
     output.flush();
   } catch (const Error&) {
-    connection_.get_socket().shut_down();  // The output can end inside the row.
+    connection_.get_transport().shut_down();  // The output can end inside the row.
     throw;
   }
 }

@@ -10,6 +10,7 @@
 #include "server/session/request_memory.h"
 #include "server/session/session_memory.h"
 #include "server/session/session_registry.h"
+#include "server/session/session_relay.h"
 #include "server/session/statement_registry.h"
 #include "server/session/transaction_block.h"
 #include "server/settings/configuration.h"
@@ -25,6 +26,7 @@ struct SlotUser;
 namespace walshift::server {
 
 class DeferredAdvances;
+class RelayService;
 
 // What all sessions of a node share. It outlives them.
 struct ServerContext {
@@ -34,6 +36,7 @@ struct ServerContext {
   SessionRegistry& sessions;
   SettingService& settings;
   DurationHistogram& commit_durations;
+  RelayService& relay;
 };
 
 // What the client asked for in its startup packet.
@@ -44,6 +47,9 @@ struct SessionOptions {
   Settings settings;
   Oid user_oid = kInvalidOid;
   std::string cancel_key;
+  // These are set for a session that began on another node.
+  int32_t cancel_process_id = 0;
+  std::optional<runtime::Address> client_address;
 };
 
 // The state of one authenticated connection. Only its own task uses it.
@@ -87,8 +93,29 @@ class Session final : public sql::SessionContext {
   // Call it for each error response, because clients discard the rows that precede one.
   void discard_deferred_advances();
 
+  // Null for a direct session. `relay` must outlive the session's last message.
+  SessionRelay* get_relay() const { return relay_; }
+  void set_relay(SessionRelay* relay) { relay_ = relay; }
+
+  // Call it before an effect that outlasts a rollback and a failover.
+  void announce_side_effect() {
+    if (relay_ != nullptr) {
+      relay_->announce_side_effect();
+    }
+  }
+
+  // Returns whether another node could continue the session after its transaction.
+  bool can_move() const;
+  void record_temporary_slot() { has_created_temporary_slot_ = true; }
+
+  // Call it between transactions. Returns true if the next one belongs on another node.
+  bool should_move();
+
+  // Applies the result of Settings::export_values with the checks of SET.
+  void import_settings(std::string_view bytes);
+
   // Starts the statement's clock and timeout, unless they are running. Throws a fatal 57P01 if the
-  // node was the primary during this SQL session and no longer is.
+  // node was the primary during this SQL session and no longer is, and the session cannot move.
   void begin_statement();
   void end_statement();
 
@@ -96,7 +123,8 @@ class Session final : public sql::SessionContext {
   // that a rollback cannot undo, which an error must therefore not follow.
   void disable_cancellation();
 
-  // On a primary, waits until no other primary can exist, so that reads are not stale.
+  // On a primary, waits until no other primary can exist, so that reads are not stale. Throws
+  // 40001 or a fatal 57P01 on a former primary.
   void wait_for_lease();
 
   // Shows `text` in pg_stat_activity.
@@ -181,6 +209,8 @@ class Session final : public sql::SessionContext {
   std::shared_ptr<void> row_memory_;
   SessionStatus status_;
   bool is_statement_active_ = false;
+  bool has_created_temporary_slot_ = false;
+  SessionRelay* relay_ = nullptr;
 
   SessionMemory memory_;
   RequestMemory request_memory_{connection_};

@@ -24,6 +24,9 @@ void SessionRegistry::add_session(SessionStatus& status, NodeId node_id, size_t 
     last_session_number_ = (last_session_number_ + 1) % kProcessIdsPerNode;
     status.process_id = range_index * kProcessIdsPerNode + last_session_number_;
   } while (sessions_.contains(status.process_id));
+  if (status.cancel_process_id == 0) {
+    status.cancel_process_id = status.process_id;
+  }
   sessions_[status.process_id] = &status;
 }
 
@@ -55,10 +58,14 @@ void SessionRegistry::visit_sessions(const Visitor& visitor) const {
 }
 
 void cancel_statement(const SessionStatus& status) {
+  interrupt_statement(status,
+                      Error(sql_state::kQueryCanceled, "canceling statement due to user request"));
+}
+
+void interrupt_statement(const SessionStatus& status, Error error) {
   const std::lock_guard lock(status.mutex);
   if (!status.is_cancellation_disabled) {
-    status.task->interrupt(
-        Error(sql_state::kQueryCanceled, "canceling statement due to user request"));
+    status.task->interrupt(std::move(error));
   }
 }
 
@@ -66,6 +73,12 @@ void terminate_session(const SessionStatus& status) {
   status.task->interrupt(
       Error(sql_state::kAdminShutdown, "terminating connection due to administrator command")
           .mark_fatal());
+}
+
+Error make_lost_transaction_error() {
+  return Error(sql_state::kSerializationFailure,
+               "the transaction was rolled back because the session lost its primary")
+      .with_hint("Retry the transaction. The connection remains usable.");
 }
 
 Error make_demotion_error() {

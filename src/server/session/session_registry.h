@@ -27,9 +27,10 @@ struct StreamStatus {
 struct SessionStatus {
   // Constant once the session is registered.
   int32_t process_id = 0;
+  int32_t cancel_process_id = 0;  // The process_id on the node where the session began.
   std::string cancel_key;
   std::shared_ptr<runtime::Task> task;
-  runtime::Socket* socket = nullptr;  // Other threads may only shut it down.
+  runtime::Transport* transport = nullptr;  // Other threads may only shut it down.
   Oid user_oid = kInvalidOid;
   std::string user_name;
   std::string database_name;
@@ -39,6 +40,9 @@ struct SessionStatus {
 
   // The term in which the session has seen this node as the primary, or 0.
   std::atomic<Term> primary_term = 0;
+  // From the first message of a transaction until its end. See DemotionPolicy.
+  std::atomic<bool> is_admitted = false;
+  std::atomic<bool> can_move = false;  // Session::can_move at the last ReadyForQuery.
   std::atomic<bool> is_committing = false;
   std::atomic<bool> is_waiting_for_lock = false;
   std::atomic<SessionState> state = SessionState::kIdle;
@@ -76,11 +80,15 @@ class SessionRegistry {
 
 // Cancels the statement that the session is running, if any.
 void cancel_statement(const SessionStatus& status);
+void interrupt_statement(const SessionStatus& status, Error error);
 
 // Disconnects the session with 57P01.
 void terminate_session(const SessionStatus& status);
 
-// Returns the error that ends the SQL sessions of a former primary.
+// Returns the error that ends the SQL sessions of a former primary that cannot move.
 Error make_demotion_error();
+
+// Returns the 40001 of a transaction that was open when the primary changed.
+Error make_lost_transaction_error();
 
 }  // namespace walshift::server

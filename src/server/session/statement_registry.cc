@@ -39,6 +39,89 @@ void StatementRegistry::add_statement(std::string_view name, PreparedStatementPt
   set_statement(name, entry, std::move(statement));
   share_plan(*entry.statement);
   statements_[std::string(name)] = std::move(entry);
+  record_change(name);
+}
+
+void StatementRegistry::remove_statement(std::string_view name) {
+  if (statements_.erase(std::string(name)) != 0) {
+    record_change(name);
+  }
+}
+
+void StatementRegistry::record_change(std::string_view name) {
+  if (changed_names_) {
+    changed_names_->emplace(name);
+  }
+}
+
+std::set<std::string> StatementRegistry::take_changed_names() {
+  if (!changed_names_) {
+    changed_names_.emplace();
+    for (const auto& [name, entry] : statements_) {
+      record_change(name);
+    }
+  }
+  return std::exchange(*changed_names_, {});
+}
+
+// Whether it is a SavedPlan, and then that, or else the text and the parameter types.
+std::string StatementRegistry::export_statement(std::string_view name) const {
+  const auto found = statements_.find(name);
+  if (found == statements_.end() || found->second.save_error) {
+    return {};
+  }
+  const StatementEntry& entry = found->second;
+  if (entry.imported_bytes) {
+    return *entry.imported_bytes;
+  }
+  std::string bytes;
+  ByteWriter writer(bytes);
+  writer.write_fixed(!entry.statement || can_save(*entry.statement));
+  if (!entry.statement) {
+    writer.write_bytes(entry.saved_plan->read_description());
+  } else if (can_save(*entry.statement)) {
+    writer.write_bytes(sql::SavedPlan::describe_plan(*entry.statement->get_plan()));
+  } else {
+    writer.write_string(entry.statement->get_text());
+    for (const types::Type& type : entry.statement->get_parameter_types()) {
+      writer.write_varint(type.oid);
+    }
+  }
+  return bytes;
+}
+
+void StatementRegistry::import_statement(const std::string& name, std::string_view bytes,
+                                         UtilityFinder find_utility) {
+  protocol::MessageReader reader(bytes);
+  const bool is_saved_plan = reader.read_fixed<bool>();
+  StatementEntry entry;
+  session_.get_memory().grow_charge(
+      entry.charge, kStatementOverhead + 2 * name.size() + (is_saved_plan ? 0 : bytes.size()),
+      "a prepared statement");
+  if (is_saved_plan) {
+    entry.saved_plan = session_.get_engine().import_plan(
+        reader.get_remaining(), session_.get_node().get_database().get_spill_directory());
+  } else {
+    entry.imported_bytes = std::make_unique<std::string>(bytes);
+    find_utility_ = find_utility;
+  }
+  statements_[name] = std::move(entry);
+}
+
+PreparedStatementPtr StatementRegistry::prepare_imported_statement(std::string_view bytes) {
+  protocol::MessageReader reader(bytes.substr(1));
+  session_.begin_statement();
+  std::vector<sql::Statement> parsed = session_.parse_statements(reader.read_string());
+  std::vector<Oid> parameter_oids;
+  while (!reader.is_at_end()) {
+    parameter_oids.push_back(static_cast<Oid>(reader.read_varint()));
+  }
+  if (parsed.empty()) {
+    return std::make_shared<PreparedStatement>(parameter_oids);
+  }
+  const Utility* utility = find_utility_(*parsed[0].root);
+  return std::make_shared<PreparedStatement>(session_, std::move(parsed[0]), parameter_oids,
+                                             utility);
 }
 
 void StatementRegistry::share_plan(const PreparedStatement& statement) {
@@ -78,6 +161,15 @@ PreparedStatementPtr StatementRegistry::load_statement(std::string_view name) {
     unload_statements();
   }
   if (entry.statement) [[likely]] {
+    return entry.statement;
+  }
+  if (entry.imported_bytes) {
+    PreparedStatementPtr statement = prepare_imported_statement(*entry.imported_bytes);
+    session_.get_memory().grow_charge(entry.charge,
+                                      entry.charge.get_size() + statement->get_memory_size(),
+                                      "a prepared statement");
+    set_statement(name, entry, std::move(statement));
+    entry.imported_bytes = nullptr;
     return entry.statement;
   }
   session_.get_transaction_block().check_not_failed();
@@ -139,7 +231,9 @@ void StatementRegistry::release_request_memory() {
 }
 
 void StatementRegistry::remove_named_statements() {
-  std::erase_if(statements_, [](const auto& entry) { return !entry.first.empty(); });
+  while (!statements_.empty() && !statements_.rbegin()->first.empty()) {
+    remove_statement(std::string(statements_.rbegin()->first));
+  }
 }
 
 void StatementRegistry::add_portal(std::string_view name, PortalPtr portal) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "server/session/portal.h"
@@ -22,8 +23,17 @@ class StatementRegistry {
   // Can plan the statement again, and throw the errors of that.
   PreparedStatementPtr load_statement(std::string_view name);
   void check_statement_exists(std::string_view name) { get_entry(name); }
-  void remove_statement(std::string_view name) { statements_.erase(std::string(name)); }
+  void remove_statement(std::string_view name);
   void remove_named_statements();
+
+  // Returns the statements that were added or removed since the last call, or all on the first.
+  std::set<std::string> take_changed_names();
+
+  // An imported statement is prepared when it is first used. The export of an absent one is empty.
+  using UtilityFinder = const Utility* (*)(const sql::Node&);
+  std::string export_statement(std::string_view name) const;
+  void import_statement(const std::string& name, std::string_view bytes,
+                        UtilityFinder find_utility);
 
   // Call it when `statement` has replaced its plan.
   void record_new_plan(const PreparedStatement& statement);
@@ -54,6 +64,7 @@ class StatementRegistry {
     PreparedStatementPtr statement;  // Null unless it is loaded.
     std::unique_ptr<sql::SavedPlan> saved_plan;
     std::unique_ptr<Error> save_error;
+    std::unique_ptr<std::string> imported_bytes;  // For a statement that has no SavedPlan.
     SessionMemory::Charge charge;
   };
 
@@ -66,10 +77,14 @@ class StatementRegistry {
   StatementEntry& get_entry(std::string_view name);
   void set_statement(std::string_view name, StatementEntry& entry, PreparedStatementPtr statement);
   void share_plan(const PreparedStatement& statement);
+  void record_change(std::string_view name);
+  PreparedStatementPtr prepare_imported_statement(std::string_view bytes);
   void unload_statement(StatementEntry& entry);
 
   Session& session_;
   std::map<std::string, StatementEntry, std::less<>> statements_;
+  std::optional<std::set<std::string>> changed_names_;
+  UtilityFinder find_utility_ = nullptr;
   std::vector<std::string> loaded_names_;  // The statements that may have to be unloaded.
   std::map<std::string, PortalEntry, std::less<>> portals_;
   uint64_t added_portal_count_ = 0;

@@ -30,8 +30,18 @@ void check_serializable_mode(bool is_serializable, bool is_read_only) {
 TransactionBlock::TransactionBlock(Session& session)
     : session_(session), index_evaluator_(sql::make_index_evaluator(session)) {}
 
+void TransactionBlock::restore_lost_block(bool is_reported) {
+  begin();
+  fail();
+  is_lost_ = true;
+  has_unreported_loss_ = !is_reported;
+}
+
 void TransactionBlock::check_not_failed() const {
   if (state_ == State::kFailed) {
+    if (has_unreported_loss_) {
+      throw make_lost_transaction_error();
+    }
     throw Error(sql_state::kInFailedSqlTransaction,
                 "current transaction is aborted, commands ignored until end of transaction block");
   }
@@ -136,11 +146,17 @@ void TransactionBlock::commit() {
     run_deferred_checks();
   }
   session_.get_request_memory().reserve_for_commit();
+  if (SessionRelay* relay = session_.get_relay();
+      relay != nullptr && transaction_->create_savepoint().write_count > 0 &&
+      !transaction_->try_set_session_tag(relay->make_commit_tag())) {
+    relay->announce_side_effect();
+  }
   session_.get_status().is_committing.store(true, std::memory_order_relaxed);
   session_.get_status().task->set_urgent(false);
   const TimePoint start_time = get_monotonic_time();
   if (transaction_->commit() != kInvalidLsn) {
     session_.get_server().commit_durations.record_duration(get_monotonic_time() - start_time);
+    runtime::pause_at_injection_point("commit_before_response");
   }
   is_committed = true;
 }
@@ -160,6 +176,8 @@ void TransactionBlock::end_transaction(bool is_committed) {
   session_.get_deferred_checks() = {};
   has_multiple_statements_ = false;
   is_serializable_ = false;
+  is_lost_ = false;
+  has_unreported_loss_ = false;
   state_ = State::kIdle;
   SessionStatus& status = session_.get_status();
   status.is_committing.store(false, std::memory_order_relaxed);
@@ -169,6 +187,7 @@ void TransactionBlock::end_transaction(bool is_committed) {
 }
 
 void TransactionBlock::fail() {
+  has_unreported_loss_ = false;
   if (state_ == State::kIdle || state_ == State::kFailed) {
     return;
   }
@@ -207,6 +226,9 @@ size_t TransactionBlock::find_savepoint_index(std::string_view name) const {
     if (savepoints_[index].name == name) {
       return index;
     }
+  }
+  if (is_lost_) {
+    throw make_lost_transaction_error();
   }
   throw Error(sql_state::kInvalidSavepointSpecification, "savepoint \"{}\" does not exist", name);
 }

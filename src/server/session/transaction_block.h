@@ -24,6 +24,8 @@ class TransactionBlock {
 
   transaction::AdvisoryLocks& get_advisory_locks() { return advisory_locks_; }
 
+  bool has_session_locks() const { return advisory_locks_.has_session_locks(); }
+
   State get_state() const { return state_; }
   bool is_explicit() const { return state_ == State::kExplicit || state_ == State::kFailed; }
 
@@ -32,7 +34,12 @@ class TransactionBlock {
   void mark_multiple_statements();
   bool is_in_block() const { return is_explicit() || has_multiple_statements_; }
 
-  // Throws 25P02 in a failed block.
+  // Starts a failed block in place of one that was open on another node. Unless `is_reported`, its
+  // next statement, also COMMIT, gets 40001.
+  void restore_lost_block(bool is_reported);
+  bool has_unreported_loss() const { return has_unreported_loss_; }
+
+  // Throws 25P02 or that 40001 in a failed block.
   void check_not_failed() const;
 
   // Starts an implicit transaction if there is none.
@@ -93,6 +100,8 @@ class TransactionBlock {
   std::unique_ptr<transaction::Transaction> transaction_;
   bool has_multiple_statements_ = false;
   bool is_serializable_ = false;
+  bool is_lost_ = false;
+  bool has_unreported_loss_ = false;
   std::vector<NamedSavepoint> savepoints_;
 };
 

@@ -1,5 +1,6 @@
 #include "server/settings/settings.h"
 
+#include "common/bytes.h"
 #include "common/error.h"
 #include "types/text.h"
 
@@ -132,6 +133,34 @@ void Settings::end_transaction(bool is_committed) {
   overrides_.local_values.clear();
   overrides_before_transaction_.reset();
   ++version_;
+}
+
+std::string Settings::export_values(bool is_committing) const {
+  std::string bytes;
+  ByteWriter writer(bytes);
+  const auto write_value = [&](std::string_view name, bool is_default, std::string_view text) {
+    writer.write_string(name);
+    writer.write_fixed(is_default);
+    writer.write_string(text);
+  };
+  for (const Setting setting : session_defaults_) {
+    if (setting != Setting::kSessionAuthorization) {
+      write_value(get_definition(setting).name, true, get_default(setting).text);
+    }
+  }
+  const auto& values =
+      (is_committing || !has_uncommitted_changes() ? overrides_ : *overrides_before_transaction_)
+          .session_values;
+  for (const auto& [setting, value] : values) {
+    if (static_cast<size_t>(setting) < get_setting_definitions().size()) {
+      write_value(get_definition(setting).name, false, value.text);
+    }
+  }
+  for (const auto& [name, setting] : custom_settings_) {
+    const auto entry = values.find(setting);
+    write_value(name, false, entry != values.end() ? entry->second.text : "");
+  }
+  return bytes;
 }
 
 void check_user_setting(Setting setting) {

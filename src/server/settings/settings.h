@@ -65,6 +65,12 @@ class Settings {
   // Returns the memory that SET has added.
   size_t get_memory_size() const;
 
+  bool has_uncommitted_changes() const { return overrides_before_transaction_.has_value(); }
+
+  // Encodes what the session has chosen: its defaults, and the values of SET that are committed or,
+  // if `is_committing`, about to be.
+  std::string export_values(bool is_committing) const;
+
   // Changes whenever a value may have changed.
   uint64_t get_version() const { return version_; }
 

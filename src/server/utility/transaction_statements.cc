@@ -32,6 +32,10 @@ std::string end_block(Session& session, std::string_view command, bool is_chaine
         sql::NoticeSeverity::kWarning,
         Error(sql_state::kNoActiveSqlTransaction, "there is no transaction in progress"));
   }
+  if (command == "COMMIT" && block.has_unreported_loss()) {
+    block.rollback();
+    throw make_lost_transaction_error();
+  }
   const bool is_commit =
       command == "COMMIT" && block.get_state() != TransactionBlock::State::kFailed;
   block.release_all_savepoints();  // Their modes do not pass to a chained transaction.

@@ -208,6 +208,11 @@ std::unique_ptr<SavedPlan> Engine::save_plan(const PlanPtr& plan,
   return std::make_unique<SavedPlan>(plan, *saved_texts_, directory);
 }
 
+std::unique_ptr<SavedPlan> Engine::import_plan(std::string_view description,
+                                               transaction::SpillDirectory& directory) {
+  return std::make_unique<SavedPlan>(description, *saved_texts_, directory);
+}
+
 PlanPtr Engine::restore_plan(SavedPlan& saved, const MemoryReserver& reserve_memory,
                              SessionContext& session) {
   if (PlanPtr plan = saved.find_plan()) {

@@ -106,6 +106,10 @@ class Engine {
   // Returns a small substitute for `plan`, which is not DDL and has a text. Can wait for the disk.
   std::unique_ptr<SavedPlan> save_plan(const PlanPtr& plan, transaction::SpillDirectory& directory);
 
+  // Like save_plan, for the result of SavedPlan::describe_plan on any node.
+  std::unique_ptr<SavedPlan> import_plan(std::string_view description,
+                                         transaction::SpillDirectory& directory);
+
   // Returns the plan that was saved, or a new one with the same parameter and result types, or
   // throws 0A000.
   PlanPtr restore_plan(SavedPlan& saved, const MemoryReserver& reserve_memory,

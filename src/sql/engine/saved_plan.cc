@@ -18,30 +18,58 @@ uint64_t compute_columns_checksum(const Plan& plan) {
   return compute_checksum(bytes);
 }
 
+struct Description {
+  uint64_t columns_checksum;
+  std::string literal_zone_name;  // Empty if the plan has none.
+  SavedPlan::Source source;
+};
+
+Description decode_description(std::string_view bytes) {
+  ByteReader reader(bytes, sql_state::kProtocolViolation);
+  Description description{reader.read_fixed<uint64_t>(),
+                          std::string(reader.read_string()),
+                          {std::string(reader.read_string())}};
+  while (!reader.is_at_end()) {
+    description.source.parameter_oids.push_back(static_cast<Oid>(reader.read_varint()));
+  }
+  return description;
+}
+
 }  // namespace
 
 SavedPlan::SavedPlan(const PlanPtr& plan, TextStore& store, transaction::SpillDirectory& directory)
-    : plan_(plan),
-      columns_checksum_(compute_columns_checksum(*plan)),
-      parse_size_(estimate_statement_memory(plan->get_statement().text)),
-      literal_zone_(plan->get_literal_zone()) {
+    : SavedPlan(describe_plan(*plan), store, directory) {
+  plan_ = plan;
+}
+
+SavedPlan::SavedPlan(std::string_view description, TextStore& store,
+                     transaction::SpillDirectory& directory)
+    : description_(store.add_text(description, directory)) {
+  const auto [columns_checksum, zone_name, source] = decode_description(description);
+  columns_checksum_ = columns_checksum;
+  parse_size_ = estimate_statement_memory(source.text);
+  if (!zone_name.empty()) {
+    literal_zone_ = types::TimeZone::find_by_internal_name(zone_name);
+    if (!literal_zone_) {
+      throw Error(sql_state::kProtocolViolation, "time zone \"{}\" not recognized", zone_name);
+    }
+  }
+}
+
+std::string SavedPlan::describe_plan(const Plan& plan) {
   std::string bytes;
   ByteWriter writer(bytes);
-  writer.write_string(plan->get_statement().text);
-  for (const types::Type& type : plan->get_parameter_types()) {
+  writer.write_fixed(compute_columns_checksum(plan));
+  writer.write_string(plan.get_literal_zone() ? plan.get_literal_zone()->get_internal_name() : "");
+  writer.write_string(plan.get_statement().text);
+  for (const types::Type& type : plan.get_parameter_types()) {
     writer.write_varint(type.oid);
   }
-  source_ = store.add_text(bytes, directory);
+  return bytes;
 }
 
 SavedPlan::Source SavedPlan::read_source() const {
-  const std::string bytes = TextStore::read_text(*source_);
-  ByteReader reader(bytes);
-  Source source{std::string(reader.read_string())};
-  while (!reader.is_at_end()) {
-    source.parameter_oids.push_back(static_cast<Oid>(reader.read_varint()));
-  }
-  return source;
+  return decode_description(read_description()).source;
 }
 
 void SavedPlan::replace_plan(const PlanPtr& plan) {

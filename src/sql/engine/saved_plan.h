@@ -17,6 +17,11 @@ class SavedPlan {
   // `store` and `directory` must outlive this object.
   SavedPlan(const PlanPtr& plan, TextStore& store, transaction::SpillDirectory& directory);
 
+  // A description is what another node needs to make the plan. The constructor throws 08P01.
+  SavedPlan(std::string_view description, TextStore& store, transaction::SpillDirectory& directory);
+  static std::string describe_plan(const Plan& plan);
+  std::string read_description() const { return TextStore::read_text(*description_); }
+
   // Returns null unless the plan cache or a session still has the plan.
   PlanPtr find_plan() const { return plan_.lock(); }
 
@@ -34,7 +39,7 @@ class SavedPlan {
   uint64_t columns_checksum_;
   size_t parse_size_;
   std::optional<types::TimeZone> literal_zone_;
-  TextStore::EntryPtr source_;
+  TextStore::EntryPtr description_;
 };
 
 }  // namespace walshift::sql

@@ -37,6 +37,7 @@ class AdvisoryLocks {
   // Returns false if the session does not hold the lock.
   bool release_session_lock(const AdvisoryKey& key);
   void release_session_locks();
+  bool has_session_locks() const { return !session_locks_.empty(); }
 
  private:
   struct SessionLock {

@@ -23,6 +23,7 @@ unsigned get_field_mask(EntryType type) {
     case EntryType::kMessage:
     case EntryType::kFirstPublications:
     case EntryType::kLaterPublications:
+    case EntryType::kSessionTag:
       return kValue;
     case EntryType::kInsert:
       return kTableOid | kKey | kValue;
@@ -56,6 +57,7 @@ std::optional<storage::MutationType> get_mutation_type(EntryType type) {
     case EntryType::kMessage:
     case EntryType::kFirstPublications:
     case EntryType::kLaterPublications:
+    case EntryType::kSessionTag:
       break;
   }
   return std::nullopt;
@@ -118,6 +120,9 @@ LogicalMessage decode_message(std::string_view value) {
 CommitRecordReader::CommitRecordReader(std::string_view payload, bool is_rich) : reader_(payload) {
   if (is_rich) {
     header_ = {reader_.read_varint(), reader_.read_fixed<WallTime>()};
+  }
+  if (reader_.get_remaining().starts_with(static_cast<char>(EntryType::kSessionTag))) {
+    session_tag_ = read_entry()->value;
   }
 }
 

@@ -40,6 +40,10 @@ enum class EntryType : uint8_t {
   // the publications of the commit apply.
   kFirstPublications,
   kLaterPublications,
+
+  // From format 2, in both kinds of record, before all other entries. Its value is opaque here, and
+  // CommitRecordReader::read_entry omits it.
+  kSessionTag,
 };
 
 // Returns nullopt for an entry that changes no key.
@@ -86,6 +90,9 @@ class CommitRecordReader {
   // All zero for a lean record.
   const CommitHeader& get_header() const { return header_; }
 
+  // Empty if the record has no such entry.
+  std::string_view get_session_tag() const { return session_tag_; }
+
   // Returns nullopt after the last entry.
   std::optional<Entry> read_entry();
   bool is_at_end() const { return reader_.is_at_end(); }
@@ -93,6 +100,7 @@ class CommitRecordReader {
  private:
   ByteReader reader_;
   CommitHeader header_;
+  std::string_view session_tag_;
 };
 
 }  // namespace walshift::transaction

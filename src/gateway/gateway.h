@@ -1,0 +1,35 @@
+#pragma once
+
+#include "gateway/relay.h"
+
+namespace walshift::gateway {
+
+struct GatewayOptions {
+  runtime::Address listen_address;
+  // For the clients. Without it, `listen_address` must be a loopback address.
+  std::shared_ptr<const runtime::TlsContext> tls;
+  RouterOptions router;
+  size_t thread_count = 1;
+};
+
+// Accepts clients and relays their sessions to the primary. The destructor ends all sessions.
+class Gateway {
+ public:
+  // Binds the listen address. Throws 22023 if clients would send their data unencrypted.
+  explicit Gateway(GatewayOptions options);
+  ~Gateway() { loop_.stop(); }
+
+  const RelayContext& get_context() const { return context_; }
+
+ private:
+  [[noreturn]] void accept_clients();
+  void serve_client(protocol::Connection& client);
+
+  const GatewayOptions options_;
+  runtime::EventLoop loop_{"gateway"};
+  Router router_{loop_, options_.router};
+  RelayContext context_;
+  runtime::Listener listener_;
+};
+
+}  // namespace walshift::gateway

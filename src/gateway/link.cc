@@ -1,0 +1,151 @@
+#include "gateway/link.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "gateway/link_stream.h"
+
+namespace walshift::gateway {
+namespace {
+
+// The status has the LSN from which a new primary searches for a commit, so it must be recent.
+constexpr Duration kBusyStatusInterval = 10ms;
+
+// A node stops reading from a relay that grants credit without reading.
+constexpr size_t kMaxUnsentSize = size_t{4} << 20;
+
+// Bounds the delay of output while input keeps arriving.
+constexpr int kMaxFramesPerRound = 256;
+
+}  // namespace
+
+void Link::run(protocol::Connection& connection, const Callbacks& callbacks) {
+  const absl::Cleanup close_link = [this] { close(); };
+  connection.set_max_message_size(LinkStream::kMaxFrameDataSize + 16);
+  runtime::Transport& transport = connection.get_transport();
+  TimePoint status_time = get_monotonic_time();
+  TimePoint input_time = status_time;
+  for (bool is_readable = true;;) {
+    task_->check_interrupts(runtime::Interrupts::kFatalOnly);
+    const TimePoint now = get_monotonic_time();
+    const bool is_silent = now - input_time >= silence_timeout_.load();
+    // After a pause of this process, input can be waiting although no event has reported it.
+    is_readable |= is_silent;
+    for (int count = 0; count < kMaxFramesPerRound &&
+                        (std::exchange(is_readable, false) || connection.has_buffered_message());
+         ++count) {
+      if (const std::optional<protocol::Message> frame = connection.try_read_message()) {
+        handle_frame(*frame, callbacks);
+        input_time = now;
+      }
+    }
+    if (is_silent && input_time != now) {
+      throw Error(sql_state::kConnectionFailure, "{} has sent nothing for {} ms",
+                  format_address(peer_address_), (now - input_time) / 1ms)
+          .mark_fatal();
+    }
+
+    if (is_status_requested_.exchange(false) ||
+        now - status_time >= (callbacks.accept_stream ? kBusyStatusInterval : kStatusInterval)) {
+      const std::string status = callbacks.make_status();
+      runtime::WakeupList wakeups;
+      const std::lock_guard guard(mutex_);
+      add_frame_unlocked(FrameType::kStatus, 0, status, wakeups);
+      status_time = now;
+    }
+    take_output(connection.get_output());
+    const bool is_flushed = connection.try_flush();
+    if (callbacks.accept_stream && connection.get_unsent_size() > kMaxUnsentSize) {
+      connection.flush(now + kSilenceTimeout);
+    }
+
+    runtime::yield_if_due(runtime::Interrupts::kFatalOnly);
+    is_readable = connection.has_buffered_message() ||
+                  transport.wait_ready(!is_flushed, status_time + kStatusInterval);
+  }
+}
+
+void Link::take_output(std::string& output) {
+  const std::lock_guard guard(mutex_);
+  if (is_closed_) {
+    throw Error(sql_state::kConnectionFailure, "the link was closed").mark_fatal();
+  }
+  if (output.empty()) {
+    output.swap(output_);
+  } else {
+    output += output_;
+    output_.clear();
+  }
+}
+
+void Link::handle_frame(const protocol::Message& frame, const Callbacks& callbacks) {
+  runtime::yield_if_due(runtime::Interrupts::kFatalOnly);
+  const auto type = static_cast<FrameType>(frame.type);
+  protocol::MessageReader reader(frame.body);
+  const uint64_t stream_id = reader.read_varint();
+  if (type == FrameType::kStatus) {
+    return callbacks.handle_status(reader.get_remaining());
+  }
+  runtime::WakeupList wakeups;
+  std::unique_lock guard(mutex_);
+  if (type == FrameType::kOpen) {
+    if (!callbacks.accept_stream || stream_id != ++last_stream_id_) {
+      throw Error(sql_state::kProtocolViolation, "unexpected request to open stream {}", stream_id);
+    }
+    auto stream = std::make_shared<LinkStream>(shared_from_this(), stream_id);
+    streams_[stream_id] = stream.get();
+    guard.unlock();
+    callbacks.accept_stream(std::move(stream));
+  } else if (const auto entry = streams_.find(stream_id); entry != streams_.end()) {
+    entry->second->handle_frame_unlocked(type, reader, wakeups);
+  }
+}
+
+void Link::add_frame_unlocked(FrameType type, uint64_t stream_id, std::string_view payload,
+                              runtime::WakeupList& wakeups) {
+  if (is_closed_) {
+    return;
+  }
+  if (output_.empty()) {
+    wakeups.add_task(task_);
+  }
+  protocol::MessageWriter writer(output_, static_cast<protocol::BackendType>(type));
+  writer.write_varint(stream_id);
+  writer.write_bytes(payload);
+}
+
+std::shared_ptr<LinkStream> Link::open_stream() {
+  std::shared_ptr<LinkStream> stream;
+  {
+    runtime::WakeupList wakeups;
+    const std::lock_guard guard(mutex_);
+    stream = std::make_shared<LinkStream>(shared_from_this(), ++last_stream_id_);
+    streams_[last_stream_id_] = stream.get();
+    add_frame_unlocked(FrameType::kOpen, last_stream_id_, {}, wakeups);
+  }
+  stream->bind_to_current_task();
+  return stream;
+}
+
+void Link::request_status() {
+  is_status_requested_ = true;
+  task_->unpark();
+}
+
+void Link::wake_streams() {
+  runtime::WakeupList wakeups;
+  const std::lock_guard guard(mutex_);
+  for (const auto& [stream_id, stream] : streams_) {
+    stream->wake_unlocked(wakeups);
+  }
+}
+
+void Link::close() {
+  {
+    const std::lock_guard guard(mutex_);
+    is_closed_ = true;
+  }
+  wake_streams();
+  task_->unpark();
+}
+
+}  // namespace walshift::gateway

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "protocol/connection.h"
+#include "runtime/wait.h"
+
+namespace walshift::gateway {
+
+class LinkStream;
+
+// Carries many streams over one connection between a relay and a node. The frames of all streams
+// that are ready share one system call and one TLS record. Thread-safe.
+class Link : public std::enable_shared_from_this<Link> {
+ public:
+  // Each end sends a status at least this often, so that the other can detect silence.
+  static constexpr Duration kStatusInterval = 250ms;
+  static constexpr Duration kSilenceTimeout = 10s;
+
+  struct Callbacks {
+    // Null at the end that opens the streams.
+    std::function<void(std::shared_ptr<LinkStream>)> accept_stream;
+    std::function<std::string()> make_status = [] { return std::string(); };
+    std::function<void(std::string_view)> handle_status = [](std::string_view) {};
+  };
+
+  // The task that will call run must construct it.
+  explicit Link(runtime::Address peer_address) : peer_address_(std::move(peer_address)) {}
+
+  // Exchanges frames until the connection fails, which it throws. All streams are then lost.
+  [[noreturn]] void run(protocol::Connection& connection, const Callbacks& callbacks);
+
+  // The stream belongs to the calling task.
+  std::shared_ptr<LinkStream> open_stream();
+
+  void request_status();
+  void set_silence_timeout(Duration timeout) { silence_timeout_ = timeout; }
+  void wake_streams();
+
+  // Makes all streams lost. Nothing that they write afterward is sent.
+  void close();
+
+ private:
+  friend class LinkStream;
+
+  // A frame is framed like a PostgreSQL message. Its body starts with a varint stream id.
+  enum class FrameType : char {
+    kStatus = 's',
+    kOpen = 'o',
+    kData = 'd',
+    kCredit = 'c',  // The varint size of the data that the receiver has consumed.
+    kClose = 'x',
+    kDeliveryRequest = 'w',  // A Transport::OutputState.
+    kDelivery = 'a',
+  };
+
+  void add_frame_unlocked(FrameType type, uint64_t stream_id, std::string_view payload,
+                          runtime::WakeupList& wakeups);
+  void handle_frame(const protocol::Message& frame, const Callbacks& callbacks);
+  void take_output(std::string& output);
+
+  const runtime::Address peer_address_;
+  const std::shared_ptr<runtime::Task> task_ = runtime::Task::get_current().shared_from_this();
+  std::atomic<Duration> silence_timeout_ = kSilenceTimeout;
+  std::atomic<bool> is_status_requested_ = true;
+
+  mutable AdaptiveMutex mutex_;  // Guards the members below, and those of the streams.
+  bool is_closed_ = false;
+  std::string output_;
+  uint64_t last_stream_id_ = 0;
+  absl::flat_hash_map<uint64_t, LinkStream*> streams_;
+};
+
+}  // namespace walshift::gateway

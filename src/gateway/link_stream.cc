@@ -1,0 +1,185 @@
+#include "gateway/link_stream.h"
+
+namespace walshift::gateway {
+
+using runtime::WakeupList;
+
+LinkStream::~LinkStream() {
+  shut_down();
+  const std::lock_guard guard(link_->mutex_);
+  link_->streams_.erase(id_);
+}
+
+void LinkStream::bind_to_current_task() {
+  const std::lock_guard guard(link_->mutex_);
+  task_ = runtime::Task::get_current().shared_from_this();
+}
+
+void LinkStream::wake_unlocked(WakeupList& wakeups) const {
+  if (task_) {
+    wakeups.add_task(task_);
+  }
+}
+
+void LinkStream::handle_frame_unlocked(Link::FrameType type, protocol::MessageReader& reader,
+                                       WakeupList& wakeups) {
+  const auto check_window = [this](uint64_t size, size_t used_size) {
+    if (size > kWindowSize - used_size) {
+      throw Error(sql_state::kProtocolViolation, "stream {} exceeds its window of {} bytes", id_,
+                  kWindowSize);
+    }
+  };
+  wake_unlocked(wakeups);
+  switch (type) {
+    case Link::FrameType::kData:
+      check_window(reader.get_remaining().size(), input_.size() + consumed_size_);
+      input_ += is_closed_ ? std::string_view() : reader.get_remaining();
+      return;
+    case Link::FrameType::kCredit: {
+      const uint64_t size = reader.read_varint();
+      check_window(size, credit_size_);
+      credit_size_ += size;
+      return;
+    }
+    case Link::FrameType::kClose:
+      is_closed_ = true;
+      return;
+    case Link::FrameType::kDeliveryRequest:
+      delivery_request_ =
+          reader.read_fixed<bool>() ? OutputState::kAcknowledged : OutputState::kTransmitted;
+      return;
+    case Link::FrameType::kDelivery:
+      is_delivered_ = true;
+      return;
+    case Link::FrameType::kStatus:
+    case Link::FrameType::kOpen:
+      break;
+  }
+  throw Error(sql_state::kProtocolViolation, "invalid link frame type {}", static_cast<int>(type));
+}
+
+void LinkStream::consume_input_unlocked(size_t size, WakeupList& wakeups) {
+  constexpr size_t kMaxIdleBufferSize = size_t{8} << 10;
+  input_.erase(0, size);
+  if (input_.empty() && input_.capacity() > kMaxIdleBufferSize) {
+    input_.shrink_to_fit();
+  }
+  consumed_size_ += size;
+  if (consumed_size_ >= kWindowSize / 4) {
+    std::string payload;
+    ByteWriter(payload).write_varint(std::exchange(consumed_size_, 0));
+    link_->add_frame_unlocked(Link::FrameType::kCredit, id_, payload, wakeups);
+  }
+}
+
+void LinkStream::send_frame(Link::FrameType type, std::string_view payload) {
+  WakeupList wakeups;
+  const std::lock_guard guard(link_->mutex_);
+  link_->add_frame_unlocked(type, id_, payload, wakeups);
+}
+
+LinkStream::Events LinkStream::take_input(std::string& input) {
+  WakeupList wakeups;
+  const std::lock_guard guard(link_->mutex_);
+  input += input_;
+  consume_input_unlocked(input_.size(), wakeups);
+  const State state = is_open_unlocked() ? State::kOpen
+                      : is_closed_       ? State::kClosed
+                                         : State::kLost;
+  return {state, std::exchange(delivery_request_, std::nullopt)};
+}
+
+void LinkStream::confirm_delivery() { send_frame(Link::FrameType::kDelivery, {}); }
+
+std::optional<size_t> LinkStream::try_read(std::span<char> buffer) {
+  WakeupList wakeups;
+  const std::lock_guard guard(link_->mutex_);
+  if (input_.empty() && is_open_unlocked()) {
+    return std::nullopt;
+  }
+  const size_t size = input_.copy(buffer.data(), buffer.size());
+  consume_input_unlocked(size, wakeups);
+  return size;
+}
+
+size_t LinkStream::read_some(std::span<char> buffer, TimePoint deadline,
+                             runtime::Interrupts interrupts) {
+  runtime::Task& task = runtime::Task::get_current();
+  task.check_interrupts(interrupts);
+  std::optional<size_t> size;
+  if (!task.wait_until([&] { return (size = try_read(buffer)).has_value(); }, deadline,
+                       interrupts)) {
+    throw Error(sql_state::kConnectionFailure, "timeout while receiving from a relayed client")
+        .mark_fatal();
+  }
+  return *size;
+}
+
+bool LinkStream::wait_ready(bool is_write_pending, TimePoint deadline) {
+  std::unique_lock guard(link_->mutex_);
+  const auto is_readable = [this] { return !input_.empty() || !is_open_unlocked(); };
+  if (!is_readable() && !(is_write_pending && credit_size_ > 0)) {
+    guard.unlock();
+    runtime::Task::get_current().park(deadline);
+    guard.lock();
+  }
+  return is_readable();
+}
+
+size_t LinkStream::try_write(std::string_view bytes) {
+  WakeupList wakeups;
+  const std::lock_guard guard(link_->mutex_);
+  bytes = bytes.substr(0, is_open_unlocked() ? credit_size_ : 0);
+  credit_size_ -= bytes.size();
+  for (size_t offset = 0; offset < bytes.size(); offset += kMaxFrameDataSize) {
+    link_->add_frame_unlocked(Link::FrameType::kData, id_, bytes.substr(offset, kMaxFrameDataSize),
+                              wakeups);
+  }
+  return bytes.size();
+}
+
+void LinkStream::wait_for_peer(const std::function<bool()>& condition, TimePoint deadline,
+                               runtime::Interrupts interrupts) {
+  if (output_timeout_ > 0s) {
+    deadline = std::min(deadline, make_deadline(output_timeout_));
+  }
+  bool is_met = false;
+  runtime::Task::get_current().wait_until(
+      [&] {
+        const std::lock_guard guard(link_->mutex_);
+        is_met = condition();
+        return is_met || !is_open_unlocked();
+      },
+      deadline, interrupts);
+  if (!is_met) {
+    throw Error(sql_state::kConnectionFailure, "cannot send to a client of the relay at {}",
+                format_address(get_peer_address()))
+        .mark_fatal();
+  }
+}
+
+void LinkStream::wait_writable(TimePoint deadline, runtime::Interrupts interrupts) {
+  wait_for_peer([this] { return credit_size_ > 0 && is_open_unlocked(); }, deadline, interrupts);
+}
+
+void LinkStream::wait_for_output(OutputState state) {
+  send_frame(Link::FrameType::kDeliveryRequest, std::string(1, static_cast<char>(state)));
+  wait_for_peer([this] { return std::exchange(is_delivered_, false); }, kNoDeadline,
+                runtime::Interrupts::kFatalOnly);
+}
+
+bool LinkStream::is_closed_by_peer() const {
+  const std::lock_guard guard(link_->mutex_);
+  return !is_open_unlocked();
+}
+
+void LinkStream::shut_down() {
+  WakeupList wakeups;
+  const std::lock_guard guard(link_->mutex_);
+  if (!std::exchange(is_closed_, true)) {
+    link_->add_frame_unlocked(Link::FrameType::kClose, id_, {}, wakeups);
+    wake_unlocked(wakeups);
+  }
+}
+
+}  // namespace walshift::gateway

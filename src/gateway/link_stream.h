@@ -1,0 +1,77 @@
+#pragma once
+
+#include "gateway/link.h"
+
+namespace walshift::gateway {
+
+// One client's bytes on a Link. Each stream has its own window, so a client that does not read
+// blocks no other. One task uses it, and is unparked for every event of the stream.
+class LinkStream final : public runtime::Transport {
+ public:
+  static constexpr size_t kWindowSize = size_t{128} << 10;
+  static constexpr size_t kMaxFrameDataSize = size_t{32} << 10;
+
+  enum class State {
+    kOpen,
+    kClosed,  // One end has ended the session.
+    kLost,    // The link has failed.
+  };
+
+  struct Events {
+    State state;
+    // The peer is in wait_for_output for all input so far. Answer with confirm_delivery.
+    std::optional<OutputState> delivery_request;
+  };
+
+  // Only Link constructs streams.
+  LinkStream(std::shared_ptr<Link> link, uint64_t id) : link_(std::move(link)), id_(id) {}
+  ~LinkStream() override;
+
+  void bind_to_current_task();
+
+  // Appends all input that has arrived to `input`, and returns the events that follow it.
+  Events take_input(std::string& input);
+  void confirm_delivery();
+
+  size_t read_some(std::span<char> buffer, TimePoint deadline,
+                   runtime::Interrupts interrupts) override;
+  std::optional<size_t> try_read(std::span<char> buffer) override;
+  bool wait_ready(bool is_write_pending, TimePoint deadline) override;
+  void wait_writable(TimePoint deadline, runtime::Interrupts interrupts) override;
+  // Returns 0 for a stream that is not open. wait_writable then throws.
+  size_t try_write(std::string_view bytes) override;
+  // Refers to the client behind the relay.
+  void wait_for_output(OutputState state) override;
+  void set_output_timeout(Duration timeout) override { output_timeout_ = timeout; }
+  bool is_closed_by_peer() const override;
+  void shut_down() override;
+  const runtime::Address& get_peer_address() const override { return link_->peer_address_; }
+
+ private:
+  friend class Link;
+
+  bool is_open_unlocked() const { return !is_closed_ && !link_->is_closed_; }
+  void handle_frame_unlocked(Link::FrameType type, protocol::MessageReader& reader,
+                             runtime::WakeupList& wakeups);
+  void consume_input_unlocked(size_t size, runtime::WakeupList& wakeups);
+  void wake_unlocked(runtime::WakeupList& wakeups) const;
+  void send_frame(Link::FrameType type, std::string_view payload);
+  // `condition` runs under the link's mutex.
+  void wait_for_peer(const std::function<bool()>& condition, TimePoint deadline,
+                     runtime::Interrupts interrupts);
+
+  const std::shared_ptr<Link> link_;
+  const uint64_t id_;
+  Duration output_timeout_{};
+
+  // The link's mutex guards these.
+  std::shared_ptr<runtime::Task> task_;
+  std::string input_;
+  size_t consumed_size_ = 0;  // The input for which the peer has not got its credit back.
+  size_t credit_size_ = kWindowSize;
+  std::optional<OutputState> delivery_request_;
+  bool is_delivered_ = false;
+  bool is_closed_ = false;
+};
+
+}  // namespace walshift::gateway

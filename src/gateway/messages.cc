@@ -1,0 +1,35 @@
+#include "gateway/messages.h"
+
+#include "common/codec.h"
+#include "protocol/handshake.h"
+
+namespace walshift::gateway {
+
+std::string encode_status(const NodeStatus& status) {
+  return codec::encode(status, kFormatVersion2);
+}
+
+NodeStatus decode_status(std::string_view bytes) {
+  return codec::decode<NodeStatus>(bytes, "a node status", sql_state::kProtocolViolation);
+}
+
+void write_resume_point(std::string& output, const ResumePoint& point) {
+  const protocol::MessageWriter writer(output, protocol::BackendType::kResumePoint);
+  codec::encode(point, kFormatVersion2, output);
+}
+
+ResumePoint decode_resume_point(std::string_view body) {
+  return codec::decode<ResumePoint>(body, "a resume point", sql_state::kProtocolViolation);
+}
+
+void write_resumption(std::string& output, std::string_view token, const Resumption& resumption) {
+  write_request(output, protocol::ResumeRequest{std::string(token)});
+  const protocol::MessageWriter writer(output, protocol::BackendType::kResumePoint);
+  codec::encode(resumption, kFormatVersion2, output);
+}
+
+Resumption decode_resumption(std::string_view body) {
+  return codec::decode<Resumption>(body, "a resumption", sql_state::kProtocolViolation);
+}
+
+}  // namespace walshift::gateway

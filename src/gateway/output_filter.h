@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+#include <string_view>
+
+#include "protocol/message.h"
+
+namespace walshift::gateway {
+
+// Separates a node's messages for the relay from those for the client, which it passes on without
+// waiting for their end. Not thread-safe.
+class OutputFilter {
+ public:
+  // What the client has been sent since the last resume point.
+  enum class Progress {
+    kNothing,
+    kPartialResult,  // An error can still follow it.
+    kIrrevocable,
+  };
+
+  using Handler = absl::FunctionRef<void(protocol::BackendType, std::string_view body)>;
+
+  // The caller appends the node's bytes to this buffer.
+  std::string& get_input() { return input_; }
+
+  // Appends the client's part of the input to `output`, and calls `handle_message` for each whole
+  // message of the relay. Throws 08P01.
+  void filter_input(std::string& output, Handler handle_message);
+
+  Progress get_progress() const { return is_inside_message() ? Progress::kIrrevocable : progress_; }
+  bool is_inside_message() const { return remaining_size_ > 0; }
+
+ private:
+  std::string input_;
+  size_t remaining_size_ = 0;  // The missing part of the client's current message.
+  Progress progress_ = Progress::kNothing;
+};
+
+}  // namespace walshift::gateway

@@ -1,0 +1,160 @@
+#include "gateway/router.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "common/log.h"
+#include "gateway/link_stream.h"
+
+namespace walshift::gateway {
+namespace {
+
+constexpr Duration kConnectionTimeout = 2s;
+constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kDiscoveryInterval = 1s;
+
+}  // namespace
+
+void Router::start() {
+  if (!is_started_.exchange(true)) {
+    loop_.spawn([this] { maintain_links(); });
+  }
+}
+
+void Router::maintain_links() {
+  while (true) {
+    const uint64_t change_count = change_count_.get_lsn();
+    const std::vector<std::string> configured_addresses = options_.list_addresses();
+    {
+      const std::lock_guard guard(mutex_);
+      addresses_ = {configured_addresses.begin(), configured_addresses.end()};
+      addresses_.insert(learned_addresses_.begin(), learned_addresses_.end());
+      for (const std::string& address : addresses_) {
+        if (connector_addresses_.insert(address).second) {
+          loop_.spawn([this, address] { maintain_link(address); });
+        }
+      }
+    }
+    change_count_.wait_for(change_count + 1, make_deadline(kDiscoveryInterval));
+  }
+}
+
+void Router::maintain_link(const std::string& address) {
+  for (std::string logged_failure;; runtime::sleep_for(kRetryInterval)) {
+    try {
+      run_link(address);
+    } catch (const Error& error) {
+      runtime::check_interrupts();
+      if (std::exchange(logged_failure, error.what()) != error.what()) {
+        log_warning("no link to the node at {}: {}", address, error.what());
+      }
+    }
+    const std::lock_guard guard(mutex_);
+    if (!addresses_.contains(address)) {
+      connector_addresses_.erase(address);
+      return;
+    }
+  }
+}
+
+void Router::run_link(const std::string& address) {
+  const runtime::Address peer = runtime::parse_address(address);
+  if (!options_.tls && !runtime::is_loopback_host(peer.host)) {
+    throw Error(sql_state::kInvalidAuthorizationSpecification,
+                "it is not a loopback address, so a certificate authority is required");
+  }
+  const TimePoint deadline = make_deadline(kConnectionTimeout);
+  protocol::Connection connection(runtime::Socket::connect(loop_, peer, deadline));
+  request_link(connection, options_.tls ? options_.security : protocol::LinkSecurity::kNone,
+               options_.tls.get(), deadline);
+
+  const auto route = std::make_shared<Route>();
+  route->link = std::make_shared<Link>(peer);
+  const absl::Cleanup remove_route = [&] {
+    const std::lock_guard guard(mutex_);
+    routes_.erase(address);
+    select_primary_unlocked();
+  };
+  route->link->run(connection, {.handle_status = [&](std::string_view status) {
+                     handle_status(address, route, decode_status(status));
+                   }});
+}
+
+void Router::handle_status(const std::string& address, const std::shared_ptr<Route>& route,
+                           const NodeStatus& status) {
+  route->applied_lsn = status.applied_lsn;
+  const std::lock_guard guard(mutex_);
+  if (status.system_identifier != system_identifier_) {
+    if (system_identifier_ != 0) {
+      throw Error(sql_state::kInvalidAuthorizationSpecification,
+                  "it has system_identifier {}, but this cluster has {}", status.system_identifier,
+                  system_identifier_);
+    }
+    system_identifier_ = status.system_identifier;
+  }
+  bool has_changed = routes_.try_emplace(address, route).second;
+  has_changed |= route->writable_term.exchange(status.writable_term) != status.writable_term;
+  if (!status.addresses.empty() && status.addresses != learned_addresses_ &&
+      (learned_addresses_.empty() || status.writable_term >= std::max<Term>(primary_term_, 1))) {
+    learned_addresses_ = status.addresses;
+    has_changed = true;
+  }
+  if (status.writable_term > primary_term_) {
+    primary_term_ = status.writable_term;
+    log_info("relaying sessions to the primary of term {} at {}", primary_term_, address);
+  }
+  if (has_changed) {
+    select_primary_unlocked();
+  }
+}
+
+void Router::select_primary_unlocked() {
+  // Two addresses can lead to the same node.
+  const auto is_primary = [this](const Route& route) {
+    return primary_term_ != 0 && route.writable_term == primary_term_;
+  };
+  primary_ = nullptr;
+  for (const auto& [address, route] : routes_) {
+    if (is_primary(*route)) {
+      primary_ = route;
+    }
+  }
+  for (const auto& [address, route] : routes_) {
+    if (!primary_ || is_primary(*route)) {
+      route->superseded_time = kNoDeadline;
+      route->link->set_silence_timeout(Link::kSilenceTimeout);
+    } else if (route->superseded_time.load() == kNoDeadline) {
+      route->superseded_time = get_monotonic_time();
+      // A session with a partial result stays until its link fails.
+      route->link->set_silence_timeout(8 * Link::kStatusInterval);
+      route->link->wake_streams();
+    }
+  }
+  change_count_.advance_to(change_count_.get_lsn() + 1);
+}
+
+std::shared_ptr<Route> Router::find_primary() const {
+  const std::lock_guard guard(mutex_);
+  return primary_;
+}
+
+std::shared_ptr<Route> Router::find_login_route() const {
+  const std::lock_guard guard(mutex_);
+  return primary_ || routes_.empty() || !learned_addresses_.empty() ? primary_
+                                                                    : routes_.begin()->second;
+}
+
+size_t Router::get_link_count() const {
+  const std::lock_guard guard(mutex_);
+  return routes_.size();
+}
+
+void Router::send_cancel_request(const protocol::CancelRequest& request) const {
+  std::string packet;
+  write_request(packet, request);
+  const std::lock_guard guard(mutex_);
+  for (const auto& [address, route] : routes_) {
+    route->link->open_stream()->try_write(packet);
+  }
+}
+
+}  // namespace walshift::gateway

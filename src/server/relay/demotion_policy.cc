@@ -1,0 +1,154 @@
+#include "server/relay/demotion_policy.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "common/log.h"
+#include "node/node.h"
+
+namespace walshift::server {
+namespace {
+
+// A hold and the election that follows it must fit in the 200 ms that a write may stall.
+constexpr Duration kHoldDuration = 80ms;
+// The last attempt holds longer if transactions keep ending, because those that remain fail.
+constexpr Duration kLastHoldDuration = 1s;
+constexpr int kAttemptCount = 6;
+constexpr Duration kAttemptInterval = 400ms;
+
+// A switchover that has not asked or proceeded for this long has been abandoned.
+constexpr Duration kSwitchoverTimeout = 600ms;
+
+// How long a statement may continue after the node has stepped down. A partitioned node cannot
+// learn the outcome of a commit, and its clients must move on to the new primary.
+constexpr Duration kStatementTimeout = 5s;
+
+// How long a session may then take to send its error. A wait for a hung disk cannot be interrupted.
+constexpr Duration kDisconnectionTimeout = 1s;
+
+bool is_running_statement(const SessionStatus& status) {
+  return status.is_admitted && status.state == SessionState::kActive;
+}
+
+}  // namespace
+
+bool DemotionPolicy::prepare_switchover() {
+  const Term term = node_.get_writable_term();
+  if (term == 0 || is_drained_) {
+    return true;
+  }
+  request_time_ = get_monotonic_time();
+  if (!is_draining_.exchange(true)) {
+    loop_.spawn([this, term] { drain_transactions(term); });
+  }
+  return false;
+}
+
+void DemotionPolicy::drain_transactions(Term term) {
+  const absl::Cleanup cleanup = [this] {
+    release_sessions();
+    is_draining_ = false;
+  };
+  for (int attempt = 1;; ++attempt) {
+    is_holding_ = true;
+    if (wait_for_open_transactions(attempt < kAttemptCount ? kHoldDuration : kLastHoldDuration)) {
+      break;
+    }
+    if (attempt == kAttemptCount) {
+      log_warning("the switchover proceeds although transactions are open; they will fail");
+      break;
+    }
+    release_sessions();
+    runtime::sleep_for(kAttemptInterval);
+    if (node_.get_writable_term() != term ||
+        get_monotonic_time() > request_time_.load() + kSwitchoverTimeout) {
+      return;
+    }
+  }
+  const uint64_t release_count = release_count_.get_lsn();
+  if (node_.get_writable_term() == term) {
+    is_drained_ = true;
+    node_.get_replicator().continue_transfer();
+    release_count_.wait_for(release_count + 1, make_deadline(kSwitchoverTimeout));
+  }
+}
+
+// Returns false after `max_duration`, or when no transaction has ended for kHoldDuration.
+bool DemotionPolicy::wait_for_open_transactions(Duration max_duration) {
+  const TimePoint deadline = make_deadline(max_duration);
+  TimePoint progress_deadline = kNoDeadline;
+  for (size_t min_count = SIZE_MAX;; runtime::sleep_for(500us)) {
+    size_t count = 0;
+    sessions_.visit_sessions([&count](const SessionStatus& status) {
+      count += status.is_admitted && !status.is_replication ? 1 : 0;
+    });
+    if (count < min_count) {
+      min_count = count;
+      progress_deadline = make_deadline(kHoldDuration);
+    }
+    if (count == 0 || get_monotonic_time() >= std::min(deadline, progress_deadline)) {
+      return count == 0;
+    }
+  }
+}
+
+void DemotionPolicy::wait_for_release(SessionStatus& status) {
+  while (true) {
+    const uint64_t release_count = release_count_.get_lsn();
+    if (!is_holding_) {
+      return;
+    }
+    status.is_admitted = false;
+    release_count_.wait_for(release_count + 1, kNoDeadline, runtime::Interrupts::kFatalOnly);
+    status.is_admitted = true;
+  }
+}
+
+void DemotionPolicy::release_sessions() {
+  is_drained_ = false;
+  is_holding_ = false;
+  release_count_.advance_to(release_count_.get_lsn() + 1);
+}
+
+void DemotionPolicy::handle_writable_term_change() {
+  const Term demoted_term = last_writable_term_.exchange(node_.get_writable_term());
+  if (demoted_term == 0 || demoted_term == node_.get_writable_term()) {
+    return;
+  }
+  release_sessions();
+  visit_demoted_sessions(demoted_term, [](const SessionStatus& status) {
+    if (!status.can_move && !status.is_committing && !status.is_replication) {
+      status.task->interrupt(make_demotion_error());
+    }
+  });
+  loop_.spawn([this, demoted_term] { end_demoted_sessions(demoted_term); });
+}
+
+void DemotionPolicy::end_demoted_sessions(Term demoted_term) {
+  runtime::sleep_for(kStatementTimeout);
+  const WallTime interrupt_time = get_wall_time();
+  visit_demoted_sessions(demoted_term, [](const SessionStatus& status) {
+    if (status.is_committing || (!status.can_move && !status.is_replication)) {
+      status.task->interrupt(make_demotion_error());
+    } else if (status.can_move && is_running_statement(status)) {
+      interrupt_statement(status, make_lost_transaction_error());
+    }
+  });
+  runtime::sleep_for(kDisconnectionTimeout);
+  visit_demoted_sessions(demoted_term, [interrupt_time](const SessionStatus& status) {
+    if (!status.is_replication && (status.is_committing || is_running_statement(status)) &&
+        status.statement_start_time < interrupt_time) {
+      status.transport->shut_down();
+    }
+  });
+}
+
+void DemotionPolicy::visit_demoted_sessions(Term demoted_term,
+                                            const SessionRegistry::Visitor& visitor) const {
+  sessions_.visit_sessions([&](const SessionStatus& status) {
+    if (const Term term = status.primary_term; term != 0 && term <= demoted_term) {
+      visitor(status);
+    }
+  });
+}
+
+}  // namespace walshift::server

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <set>
+
+#include "gateway/relay.h"
+#include "server/relay/demotion_policy.h"
+#include "server/relay/token_authority.h"
+#include "server/settings/configuration.h"
+
+namespace walshift::server {
+
+// What the sessions of one link share.
+struct LinkState {
+  bool is_encrypted = false;
+  std::atomic<bool> has_authenticated_session = false;
+};
+
+// A node's part in relaying: it accepts the links of relays, and relays its own clients once it has
+// stopped being the primary. Thread-safe.
+class RelayService {
+ public:
+  using StreamAcceptor =
+      std::function<void(std::shared_ptr<gateway::LinkStream>, std::shared_ptr<LinkState>)>;
+
+  // The arguments must outlive it, and `loop` must be stopped first.
+  RelayService(const Configuration& configuration, node::Node& node,
+               const SessionRegistry& sessions, runtime::EventLoop& loop);
+
+  // For NodeOptions.
+  bool prepare_switchover();
+  void handle_writable_term_change();
+
+  DemotionPolicy& get_demotion_policy() { return demotion_policy_; }
+  TokenAuthority& get_token_authority() { return token_authority_; }
+
+  // Connects to the other members on first use.
+  gateway::RelayContext& start_relaying();
+
+  // The session of `request` may be one that this node relays.
+  void forward_cancel_request(const protocol::CancelRequest& request) const {
+    router_.send_cancel_request(request);
+  }
+
+  // Answers `request`, and runs the link until it fails. `client_tls` may be null.
+  [[noreturn]] void serve_link(protocol::Connection& connection,
+                               const protocol::LinkRequest& request,
+                               const runtime::TlsContext* client_tls, TimePoint deadline,
+                               const StreamAcceptor& accept_stream);
+
+  // Call it before ending the sessions, so that their relays move them instead of ending them too.
+  void close_links();
+
+ private:
+  std::vector<std::string> list_member_addresses() const;
+
+  const std::string client_address_;
+  node::Node& node_;
+  const std::shared_ptr<const runtime::TlsContext> member_tls_;
+  TokenAuthority token_authority_;
+  DemotionPolicy demotion_policy_;
+  gateway::Router router_;
+  gateway::RelayContext relay_context_;
+
+  std::mutex mutex_;
+  std::set<gateway::Link*> links_;
+};
+
+// Returns the address at which other machines reach the node's client port.
+std::string get_client_address(const Configuration& configuration);
+
+}  // namespace walshift::server

@@ -1,0 +1,153 @@
+#include "server/relay/resume_reporter.h"
+
+#include "node/node.h"
+#include "server/relay/commit_tag.h"
+#include "server/relay/session_state.h"
+#include "server/session/session.h"
+#include "sql/functions/registry.h"
+
+namespace walshift::server {
+namespace {
+
+// A longer response is not logged, so a crash before its delivery closes the connection.
+constexpr size_t kMaxLoggedResponseSize = size_t{8} << 10;
+
+gateway::TransactionState get_transaction_state(const TransactionBlock& block) {
+  switch (block.get_state()) {
+    case TransactionBlock::State::kIdle:
+      return gateway::TransactionState::kIdle;
+    case TransactionBlock::State::kImplicit:
+      return gateway::TransactionState::kImplicit;
+    case TransactionBlock::State::kExplicit:
+      return gateway::TransactionState::kInBlock;
+    case TransactionBlock::State::kFailed:
+      break;
+  }
+  return block.has_unreported_loss() ? gateway::TransactionState::kInBlock
+                                     : gateway::TransactionState::kInFailedBlock;
+}
+
+}  // namespace
+
+ResumeReporter::ResumeReporter(Session& session, TokenAuthority::Attachment& attachment,
+                               const gateway::ResumePoint* known_point)
+    : session_(session), attachment_(attachment) {
+  if (known_point != nullptr) {
+    point_offset_ = known_point->input_offset;
+    session_.get_statements().take_changed_names();
+  }
+}
+
+std::string ResumeReporter::issue_token() {
+  renewal_time_ = make_deadline(gateway::kTokenRenewalInterval / 2);
+  return attachment_.issue_token(session_.get_status().primary_term);
+}
+
+void ResumeReporter::write_token() {
+  const std::string token = issue_token();
+  protocol::MessageWriter(session_.get_connection().get_output(),
+                          protocol::BackendType::kResumeToken)
+      .write_bytes(token);
+}
+
+void ResumeReporter::confirm_resumption() {
+  write_token();
+  session_.get_connection().flush();
+  point_flush_count_ = session_.get_connection().get_flush_count();
+}
+
+gateway::SessionState ResumeReporter::list_changed_variables(bool is_committing) {
+  // A version that was reported inside a transaction omitted that transaction's changes.
+  const Settings& settings = session_.get_settings();
+  gateway::SessionState state =
+      export_variables(session_,
+                       settings.get_version() != settings_version_ ||
+                           (is_committing && settings.has_uncommitted_changes()),
+                       is_committing);
+  std::erase_if(state, [&](const auto& entry) { return variables_[entry.first] == entry.second; });
+  return state;
+}
+
+gateway::ResumePoint ResumeReporter::make_resume_point() {
+  gateway::ResumePoint point{
+      .input_offset = session_.get_connection().get_input_offset(),
+      .lsn = session_.get_node().get_database().get_applied_watermark().get_lsn(),
+      .transaction_state = get_transaction_state(session_.get_transaction_block()),
+      .is_pinned = !session_.can_move(),
+      .state = list_changed_variables(/*is_committing=*/false)};
+  for (const auto& [key, value] : point.state) {
+    variables_[key] = value;
+  }
+  settings_version_ = session_.get_settings().get_version();
+  export_statements(session_, point.state);
+  return point;
+}
+
+void ResumeReporter::write_point(const gateway::ResumePoint& point) {
+  if (get_monotonic_time() >= renewal_time_) {
+    write_token();
+  }
+  gateway::write_resume_point(session_.get_connection().get_output(), point);
+  point_offset_ = point.input_offset;
+  point_flush_count_ = session_.get_connection().get_flush_count() + 1;
+  has_announced_side_effect_ = false;
+}
+
+void ResumeReporter::write_resume_point(bool is_skipping_until_sync) {
+  gateway::ResumePoint point = make_resume_point();
+  point.is_skipping_until_sync = is_skipping_until_sync;
+  write_point(point);
+}
+
+void ResumeReporter::write_handover() {
+  gateway::ResumePoint point = make_resume_point();
+  point.is_handover = true;
+  write_point(point);
+}
+
+void ResumeReporter::announce_side_effect() {
+  if (!std::exchange(has_announced_side_effect_, true)) {
+    protocol::Connection& connection = session_.get_connection();
+    write_empty_message(connection.get_output(), protocol::BackendType::kSideEffect);
+    connection.flush();
+    connection.get_transport().wait_for_output(runtime::Transport::OutputState::kTransmitted);
+  }
+}
+
+void ResumeReporter::expect_commit(std::string_view command_tag, bool ends_request) {
+  commit_offset_ = session_.get_connection().get_input_offset();
+  command_tag_ = command_tag;
+  commit_ends_request_ = ends_request;
+}
+
+std::string ResumeReporter::make_commit_tag() {
+  protocol::Connection& connection = session_.get_connection();
+  CommitTag tag{attachment_.get_identity().session_id, connection.get_input_offset()};
+  if (commit_offset_ == tag.input_offset && connection.get_flush_count() == point_flush_count_ &&
+      connection.get_output().size() <= kMaxLoggedResponseSize && session_.can_move()) {
+    tag.response = {point_offset_, connection.get_output(), commit_ends_request_,
+                    list_changed_variables(/*is_committing=*/true)};
+    if (!command_tag_.empty()) {
+      protocol::write_command_complete(tag.response->output, command_tag_);
+    }
+  }
+  return encode_commit_tag(tag);
+}
+
+void announce_function_side_effects(sql::FunctionRegistry& functions) {
+  for (const std::string_view name :
+       {"pg_copy_logical_replication_slot", "pg_create_logical_replication_slot",
+        "pg_drop_replication_slot", "pg_replication_slot_advance", "pg_terminate_backend", "setval",
+        "walshift_add_node", "walshift_remove_node"}) {
+    functions.add_precondition(name, [](const sql::FunctionCall& call) {
+      get_session(call.session).announce_side_effect();
+    });
+  }
+  functions.add_precondition("pg_logical_emit_message", [](const sql::FunctionCall& call) {
+    if (const bool is_transactional = call[0].get_bool(); !is_transactional) {
+      get_session(call.session).announce_side_effect();
+    }
+  });
+}
+
+}  // namespace walshift::server

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "gateway/messages.h"
+#include "server/relay/token_authority.h"
+#include "server/session/session_relay.h"
+
+namespace walshift::sql {
+class FunctionRegistry;
+}
+
+namespace walshift::server {
+
+class Session;
+
+// Produces the tokens, resume points and commit tags of a session. Only the session's task uses it.
+class ResumeReporter final : public SessionRelay {
+ public:
+  // `known_point` is what the relay has, or null for a new relay. The other two must outlive it.
+  ResumeReporter(Session& session, TokenAuthority::Attachment& attachment,
+                 const gateway::ResumePoint* known_point = nullptr);
+
+  std::string issue_token();
+
+  // Sends a token, which tells the relay that its session has resumed.
+  void confirm_resumption();
+
+  // Returns a point with the state that has changed since the last one.
+  gateway::ResumePoint make_resume_point();
+
+  void write_handover();
+
+  void write_resume_point(bool is_skipping_until_sync) override;
+  void announce_side_effect() override;
+  void expect_commit(std::string_view command_tag, bool ends_request) override;
+  std::string make_commit_tag() override;
+
+ private:
+  void write_token();
+  void write_point(const gateway::ResumePoint& point);
+  gateway::SessionState list_changed_variables(bool is_committing);
+
+  Session& session_;
+  TokenAuthority::Attachment& attachment_;
+  TimePoint renewal_time_;
+
+  // These describe the last resume point.
+  uint64_t point_offset_ = 0;
+  uint64_t point_flush_count_ = 0;  // Includes the flush that sent the point.
+  uint64_t settings_version_ = 0;
+  gateway::SessionState variables_;
+  bool has_announced_side_effect_ = false;
+
+  // The arguments of expect_commit, for the message that ends at commit_offset_.
+  uint64_t commit_offset_ = 0;
+  std::string command_tag_;
+  bool commit_ends_request_ = false;
+};
+
+// Makes the functions whose effects outlast a rollback and a failover announce that first.
+void announce_function_side_effects(sql::FunctionRegistry& functions);
+
+}  // namespace walshift::server

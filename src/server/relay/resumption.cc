@@ -1,0 +1,63 @@
+#include "server/relay/resumption.h"
+
+#include "common/history_epoch.h"
+#include "node/node.h"
+
+namespace walshift::server {
+namespace {
+
+// The previous attachment can have appended a commit. Returns false if `term` ends first.
+bool wait_for_appended_commits(node::Node& node, Term term) {
+  const Lsn end_lsn = node.get_wal().get_insert_watermark().get_lsn();
+  while (node.get_writable_term() == term) {
+    if (node.get_database().get_applied_watermark().wait_for(end_lsn, make_deadline(10ms),
+                                                             runtime::Interrupts::kFatalOnly)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+std::optional<ResumedSession> prepare_resumption(node::Node& node, TokenAuthority& authority,
+                                                 const SessionIdentity& identity,
+                                                 gateway::Resumption resumption,
+                                                 runtime::Transport& transport) {
+  const Term term = node.get_writable_term();
+  if (term == 0 || term < identity.term) {
+    return std::nullopt;
+  }
+  if (identity.term != 0 && get_history_epoch(identity.term) != get_history_epoch(term)) {
+    throw Error(sql_state::kAdminShutdown,
+                "terminating connection because the cluster may have lost its earlier commits")
+        .mark_fatal();
+  }
+  ResumedSession session{
+      std::make_unique<TokenAuthority::Attachment>(authority, identity, transport),
+      std::move(resumption)};
+  gateway::ResumePoint& point = session.resumption.point;
+  if (point.lsn == kInvalidLsn) {
+    return session;
+  }
+  if (!wait_for_appended_commits(node, term)) {
+    return std::nullopt;
+  }
+  std::optional<CommitTag> commit =
+      find_last_commit(node.get_wal(), identity.session_id, point.lsn,
+                       node.get_database().get_applied_watermark().get_lsn());
+  if (!commit || commit->input_offset <= point.input_offset) {
+    return session;
+  }
+  if (!commit->response || commit->response->start_offset != point.input_offset ||
+      session.resumption.has_output) {
+    throw make_unknown_outcome_error("A transaction has committed, but its response is lost.");
+  }
+  for (auto& [key, value] : commit->response->state) {
+    point.state[key] = std::move(value);
+  }
+  session.commit = std::move(commit);
+  return session;
+}
+
+}  // namespace walshift::server

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace walshift::server {
+
+// What a session that runs behind a relay reports, so that it can continue on another primary.
+class SessionRelay {
+ public:
+  virtual ~SessionRelay() = default;
+
+  // Appends a resume point to the output. Call it between messages, just before a flush.
+  virtual void write_resume_point(bool is_skipping_until_sync) = 0;
+
+  // Returns once the relay knows that it must neither repeat nor fail the current request.
+  virtual void announce_side_effect() = 0;
+
+  // Describes the rest of the current message's response if the next commit succeeds: an optional
+  // CommandComplete, and ReadyForQuery if `ends_request`.
+  virtual void expect_commit(std::string_view command_tag, bool ends_request) = 0;
+
+  // Returns what the commit record needs so that another primary can report the commit.
+  virtual std::string make_commit_tag() = 0;
+};
+
+}  // namespace walshift::server

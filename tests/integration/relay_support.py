@@ -1,0 +1,72 @@
+"""A proxy that disturbs a gateway's link, and sessions that exchange raw messages."""
+
+import contextlib
+import os
+import select
+import socket
+import threading
+
+from test_wire_protocol import RESPONSE_TIMEOUT_SECONDS, encode_query, read_responses
+
+from bench.gateway import get_client_address
+
+
+class LinkProxy:
+    """Forwards one connection at a time to `node`, and hides the node's own address."""
+
+    def __init__(self, node):
+        self.node_output = b""
+        self.drops_output = False
+        self.rewrite_input = lambda data: data
+        self._node_address = get_client_address(node)
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self.address = "{}:{}".format(*self._listener.getsockname())
+        threading.Thread(target=self._accept_connections, daemon=True).start()
+
+    def cut_link(self):
+        self._gateway_socket.shutdown(socket.SHUT_RDWR)
+
+    def close(self):
+        self._listener.shutdown(socket.SHUT_RDWR)
+        self._listener.close()
+
+    def _accept_connections(self):
+        while self._listener.fileno() >= 0:
+            with (contextlib.suppress(OSError), self._listener.accept()[0] as self._gateway_socket,
+                  socket.create_connection(self._node_address.split(":")) as node_socket):
+                self.drops_output = False
+                self._forward_data(node_socket)
+
+    def _forward_data(self, node_socket):
+        sockets = [self._gateway_socket, node_socket]
+        for endpoint in sockets:
+            endpoint.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        while True:
+            for source in select.select(sockets, [], [])[0]:
+                if not (data := source.recv(1 << 20)):
+                    return
+                if source is self._gateway_socket:
+                    node_socket.sendall(self.rewrite_input(data))
+                elif not self.drops_output:
+                    self.node_output += data
+                    self._gateway_socket.sendall(
+                        data.replace(self._node_address.encode(), self.address.encode()))
+
+
+class RawSession:
+    def __init__(self, stack, server):
+        self.connection = stack.enter_context(contextlib.closing(server.connect()))
+        self.socket = stack.enter_context(socket.socket(fileno=os.dup(self.connection.fileno())))
+        self.socket.settimeout(3 * RESPONSE_TIMEOUT_SECONDS)
+        self.stream = stack.enter_context(self.socket.makefile("rb"))
+
+    def send_request(self, request):
+        self.socket.sendall(encode_query(request) if isinstance(request, str) else request)
+
+    def read_response(self):
+        """Omits ParameterStatus, which a session repeats after it has moved."""
+        return [message for message in read_responses(self.stream) if message[0] != b"S"]
+
+    def exchange_messages(self, request):
+        self.send_request(request)
+        return self.read_response()

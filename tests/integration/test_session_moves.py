@@ -1,0 +1,164 @@
+"""Sessions continue across a change of primary, both directly and through a gateway."""
+
+import contextlib
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import psycopg2.extras
+import pytest
+from slot_support import hold_injection_point
+
+from bench.gateway import get_client_address, start_gateway
+from bench.system import wait_until
+
+SETUP = """
+    DROP TABLE IF EXISTS counters;
+    CREATE TABLE counters (id serial PRIMARY KEY, amount int NOT NULL DEFAULT 0);
+    INSERT INTO counters (amount) SELECT 0 FROM generate_series(1, 8)"""
+INCREMENT = "UPDATE counters SET amount = amount + 1 WHERE id = %s RETURNING amount"
+READ_TOTAL = "SELECT sum(amount) FROM counters"
+
+
+@pytest.fixture(scope="module")
+def tls_cluster(start_shared_cluster):
+    return start_shared_cluster(hosts=[f"127.0.0.{number}" for number in range(1, 5)])
+
+
+@pytest.fixture(params=["direct", "gateway"])
+def endpoint(request, tls_cluster):
+    tls_cluster.get_primary().execute(SETUP)
+    if request.param == "direct":
+        yield tls_cluster.get_primary()
+        return
+    # It must learn the other members from a standby.
+    with start_gateway(tls_cluster, [get_client_address(tls_cluster.get_standbys()[0])]) as gateway:
+        yield gateway
+
+
+def rotate_primary(cluster):
+    """Yields after each switchover. The last one returns to the first primary."""
+    index = cluster.nodes.index(cluster.get_primary())
+    for node in cluster.nodes[index + 1:] + cluster.nodes[:index + 1]:
+        cluster.switch_primary(node)
+        yield node
+
+
+def test_session_keeps_its_state(tls_cluster, endpoint):
+    endpoint.execute("DROP ROLE IF EXISTS clerks; CREATE ROLE clerks SUPERUSER")
+    with endpoint.connect(application_name="orders", options="-c lock_timeout=7s") as connection:
+        connection.execute("""
+            SET ROLE clerks; SET lock_timeout = '9s'; SET app.tenant = 'north';
+            SET TIME ZONE 'Asia/Tokyo'; SELECT nextval('counters_id_seq');
+            PREPARE read_epoch AS SELECT extract(epoch FROM timestamptz '1970-01-01 09:00');
+            SET TIME ZONE 'Europe/Riga'""")
+        for primary in rotate_primary(tls_cluster):
+            *state, process_id = connection.execute("""
+                SELECT current_user, session_user, current_setting('application_name'),
+                    current_setting('lock_timeout'), current_setting('app.tenant'),
+                    current_setting('TimeZone'), lastval(), pg_is_in_recovery(), %s::int,
+                    pg_backend_pid()""", [5], prepare=True).fetchone()
+            assert state == ["clerks", "postgres", "orders", "9s", "north", "Europe/Riga", 9, False,
+                             5]
+            assert connection.execute("EXECUTE read_epoch").fetchone() == (0,)
+            assert primary.execute("SELECT 1 FROM pg_stat_activity WHERE pid = %s", [process_id])
+        connection.execute("RESET ALL")
+        assert connection.execute("SHOW lock_timeout").fetchone() == ("7s",)
+
+
+@pytest.mark.parametrize("query_mode", ["simple", "prepared"])
+def test_pgbench_runs_through_switchovers(tls_cluster, endpoint, postgres_binary_directory,
+                                          tmp_path, query_mode):
+    script_path = tmp_path / "script.sql"
+    script_path.write_text("BEGIN;\nUPDATE counters SET amount = amount + 1 WHERE id = 1;\nEND;\n")
+    with subprocess.Popen([postgres_binary_directory / "pgbench", "-n", "-c8", "-T600", "-R200",
+                           "--verbose-errors", "-M", query_mode, "-f", script_path, endpoint.dsn],
+                          stderr=subprocess.PIPE, text=True) as pgbench:
+        try:
+            wait_until(lambda: endpoint.fetch_value(READ_TOTAL), "pgbench to start")
+            for primary in rotate_primary(tls_cluster):
+                total = primary.fetch_value(READ_TOTAL)
+                wait_until(lambda: primary.fetch_value(READ_TOTAL) > total + 20, "more commits")
+        finally:
+            pgbench.kill()
+        assert pgbench.stderr.read() == ""
+
+
+def test_switchover_ends_only_what_cannot_move(tls_cluster, endpoint):
+    with endpoint.connect() as writer, contextlib.closing(endpoint.connect()) as lock_holder:
+        writer.execute("BEGIN; DELETE FROM counters")
+        lock_holder.execute("SELECT pg_advisory_lock(1)")
+        tls_cluster.switch_primary(tls_cluster.get_standbys()[0])
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            writer.execute("SELECT count(*) FROM counters")
+        writer.execute("ROLLBACK")
+        assert writer.execute(INCREMENT, [1]).fetchone() == (1,)
+        with pytest.raises(psycopg.OperationalError):
+            lock_holder.execute("SELECT 1")
+        assert lock_holder.closed
+
+
+def test_stream_continues_through_a_switchover(tls_cluster, endpoint):
+    with contextlib.closing(psycopg2.connect(
+            endpoint.dsn, connection_factory=psycopg2.extras.LogicalReplicationConnection)) as link:
+        cursor = link.cursor()
+        cursor.execute("CREATE_REPLICATION_SLOT moved TEMPORARY LOGICAL test_decoding")
+        cursor.start_replication("moved", decode=True)
+        tls_cluster.switch_primary(tls_cluster.get_standbys()[0])
+        tls_cluster.get_primary().execute("DELETE FROM counters WHERE id = 3")
+        messages = [wait_until(cursor.read_message, "a change").payload for _ in range(3)]
+        assert messages[1] == "table public.counters: DELETE: id[integer]:3"
+    tls_cluster.wait_for_wal_level("replica")
+
+
+def test_commit_that_a_killed_primary_has_not_reported_succeeds(cluster):
+    primary = cluster.get_primary()
+    primary.execute(SETUP)
+    standby = cluster.get_standbys()[0]
+    with (start_gateway(cluster) as gateway, gateway.connect() as connection,
+          ThreadPoolExecutor() as executor):
+        cluster.wait_for_replay()
+        with hold_injection_point(primary, "commit_before_response") as wait_for_hits:
+            result = executor.submit(lambda: connection.execute(INCREMENT, [1]).fetchall())
+            wait_for_hits()
+            wait_until(lambda: standby.fetch_value(READ_TOTAL), "the commit")
+            primary.kill()
+        assert result.result() == [(1,)]
+        assert connection.execute(READ_TOTAL).fetchone() == (1,)
+
+
+def test_each_increment_applies_once_through_faults_and_a_rolling_restart(cluster):
+    cluster.get_primary().execute(SETUP)
+    is_stopping = threading.Event()
+    amounts = dict.fromkeys(range(1, 9), 0)
+
+    def run_increments(counter_id):
+        with gateway.connect() as connection:
+            while not is_stopping.wait(0.002):
+                [(amount,)] = connection.execute(INCREMENT, [counter_id])
+                assert amount == amounts[counter_id] + 1
+                amounts[counter_id] = amount
+
+    def wait_for_progress():
+        previous = dict(amounts)
+        wait_until(lambda: all(future.result() if future.done() else amounts[key] > previous[key] + 1
+                               for key, future in futures.items()), "all sessions to commit")
+
+    with start_gateway(cluster) as gateway, ThreadPoolExecutor(len(amounts)) as executor:
+        futures = {key: executor.submit(run_increments, key) for key in amounts}
+        try:
+            for begin_fault, end_fault in [("kill", "start"), ("pause", "resume"),
+                                           ("stop", "start")]:
+                wait_for_progress()
+                primary = cluster.get_primary()
+                getattr(primary, begin_fault)()
+                wait_for_progress()
+                getattr(primary, end_fault)()
+                cluster.wait_for_recovery()
+            cluster.restart_nodes()
+            wait_for_progress()
+        finally:
+            is_stopping.set()
+    assert [future.result() for future in futures.values()] == [None] * len(amounts)
+    assert dict(cluster.get_primary().execute("SELECT * FROM counters")) == amounts
