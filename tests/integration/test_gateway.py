@@ -46,8 +46,8 @@ def wait_for_commit(node):
 
 
 def wait_for_lock_wait(node):
-    wait_until(lambda: node.execute("SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'"),
-               "the lock wait")
+    wait_until(lambda: node.execute(
+        "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'"), "the lock wait")
 
 
 @pytest.mark.parametrize("name", SCENARIOS)

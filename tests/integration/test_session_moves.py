@@ -141,8 +141,8 @@ def test_each_increment_applies_once_through_faults_and_a_rolling_restart(cluste
                 amounts[counter_id] = amount
 
     def wait_for_progress():
-        previous = dict(amounts)
-        wait_until(lambda: all(future.result() if future.done() else amounts[key] > previous[key] + 1
+        before = dict(amounts)
+        wait_until(lambda: all(future.result() if future.done() else amounts[key] > before[key] + 1
                                for key, future in futures.items()), "all sessions to commit")
 
     with start_gateway(cluster) as gateway, ThreadPoolExecutor(len(amounts)) as executor:

@@ -221,7 +221,7 @@ def test_asyncpg_prepares_again_after_a_column_change(node, change, expected_row
     assert asyncio.run(read_row_after_change()) == expected_row
 
 
-def test_promotion_disconnects_sessions_of_former_primary(cluster):
+def test_promotion_moves_sessions_of_former_primary(cluster):
     primary, standbys = cluster.get_primary(), cluster.get_standbys()
     wait_until(lambda: primary.execute("SELECT application_name FROM pg_stat_replication")
                == [(standby.name,) for standby in standbys], "all standbys in pg_stat_replication")
@@ -236,8 +236,8 @@ def test_promotion_disconnects_sessions_of_former_primary(cluster):
         assert promoted.execute("SELECT pg_promote()").fetchone() == (True,)
         promoted.execute("CREATE TABLE items (id integer)")
         assert promoted.info.parameter_status("in_hot_standby") == "off"
-        with pytest.raises(psycopg.OperationalError):
-            demoted.execute("SELECT 1")
+        demoted.execute("INSERT INTO items VALUES (1)")
+        assert promoted.execute("SELECT id FROM items").fetchall() == [(1,)]
     assert primary.fetch_value("SELECT pg_is_in_recovery()")
 
 
