@@ -135,7 +135,7 @@ class Decoder::Implementation {
   bool prepare_transaction(const wal::Record& record, const transaction::CommitHeader& header,
                            bool has_publications) {
     uses_recorded_publications_ = has_publications && state_.environment.is_cluster_slot;
-    state_.is_output_reusable = true;
+    state_.is_output_reusable = !has_publications;  // Else it depends on the slot's scope.
     state_.dependencies.described_table_oids.clear();
     state_.commit = header;
     state_.end_lsn = record.end_lsn;

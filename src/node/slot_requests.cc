@@ -197,7 +197,7 @@ void SlotService::drop_slot(int32_t process_id, const std::string& name, bool wa
     runtime::check_interrupts();
     const slot::Result result =
         commit_command(scope, {.operation = Operation::kDrop, .session = session, .name = name});
-    if (!wait_for_release(result, wait_if_active)) {
+    if (result.slot.holder == session || !wait_for_release(result, wait_if_active)) {
       slot::unwrap_result(result);
       return;
     }
@@ -447,8 +447,7 @@ void SlotService::Acquisition::report_read_error(const Error& error) {
 }
 
 void SlotService::Acquisition::set_position(Lsn restart_lsn, Lsn confirmed_lsn, bool is_caught_up) {
-  slot_.restart_lsn = std::max(slot_.restart_lsn, restart_lsn);
-  slot_.confirmed_lsn = std::max(slot_.confirmed_lsn, confirmed_lsn);
+  slot_.raise_positions(restart_lsn, confirmed_lsn);
   is_caught_up_ = is_caught_up;
 }
 

@@ -118,6 +118,12 @@ class SlotService final : private slot::Environment {
     // `is_caught_up`, see slot::Command.
     void set_position(Lsn restart_lsn, Lsn confirmed_lsn, bool is_caught_up);
 
+    // Undoes each set_position since get_slot returned `slot`. No advance may lie in between.
+    void restore_position(slot::Slot slot) {
+      slot_ = std::move(slot);
+      is_caught_up_ = false;
+    }
+
     // Requests the advance without waiting.
     void request_advance();
 

@@ -1,5 +1,7 @@
 #include "slot/slot.h"
 
+#include <algorithm>
+
 namespace walshift::slot {
 namespace {
 
@@ -25,6 +27,14 @@ std::string_view get_invalidation_name(Invalidation invalidation) {
       break;
   }
   return {};
+}
+
+void Slot::raise_positions(Lsn new_restart_lsn, Lsn new_confirmed_lsn) {
+  restart_lsn = std::max(restart_lsn, new_restart_lsn);
+  if (new_confirmed_lsn > confirmed_lsn) {
+    confirmed_lsn = new_confirmed_lsn;
+    skip_start_lsn = kInvalidLsn;
+  }
 }
 
 void validate_slot_name(std::string_view name) {

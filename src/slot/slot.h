@@ -74,6 +74,11 @@ struct Slot {
   Oid role_oid = kInvalidOid;  // The login role of the active session; kInvalidOid if unknown.
   // The active session is about to release the slot, so other sessions wait instead of failing.
   bool is_release_pending = false;
+  // If set, the slot has advanced by itself over the slot records from here to confirmed_lsn.
+  Lsn skip_start_lsn = kInvalidLsn;
+
+  // Lower values have no effect.
+  void raise_positions(Lsn new_restart_lsn, Lsn new_confirmed_lsn);
 
   bool is_valid() const { return invalidation == Invalidation::kNone; }
   SessionId get_active_session() const { return owner.is_set() ? owner : holder; }
@@ -84,7 +89,7 @@ struct Slot {
   auto get_fields() {
     return std::tie(name, plugin, scope, state, is_temporary, owner, holder, activation_lsn,
                     restart_lsn, confirmed_lsn, invalidation, invalidation_lsn, inactive_since,
-                    codec::kSinceVersion2, role_oid, is_release_pending);
+                    codec::kSinceVersion2, role_oid, is_release_pending, skip_start_lsn);
   }
 };
 

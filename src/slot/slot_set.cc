@@ -111,8 +111,7 @@ Result SlotSet::update_slot(const Command& command, SlotPosition position) {
       break;
     case Operation::kAdvance:
       if (slot.holder == command.session && slot.is_valid()) {
-        slot.restart_lsn = std::max(slot.restart_lsn, command.restart_lsn);
-        slot.confirmed_lsn = std::max(slot.confirmed_lsn, command.confirmed_lsn);
+        slot.raise_positions(command.restart_lsn, command.confirmed_lsn);
         slot.is_release_pending |= command.is_release_pending;
       }
       break;
@@ -221,7 +220,7 @@ void SlotSet::invalidate_slots(Invalidation invalidation, Lsn lsn) {
   }
 }
 
-bool SlotSet::skip_to_position(std::string_view name, SlotPosition position) {
+bool SlotSet::skip_to_position(std::string_view name, Lsn start_lsn, SlotPosition position) {
   const auto entry = slots_.find(name);
   if (entry == slots_.end() || !entry->second.is_valid() || !entry->second.holder.is_set()) {
     return false;
@@ -231,6 +230,7 @@ bool SlotSet::skip_to_position(std::string_view name, SlotPosition position) {
     slot.restart_lsn = position.restart_lsn;
   }
   slot.confirmed_lsn = position.lsn;
+  slot.skip_start_lsn = start_lsn;
   return true;
 }
 

@@ -35,9 +35,9 @@ class SlotSet {
   // Invalidates each valid slot, as of `lsn`.
   void invalidate_slots(Invalidation invalidation, Lsn lsn);
 
-  // Confirms the slot `name` up to `position`, before which it has nothing to deliver. Returns
+  // Confirms the slot `name` over the slot records from `start_lsn` to `position`. Returns
   // false, with no effect, unless the slot is valid and has a holder.
-  bool skip_to_position(std::string_view name, SlotPosition position);
+  bool skip_to_position(std::string_view name, Lsn start_lsn, SlotPosition position);
 
   // Returns the permanent slots with only their names and plugins, invalidated with `invalidation`.
   SlotSet make_invalidated_copy(Invalidation invalidation) const;

@@ -278,12 +278,12 @@ Result StateMachine::apply_cluster_command(const Command& command, Lsn start_lsn
   const SlotPosition position = make_position(end_lsn, is_rich_);
   // Before the command, so that a slot also passes its own release record.
   std::erase_if(caught_up_slot_names_, [&](const std::string& name) {
-    return !cluster_slots_.skip_to_position(name, position);
+    return !cluster_slots_.skip_to_position(name, slot_records_start_lsn_, position);
   });
   Result result = cluster_slots_.apply_command(command, position);
   if (command.is_caught_up && result.slot.holder == command.session &&
       result.slot.confirmed_lsn >= slot_records_start_lsn_ &&
-      cluster_slots_.skip_to_position(command.name, position)) {
+      cluster_slots_.skip_to_position(command.name, slot_records_start_lsn_, position)) {
     caught_up_slot_names_.insert(command.name);
   }
   return result;

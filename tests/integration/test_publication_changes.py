@@ -12,6 +12,7 @@ from tests.integration.slot_support import (both_scopes, connect_with_scope, hol
                                             open_cursor)
 from tests.integration.sql_outcome import capture_outcome
 from tests.integration.test_decoding import normalize_pgoutput, peek_changes
+from tests.integration.test_pgoutput_streams import open_stream, read_transaction
 
 SCHEMA = """
     DROP PUBLICATION IF EXISTS p, q, renamed;
@@ -131,6 +132,25 @@ def test_new_slot_gets_the_rows_that_its_snapshot_lacks(publisher, scope):
             admin.execute("CREATE PUBLICATION p FOR ALL TABLES")
             admin.execute(CREATE_SLOT.format(scope))
         assert bytes(message[0] for message in peek_changes(admin, scope, OPTIONS)) == b"BRIRDC"
+
+
+@pytest.mark.parametrize("scopes", itertools.permutations(["cluster", "local"]), ids="-".join)
+def test_stream_does_not_depend_on_a_stream_of_the_other_scope(node, scopes):
+    node.execute(f"{SCHEMA}; CREATE PUBLICATION p FOR TABLE shop.t")
+    for scope in scopes:
+        with connect_with_scope(node, scope) as connection:
+            connection.execute("SELECT pg_create_logical_replication_slot(%s, 'pgoutput')", [scope])
+    with (open_stream(node, scopes[0]) as first, open_stream(node, scopes[1]) as second,
+          node.connect() as admin, node.connect() as writer):
+        streams = dict(zip(scopes, [first, second]))
+        for row_id in range(0, 60, 3):
+            admin.execute("ALTER PUBLICATION p DROP TABLE shop.t")
+            writer.execute(f"BEGIN; INSERT INTO shop.t VALUES ({row_id}, 0)")
+            admin.execute("ALTER PUBLICATION p ADD TABLE shop.t")
+            admin.execute(f"INSERT INTO shop.t VALUES ({row_id + 1}, 0)")
+            writer.execute(f"INSERT INTO shop.t VALUES ({row_id + 2}, 0); COMMIT")
+            assert {scope: [len(read_transaction(stream)) - 2 for _ in range(2)]
+                    for scope, stream in streams.items()} == {"cluster": [1, 1], "local": [1, 2]}
 
 
 def test_subscriber_that_adds_a_table_during_a_write_converges(node, postgres):

@@ -1,6 +1,7 @@
 """Idle consumers, the idle timeout, and signals to a consumer on another node."""
 
 import contextlib
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,8 +11,9 @@ import pytest
 from bench.server import parse_lsn
 from bench.system import wait_until
 from tests.integration.slot_support import (CREATE_SLOT, CREATE_TABLE, DROP_SLOT, SUCCESS,
-                                            capture_sql_state, create_slot, hold_injection_point,
-                                            insert_items, open_cursor, open_stream)
+                                            capture_sql_state, create_slot, get_slot_column,
+                                            hold_injection_point, insert_items, open_cursor,
+                                            open_stream, peek_item_ids)
 
 GET_LAGS = "SELECT DISTINCT pg_current_wal_lsn() - confirmed_flush_lsn FROM pg_replication_slots"
 
@@ -44,6 +46,46 @@ def test_idle_consumers_reach_zero_lag_and_write_no_wal(cluster):
         assert cluster.get_wal_lsn() == wal_lsn
     restart_lsn = primary.fetch_value("SELECT max(restart_lsn) FROM pg_replication_slots")
     assert parse_lsn(restart_lsn) < min(commit_lsns)
+
+
+def test_consumer_that_confirms_only_commits_keeps_its_position_and_writes_no_wal(node):
+    node.execute(CREATE_TABLE)
+    create_slot(node, "orders")
+    insert_items(node, 1)
+    commit_lsn = node.cluster.get_wal_lsn()
+    with contextlib.closing(node.connect(replication="database")) as connection:
+        stream = connection.pgconn
+        stream.exec_(b"START_REPLICATION SLOT orders LOGICAL 0/0")
+
+        def confirm_commit():
+            stream.put_copy_data(struct.pack("!c4q?", b"r", commit_lsn, commit_lsn, 0, 0, True))
+            stream.flush()
+            while bytes(stream.get_copy_data(0)[1])[:1] != b"k":
+                pass
+            return parse_lsn(get_slot_column(node, "orders", "confirmed_flush_lsn"))
+
+        wait_until(lambda: confirm_commit() >= commit_lsn, "the confirmation")
+        wal_lsn = node.cluster.get_wal_lsn()
+        end_time = time.monotonic() + 1.5
+        while time.monotonic() < end_time:
+            assert confirm_commit() == commit_lsn
+        assert node.cluster.get_wal_lsn() == wal_lsn
+
+
+def test_advance_accepts_a_position_that_the_slot_has_passed_by_itself(node):
+    node.execute(CREATE_TABLE)
+    create_slot(node, "orders")
+    insert_items(node, 1)
+    [(first_lsn, *target_lsns)] = node.execute(
+        "SELECT min(lsn), max(lsn), pg_current_wal_lsn()"
+        " FROM pg_logical_slot_get_changes('orders', NULL, NULL)")
+    assert node.execute(GET_LAGS) == [(0,)]
+    insert_items(node, 2)
+    node.execute("CHECKPOINT")
+    node.restart()
+    assert [capture_sql_state(node, "SELECT pg_replication_slot_advance('orders', %s)", [lsn])
+            for lsn in [first_lsn, *target_lsns]] == ["55000", SUCCESS, SUCCESS]
+    assert peek_item_ids(node, "orders") == [2]
 
 
 def test_poll_leaves_no_lag(node):

@@ -4,12 +4,14 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+import psycopg2
 import pytest
 
 from bench.system import wait_until
 from tests.integration.slot_support import (CREATE_SLOT, CREATE_TABLE, DROP_SLOT, PEEK_CHANGES,
                                             both_scopes, capture_sql_state, create_slot,
-                                            get_slot_column, insert_items, peek_item_ids)
+                                            get_slot_column, insert_items, open_stream,
+                                            peek_item_ids)
 
 
 def check_invalidation(node, name, reason):
@@ -66,6 +68,17 @@ def test_forced_primary_invalidates_every_slot(cluster, crashes):
     assert peek_item_ids(survivor, "new_local") == [2]
 
 
+def test_start_position_from_another_history_is_refused(node):
+    node.execute(CREATE_TABLE)
+    create_slot(node, "orders")
+    with pytest.raises(psycopg2.Error, match="ahead of the end of the WAL") as failure:
+        with open_stream(node, node.cluster.get_wal_lsn() + 100_000):
+            pass
+    assert failure.value.pgcode == "55000"
+    insert_items(node, 1)
+    assert peek_item_ids(node, "orders") == [1]
+
+
 def test_standby_restores_a_missing_segment_from_a_peer(start_cluster):
     cluster = start_cluster(3)
     fill_segments(cluster)
@@ -104,17 +117,18 @@ def test_unreadable_segment_of_a_single_node_invalidates_its_slot(node, scope, i
     assert peek_item_ids(node, "recent") == []
 
 
-@pytest.mark.parametrize("content", [None, b"", b"not a state file"])
-def test_lost_file_of_local_slots_leaves_them_invalidated(node, content):
+@pytest.mark.parametrize("damage", ["missing", "empty", "replaced", "flipped_bit"])
+def test_lost_file_of_local_slots_leaves_them_invalidated(node, damage):
     for name in "dropped", "orders":
         create_slot(node, name, "local")
     node.execute(DROP_SLOT, ["dropped"])
     node.stop()
     path = node.directory / "local_slots"
-    if content is None:
+    if damage == "missing":
         path.unlink()
     else:
-        path.write_bytes(content)
+        path.write_bytes({"empty": b"", "replaced": b"not a state file",
+                          "flipped_bit": path.read_bytes().replace(b"orders", b"orderr")}[damage])
     for _ in range(2):
         node.start()
         check_invalidation(node, "orders", "state_corrupted")

@@ -47,7 +47,17 @@ SlotReader::SlotReader(Session& session, node::SlotService::Acquisition& acquisi
       end_lsn_(end_lsn),
       cursor_(session.get_node().get_wal(), acquisition_),
       decoder_(session.get_node().get_database().get_catalog_history(),
-               acquisition_.get_slot().plugin, options, sink, make_environment(session)) {}
+               acquisition_.get_slot().plugin, options, sink, make_environment(session)) {
+  // The acquire record of a cluster slot follows each LSN that any node has given to a client.
+  const Lsn applied_lsn = session.get_node().get_database().get_applied_watermark().get_lsn();
+  if (acquisition_.get_slot().scope == slot::Scope::kCluster && start_lsn > applied_lsn) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "requested starting point {} is ahead of the end of the WAL, {}",
+                format_lsn(start_lsn), format_lsn(applied_lsn))
+        .with_detail("The position belongs to another cluster, or to commits that were lost.")
+        .with_hint("Discard the consumer's position, and reload it from a new slot's snapshot.");
+  }
+}
 
 decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
   const auto format_default = [&session](const catalog::Catalog& catalog,
@@ -118,11 +128,17 @@ void SlotReader::continue_transaction() {
 Lsn advance_slot(Session& session, const std::string& slot_name, Lsn target_lsn) {
   node::Node& node = session.get_node();
   const auto acquisition = session.get_deferred_advances().acquire_slot(slot_name);
-  const Lsn confirmed_lsn = acquisition->get_slot().confirmed_lsn;
-  if (target_lsn < confirmed_lsn) {
+  const slot::Slot& slot = acquisition->get_slot();
+  // The client cannot know how far the slot has advanced by itself.
+  const Lsn minimum_lsn =
+      slot.skip_start_lsn != kInvalidLsn ? slot.skip_start_lsn : slot.confirmed_lsn;
+  if (target_lsn < minimum_lsn) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "cannot advance replication slot to {}, minimum is {}", format_lsn(target_lsn),
-                format_lsn(confirmed_lsn));
+                format_lsn(minimum_lsn));
+  }
+  if (target_lsn < slot.confirmed_lsn) {
+    return slot.confirmed_lsn;
   }
   const slot::SlotPosition applied = node.get_slot_service().get_applied_position();
   target_lsn = std::min(target_lsn, applied.lsn);
