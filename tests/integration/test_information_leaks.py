@@ -105,6 +105,23 @@ def test_hidden_rows_change_no_outcome(servers, connection, view):
         assert observe_query(connection, query, HIDDEN_ROWS) == expected, query
 
 
+@pytest.mark.parametrize("view", VIEWS)
+@pytest.mark.parametrize("output_format", ["TEXT", "JSON"])
+def test_hidden_rows_change_no_row_count_of_a_plan(servers, connection, view, output_format):
+    for condition in "secret > 'h'", "id = 1", "grade = 3":
+        query = (f"EXPLAIN (ANALYZE, TIMING OFF, SUMMARY OFF, FORMAT {output_format}) "
+                 f"SELECT FROM {view} WHERE {condition}")
+        expected = observe_query(connection, query, "")
+        assert str(expected).lower().count("loops") == 1
+        assert observe_query(connection, query, HIDDEN_ROWS) == expected, query
+
+
+def test_reader_of_the_tables_gets_all_row_counts_of_a_plan(servers, connection):
+    plan, _ = observe_query(connection, "EXPLAIN ANALYZE TABLE joined",
+                            "GRANT SELECT ON salaries, tenants TO reader")
+    assert "on salaries (actual" in str(plan) and "on tenants (actual" in str(plan)
+
+
 @pytest.mark.parametrize("view", INDEXED_VIEWS)
 def test_key_lookup_through_view_uses_an_index(servers, connection, view):
     for query in [

@@ -1,9 +1,23 @@
 // The methods of StatementPlan that serve EXPLAIN.
+#include <algorithm>
+
 #include "sql/engine/statement_plan.h"
 #include "sql/explain/explainer.h"
 #include "sql/session_context.h"
 
 namespace walshift::sql {
+namespace {
+
+bool can_read_relation(Oid oid, SessionContext& session) {
+  try {
+    Authorizer(session).check_relation_access(oid, privilege::kSelect);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace
 
 std::unique_ptr<Cursor> StatementPlan::explain_body(const PlanPtr& self, types::Row parameters,
                                                     SessionContext& session) const {
@@ -26,8 +40,14 @@ std::unique_ptr<Cursor> StatementPlan::explain_body(const PlanPtr& self, types::
     root.statistics = total;
   }
   explainer.add_subplans(root);
+  // The row counts inside a view tell which of its hidden rows satisfy the query's conditions.
+  ExplainOptions options = *explain_;
+  options.has_child_statistics =
+      std::ranges::all_of(required_privileges_, [&](const RequiredPrivilege& required) {
+        return required.view_oid == kInvalidOid || can_read_relation(required.table_oid, session);
+      });
   return std::make_unique<MaterializedCursor>("EXPLAIN",
-                                              format_plan(root, *explain_, total.total_time));
+                                              format_plan(root, options, total.total_time));
 }
 
 PlanNode StatementPlan::describe_modification(Explainer& explainer) const {

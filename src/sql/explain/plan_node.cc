@@ -26,6 +26,10 @@ struct LoopAverages {
   double row_count;
 };
 
+ExplainOptions get_child_options(const ExplainOptions& options) {
+  return options.has_child_statistics ? options : ExplainOptions();
+}
+
 std::string format_heading(const PlanNode& node, const ExplainOptions& options) {
   std::string text = node.type;
   if (!node.index_name.empty()) {
@@ -66,7 +70,7 @@ void append_lines(std::vector<types::Row>& lines, const PlanNode& node,
     append_line(fmt::format("{}: {}", name, value));
   }
   for (const PlanNode& child : node.children) {
-    append_lines(lines, child, options, indentation);
+    append_lines(lines, child, get_child_options(options), indentation);
   }
 }
 
@@ -97,7 +101,7 @@ void append_json(std::string& output, const PlanNode& node, const ExplainOptions
   const char* separator = R"(, "Plans": [)";
   for (const PlanNode& child : node.children) {
     output += std::exchange(separator, ", ");
-    append_json(output, child, options);
+    append_json(output, child, get_child_options(options));
   }
   output += node.children.empty() ? "}" : "]}";
 }

@@ -15,6 +15,7 @@ struct ExplainOptions {
   bool has_timing = false;
   bool has_summary = false;
   bool is_json = false;
+  bool has_child_statistics = true;  // False: only the root has row counts and times.
 };
 
 // Returns nullopt unless `statement` is an ExplainStmt.
