@@ -294,6 +294,7 @@ SUBQUERY_SETUP = SETUP + """;
     "code = 0 OR EXISTS (SELECT FROM tiers WHERE low = amount)",
     "amount IN (SELECT low FROM tiers)",
     "amount / 2 IN (SELECT max(low) / 2 FROM tiers GROUP BY high)",
+    "(id * 0, amount + 1) IN (SELECT 0, high FROM tiers)",
     "amount <= ANY (SELECT high FROM tiers)",
     "id IN (SELECT low / 10 FROM tiers)",
 ])

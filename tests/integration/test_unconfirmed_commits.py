@@ -57,6 +57,9 @@ def session(connection):
     (["UPDATE items SET amount = 0 WHERE amount IN (10, 40)"], "UPDATE 1"),
     (["UPDATE items SET amount = 0 WHERE id = 3"], "UPDATE 1"),
     (["UPDATE items SET code = amount WHERE id = 1"], "UPDATE 1"),
+    (["UPDATE items SET code = (SELECT amount FROM items WHERE id = 1 FOR SHARE) WHERE id = 4"],
+     "UPDATE 1"),
+    (["INSERT INTO notes SELECT amount FROM items WHERE id = 1 FOR UPDATE"], "INSERT 0 1"),
     (["DELETE FROM items WHERE id = 2"], "DELETE 0"),
     ([INCREMENT, "DELETE FROM items WHERE id = 1 AND amount = 11"], "DELETE 0"),
 ])

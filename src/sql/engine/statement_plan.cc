@@ -268,7 +268,8 @@ std::unique_ptr<Cursor> StatementPlan::modify_table(Execution& execution) const 
   }
   writer.finish_statement();
   // A plain INSERT returns only its own values, so it need not wait for unconfirmed commits.
-  if (returns_rows() && (insert == nullptr || insert->on_conflict || locks_rows_)) {
+  // A locking subquery can copy their values into keys, which later row counts would reveal.
+  if (locks_rows_ || (returns_rows() && (insert == nullptr || insert->on_conflict))) {
     execution.get_transaction().wait_for_dependencies();
   }
   return std::make_unique<ReturningCursor>(

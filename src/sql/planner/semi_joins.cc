@@ -19,7 +19,7 @@ Expressions extract_semi_joins(const std::optional<Expression>& condition,
     Expressions bindings;
     const Expression* test = conjunct;
     for (; test->kind == ExpressionKind::kLet; test = &test->arguments[1]) {
-      bindings.push_back(conjunct);
+      bindings.push_back(test);
     }
     const bool is_any_test = test->kind == ExpressionKind::kAnyRow;
     if ((!is_any_test && test->kind != ExpressionKind::kExists) || Usage(*conjunct).is_volatile) {
