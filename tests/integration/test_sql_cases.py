@@ -95,6 +95,15 @@ def test_unicode_version_is_that_of_stored_indexes(connection):
         " WHERE n NOT BETWEEN 55296 AND 57343").fetchone() == (1433, 137765)
 
 
+@pytest.mark.parametrize("step, length", [
+    ("SELECT n + 1 AS n FROM {}", 200),
+    ("SELECT n + one AS n FROM {}, generate_series(1, 1) one", 100)])
+def test_long_chain_of_with_queries(connection, step, length):
+    chain = "".join(f", c{i + 1} AS ({step.format(f'c{i}')})" for i in range(length))
+    query = f"WITH c0 AS (SELECT 0 AS n){chain} SELECT n FROM c{length} WHERE n > 0"
+    assert connection.execute(query).fetchall() == [(length,)]
+
+
 def test_setting_that_postgresql_reads_as_octal_is_refused(connection):
     assert read_outcome(connection, b"SET lock_timeout = '010'") == {"sql_state": b"22023"}
 

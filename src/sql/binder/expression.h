@@ -51,6 +51,7 @@ enum class ExpressionKind : uint8_t {
 struct RecordField {
   std::string name;
   types::Type type;
+  types::Collation collation = types::Collation::kDefault;
 };
 
 // A typed expression. BETWEEN, IN, NULLIF, IS DISTINCT FROM, IS TRUE and the like are expressed in

@@ -203,6 +203,7 @@ void coerce_expression(Expression& expression, types::Type type, Scope& scope,
     scope.state.implicit_casts->emplace(expression.source, type.oid);
   }
   if (expression.kind == ExpressionKind::kConstant) {
+    inherit_collation(expression, expression);  // Keeps the collation that the type `name` implies.
     fold_cast(expression, type, context, scope.state);
   }
   if (expression.type != type) {

@@ -233,9 +233,16 @@ Fragment Printer::make_array_comparison(const std::string& name, std::string_vie
       {.type = array_type == types::kUnknown ? array_type : types::get_element_type(array_type)}};
   coerce_operands(name, operands);
   array = coerce_fragment(std::move(array), types::get_array_type(operands[1].type.oid));
+  std::string array_text = enclose_operand(array, Form::kOpen);
+  // Without a cast, a scalar subquery would be read as the rows of ANY (SELECT ...).
+  if (array.text.starts_with("( ") && array.text.ends_with(')')) {
+    const BindEnvironment& environment = options_.environment;
+    array_text +=
+        "::" + environment.catalog.format_exact_type(array.type.oid, environment.search_path);
+  }
   return {
       enclose_unless_pretty(fmt::format("{} {} {} ({})", enclose_operand(operands[0], Form::kOpen),
-                                        name, quantifier, enclose_operand(array, Form::kOpen))),
+                                        name, quantifier, array_text)),
       types::kBool, Form::kOpen};
 }
 

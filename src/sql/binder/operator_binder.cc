@@ -256,6 +256,11 @@ Expression bind_subquery_expression(const Node& node, Scope& scope) {
       query->outputs.clear();
       query->visible_count = 0;
     }
+    if (!query->group_keys.empty() && !query->offset && !query->having && query->windows.empty() &&
+        query->row_functions.empty() && query->aggregates.empty()) {
+      query->group_keys.clear();
+      query->is_grouped = false;
+    }
     return {.kind = ExpressionKind::kExists, .type = types::kBool, .query = std::move(query)};
   }
   if (node["testexpr"]) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/binder/collation.h"
+
 namespace walshift::sql {
 namespace {
 
@@ -97,7 +99,9 @@ Expression make_record(std::vector<OutputColumn> fields) {
   std::vector<Value> names;
   for (OutputColumn& field : fields) {
     names.push_back(Value::from_text(field.name));
-    descriptions->push_back({std::move(field.name), field.expression.type});
+    Expression column = make_constant(field.expression.type);
+    inherit_collation(column, field.expression);
+    descriptions->push_back({std::move(field.name), column.type, column.collation});
     record.arguments.push_back(std::move(field.expression));
   }
   record.arguments.push_back(make_constant(types::kTextArray, Value::from_array(std::move(names))));
@@ -116,11 +120,14 @@ std::vector<OutputColumn> expand_record(const Expression& record, const Scope& s
   std::vector<OutputColumn> columns;
   for (const RecordField& field : *record.record_fields) {
     const size_t index = columns.size();
+    if (record.function == &kMakeRecord) {
+      columns.push_back({record.arguments[index], field.name});
+      continue;
+    }
     columns.push_back(
-        {record.function == &kMakeRecord
-             ? record.arguments[index]
-             : make_internal_call(kGetField, field.type, make_list(record, make_integer(index))),
+        {make_internal_call(kGetField, field.type, make_list(record, make_integer(index))),
          field.name});
+    columns.back().expression.collation = field.collation;
   }
   return columns;
 }

@@ -44,11 +44,28 @@ size_t count_nodes(const Expression& expression) {
   return count;
 }
 
+// True if copies of `node` can share its subquery, which then runs once. Nested subqueries are
+// excluded, since each level would multiply the work of a traversal.
+bool can_share_subquery(const Expression& node) {
+  const Usage usage(*node.query);
+  return node.kind != ExpressionKind::kAnyRow && !usage.is_correlated() && !usage.is_volatile &&
+         usage.row_locked_tables.empty() && usage.subqueries.empty() &&
+         usage.expression_size <= kMaxCopiedNodeCount * sizeof(Expression);
+}
+
 bool can_copy(const Expression& expression) {
   size_t count = 0;
   return !contains_node(expression, [&](const Expression& node) {
-    return node.query || ++count > kMaxCopiedNodeCount;
+    return ++count > kMaxCopiedNodeCount || (node.query && !can_share_subquery(node));
   }) && !is_volatile(expression);
+}
+
+// Visits the arguments of a node before it, and does not enter subqueries.
+void visit_own_nodes(Expression& expression, const ExpressionVisitor& visit) {
+  for (Expression& argument : expression.arguments) {
+    visit_own_nodes(argument, visit);
+  }
+  visit(expression);
 }
 
 // Returns false unless `definitions` has all variables that `condition` reads.
@@ -61,7 +78,7 @@ bool substitute_variables(Expression& condition, const Definitions& definitions)
   });
   bool is_complete = true;
   bool has_variable = false;
-  visit_all_nodes(condition, [&](Expression& node) {
+  visit_own_nodes(condition, [&](Expression& node) {
     if (node.kind == ExpressionKind::kVariable && !local_variables.contains(node.index)) {
       const auto definition = definitions.find(node.index);
       is_complete = is_complete && definition != definitions.end() && can_copy(*definition->second);

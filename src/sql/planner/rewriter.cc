@@ -13,6 +13,8 @@ namespace {
 // These bound the depth and the size that a statement gains from one postponed output.
 constexpr size_t kMaxPostponedNodeCount = 256;
 constexpr size_t kMaxCopiedNodeCount = 1024;
+// A chain of subqueries needs more stack to plan than a chain of WITH queries.
+constexpr size_t kMaxInlinedChainLength = 32;
 
 using ReadCounts = absl::flat_hash_map<VariableIndex, size_t>;
 
@@ -24,6 +26,12 @@ ReadCounts count_reads(const QueryLevel& level) {
 
 bool has_side_effects(const Usage& usage) {
   return usage.is_volatile || !usage.row_locked_tables.empty();
+}
+
+bool can_inline(const CommonTable& table) {
+  const Usage usage(table);
+  return !table.recursive_query && !table.is_materialized && !has_side_effects(usage) &&
+         usage.common_tables.size() <= kMaxInlinedChainLength;
 }
 
 // Turns each WITH query that has one reference into a subquery. If that could run repeatedly, its
@@ -50,13 +58,13 @@ void inline_common_tables(BoundStatement& statement) {
       repeatedly_read_tables.insert(usage.common_tables.begin(), usage.common_tables.end());
     }
   });
+  absl::erase_if(references, [](const auto& reference) {
+    return reference.second == nullptr || !can_inline(*reference.first);
+  });
   for (const auto& [table, item] : references) {
-    if (item != nullptr && !table->recursive_query && !table->is_materialized &&
-        !has_side_effects(Usage(*table))) {
-      item->kind = FromKind::kSubquery;
-      item->query = std::move(const_cast<CommonTable*>(table)->query);
-      item->common_table = repeatedly_read_tables.contains(table) ? table : nullptr;
-    }
+    item->kind = FromKind::kSubquery;
+    item->query = std::move(const_cast<CommonTable*>(table)->query);
+    item->common_table = repeatedly_read_tables.contains(table) ? table : nullptr;
   }
 }
 

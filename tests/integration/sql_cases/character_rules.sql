@@ -15,6 +15,9 @@ SELECT lower(code || label) FROM towns
 SELECT lower(max(code)), lower(max(name)) FROM towns
 SELECT lower(c) FROM (SELECT code FROM towns GROUP BY 1 UNION ALL SELECT 'É') s (c)
 SELECT lower(tag) FROM towns, unnest(tags) tag
+SELECT upper('é'::name), upper('é'::name::text), upper('é'::name || 'é'), 'É'::name ILIKE 'é', 'É'::name ~* 'é'
+SELECT lower((town).code || 'É'), lower((town).name || 'É') FROM (SELECT towns AS town FROM towns) s
+SELECT lower(code || 'É'), lower(name || 'É') FROM (SELECT (town).* FROM (SELECT towns AS town FROM towns) a) b
 CREATE VIEW town_codes AS SELECT code || 'É' AS code FROM towns; CREATE TABLE town_copies AS TABLE town_codes
 SELECT lower(a.code), lower(b.code) FROM town_codes a, town_copies b
 SELECT attname, collname FROM pg_attribute JOIN pg_collation c ON c.oid = attcollation WHERE attrelid = 'towns'::regclass AND attname <> 'label'

@@ -5,6 +5,13 @@ CREATE VIEW priced AS SELECT id, quantity, total / quantity AS unit FROM lines
 CREATE VIEW priced_groups AS SELECT quantity, sum(total / quantity) AS unit FROM lines GROUP BY quantity
 CREATE VIEW priced_twice AS SELECT id, total / quantity AS unit FROM lines UNION ALL SELECT id, code::int FROM lines
 SELECT unit FROM (SELECT quantity, total / quantity AS unit FROM lines) s WHERE quantity > 0
+SELECT unit FROM priced_twice WHERE id = (SELECT max(id) FROM lines)
+SELECT unit FROM priced_groups WHERE quantity > (SELECT min(quantity) FROM lines)
+SELECT unit FROM priced_twice WHERE id = ANY (ARRAY(SELECT id FROM lines WHERE quantity > 0))
+WITH bounds AS (SELECT 3 AS low, 4 AS high) SELECT unit FROM priced_groups WHERE quantity BETWEEN (SELECT low FROM bounds) AND (SELECT high FROM bounds)
+SELECT unit FROM (SELECT DISTINCT id, total / quantity AS unit FROM lines) s WHERE id > (SELECT 2)
+SELECT id FROM lines a WHERE EXISTS (SELECT total / quantity FROM lines WHERE id = a.id GROUP BY 1)
+SELECT EXISTS (SELECT quantity FROM lines GROUP BY 1 OFFSET 3), EXISTS (SELECT FROM lines GROUP BY id HAVING id > 4)
 SELECT unit FROM (SELECT quantity, total / quantity AS unit FROM lines) s WHERE unit > 10 AND quantity > 0
 SELECT unit FROM (SELECT * FROM (SELECT quantity, total / quantity AS unit FROM lines) a) b WHERE abs(quantity) > 0
 SELECT unit FROM (SELECT quantity, total / quantity AS unit FROM lines ORDER BY 2) s WHERE quantity + 1 > 1

@@ -105,3 +105,5 @@ TABLE own.direct
 ALTER VIEW plain OWNER TO viewer
 TABLE own.nested
 DROP SCHEMA own CASCADE; DROP TABLE vt CASCADE; DROP ROLE viewer
+CREATE VIEW any_of_subquery AS SELECT 1 = ANY ((SELECT ARRAY[1, 2] AS list)::int[]) AS is_listed
+SELECT pg_get_viewdef('any_of_subquery'), pg_get_viewdef('any_of_subquery', true)
