@@ -12,6 +12,8 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
+
 from bench.server import BaseCluster, Server
 from bench.system import (CommandError, create_directory, is_process_running, reserve_ports,
                           run_command, send_signal, wait_until)
@@ -195,6 +197,13 @@ class Cluster(BaseCluster):
         """Returns the primary, waiting for an election if there is none."""
         return wait_until(lambda: self._find_nodes("primary"), "a primary")[0]
 
+    def make_primary_endpoint(self) -> Server:
+        """Returns a server at which libpq connects to whichever node is the primary."""
+        parameters = [conninfo_to_dict(node.dsn) for node in self.nodes]
+        return Server("the primary", make_conninfo(
+            self.nodes[0].dsn, target_session_attrs="primary",
+            **{key: ",".join(each[key] for each in parameters) for key in ("host", "port")}))
+
     def get_standbys(self) -> list[Node]:
         return self._find_nodes("standby")
 
@@ -248,6 +257,25 @@ class Cluster(BaseCluster):
             if node.pid is not None and not is_process_running(node.pid):
                 self._unexpected_exits.append(f"{node.name} (pid {node.pid}) exited unexpectedly")
                 node.pid = None
+
+
+class FleetCluster(Cluster):
+    """A running cluster on several machines. Only the nodes on `host`, this one, have a pid."""
+
+    def __init__(self, binary: Path, directory: Path, host: str | None = None) -> None:
+        super().__init__(binary.resolve(), directory.resolve(),
+                         int((directory / "cluster1/base_port").read_text()))
+        self._host = host
+        self.nodes = [Node(self, entry) for entry in self.get_status().values()]
+        if host is not None and not self.get_running_nodes():
+            raise CommandError(f"no node of {directory} runs on host {host}")
+
+    def get_status(self) -> dict[str, NodeStatus]:
+        status = super().get_status()
+        for entry in status.values():
+            if entry["listen_address"].rpartition(":")[0] != self._host:
+                entry["pid"] = None
+        return status
 
 
 @contextlib.contextmanager

@@ -1,14 +1,21 @@
-"""Shows order traffic through a mode switch, a failover and the switch back."""
+"""Shows order traffic through a mode switch, failover drills and the switch back."""
 
 import argparse
-import time
 
+from bench.checker.history import convert_requests
+from bench.clock import read_clock
 from bench.cluster import Cluster, start_walshift
-from bench.experiment import Experiment, wait_for_write
+from bench.drill.faults import Schedule, inject_faults
+from bench.drill.load import PoolOptions, convert_attempts, start_load
+from bench.drill.summary import format_observations, observe_events
+from bench.experiment import Experiment
+from bench.gateway import start_gateway
 from bench.program import add_count_option, create_parser, print_progress, run_program
+from bench.system import create_directory
 from bench.workload import compute_latency_ms
 
 ROW_FORMAT = "{:<20} {:<9} {:>8} {:>22} {:>8} {:>8}"
+DRILL_INTERVAL_SECONDS = 2
 
 
 class Demonstration:
@@ -35,13 +42,11 @@ class Demonstration:
         for line in consumer.stream.paths[0].read_text().splitlines()[:5]:
             print(f"         {line[:88]}{'...' if line[88:] else ''}")
 
-        self._kill_primary()
+        self._run_drills()
         consumer.stop()
         consumer.start(next(node for node in cluster.get_running_nodes() if node is not standby))
         print_progress(f"Resumed the consumer on {consumer.server.name}, from the same slot")
         self._measure_phase("after failover")
-        print_progress("Restarting the former primary, which rejoins as a standby")
-        cluster.start()
 
         print_progress("Dropping the slot")
         experiment.detach_consumers(consumer)
@@ -56,18 +61,21 @@ class Demonstration:
             name, level, f"{len(entries):,}", f"{wal_bytes:.0f}",
             *(f"{compute_latency_ms(entries, percent):.2f}" for percent in (50, 99))))
 
-    def _kill_primary(self) -> None:
-        primary = self._cluster.get_primary()
-        traffic = self._experiment.start_traffic(*self._traffic)
-        print_progress(f"Sending SIGKILL to the primary {primary.name} under traffic")
-        kill_time = time.monotonic()
-        primary.kill()
-        wait_for_write(self._cluster.get_running_nodes())
-        write_gap = time.monotonic() - kill_time
-        print_progress(f"{self._cluster.get_primary().name} was elected and committed a write "
-                       f"{write_gap * 1000:.0f} ms later")
-        traffic.wait_for_exit(allow_disconnect=True)
-        self._cluster.wait_for_recovery()
+    def _run_drills(self) -> None:
+        cluster, experiment = self._cluster, self._experiment
+        session_count, _, rate = self._traffic
+        print_progress(f"Connecting a pool of {session_count} sessions through a gateway")
+        with (create_directory("walshift-drill-") as directory, start_gateway(cluster) as gateway,
+              start_load(cluster.binary, gateway,
+                         PoolOptions(experiment.parcel_count, session_count, rate),
+                         directory) as load):
+            events = list(inject_faults(cluster, Schedule(
+                read_clock() + 1, ["control", "switchover", "kill"], DRILL_INTERVAL_SECONDS)))
+            attempts = load.finish_attempts()
+        experiment.other_requests += convert_requests(convert_attempts(attempts))
+        print_progress("What the application saw, with its queueing and retries:")
+        print(format_observations(list(observe_events(attempts, events))))
+        cluster.wait_for_recovery()
 
 
 def main() -> None:

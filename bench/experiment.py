@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import itertools
 import json
+import math
 import secrets
 import shutil
 import signal
@@ -16,8 +17,9 @@ import psycopg
 
 from bench.checker import Violation
 from bench.checker.bulk_streams import check_streams_in_bulk
-from bench.checker.bulk_tables import Dump, check_dump, check_replicas, dump_tables
-from bench.checker.history import History, Interval, convert_requests, replay_runs
+from bench.checker.bulk_tables import (Dump, check_dump, check_replicas, dump_tables,
+                                       fetch_relations)
+from bench.checker.history import History, Interval, Request, convert_requests, replay_runs
 from bench.checker.streams import check_streams
 from bench.checker.tables import (AFTER_ALL_REQUESTS, WRITTEN_ROWS, Tables, check_tables,
                                   fetch_tables)
@@ -59,6 +61,7 @@ class Experiment:
         self.cluster = cluster
         self.parcel_count = parcel_count
         self.runs: list[PgbenchRun] = []
+        self.other_requests: list[Request] = []  # Of other clients, for `check_results`.
         self.consumers: list[Consumer] = []
         self._snapshots: list[Dump] = []
         self._clients = clients
@@ -150,7 +153,7 @@ class Experiment:
             consumer.drop_slot()
 
     def build_history(self) -> History:
-        return History(convert_requests(replay_runs(self.runs)))
+        return History(convert_requests(replay_runs(self.runs)) + self.other_requests)
 
     def fetch_tables(self) -> Tables:
         """Returns the written rows. Raises Violation unless all nodes have the same."""
@@ -171,7 +174,7 @@ class Experiment:
     def check_results_in_bulk(self) -> str:
         """Like `check_results`, for millions of transactions. Also checks the snapshots.
 
-        Each stream must be the pgoutput of a single connection.
+        Each stream must be pgoutput.
         """
         self.cluster.wait_for_replay(timeout=600)
         first_node, *other_nodes = self.cluster.nodes
@@ -183,9 +186,8 @@ class Experiment:
         dump_tables(first_node, dump.directory)
         check_replicas(dump, other_nodes)
         tables = check_dump(dump, requests, self.parcel_count)
-        relations = first_node.execute("SELECT oid, relname FROM pg_class WHERE relkind = 'r'")
         return self._describe_check(check_streams_in_bulk(
-            self._list_streams(), requests, tables, [(oid, name) for oid, name in relations]))
+            self._list_streams(), requests, tables, fetch_relations(first_node)))
 
     def _list_streams(self) -> list[Stream]:
         max_offset = max(abs(offset) for offset in list(self._wall_offsets.values()))
@@ -206,7 +208,8 @@ class Experiment:
         np.save(self._output_directory / "requests.npy", replay_runs(self.runs))
 
     def _describe_check(self, checked_count: int) -> str:
-        commit_count = sum(len(run.entries) for run in self.runs)
+        commit_count = sum(len(run.entries) for run in self.runs) + sum(
+            math.isfinite(end) for _, (_, end) in self.other_requests)
         return (f"acknowledged commits: {commit_count:,}; nodes: {len(self.cluster.nodes)}; "
                 f"streams: {len(self.consumers)}; streamed transactions: {checked_count:,}; "
                 f"wall clock steps: {len(self._wall_offsets) - 1}")

@@ -1,13 +1,12 @@
 """What Walshift and PostgreSQL have in common: SQL access to a node, and a cluster of nodes."""
 
 import abc
-import os
 from collections.abc import Sequence
 from typing import Any, TypeVar
 
 import psycopg
 
-from bench.system import (list_process_trees, read_anonymous_memory_kib, read_process_fields,
+from bench.system import (list_process_trees, read_anonymous_memory_kib, read_cpu_seconds,
                           wait_until)
 
 Row = tuple[Any, ...]
@@ -83,9 +82,7 @@ class BaseCluster(abc.ABC):
 
     def measure_cpu_seconds(self) -> float:
         """Returns the CPU time of all server processes, including those that have exited."""
-        clock_ticks = sum(int(field) for pid in list_process_trees(self.get_pids())
-                          for field in read_process_fields(pid)[11:15])
-        return clock_ticks / os.sysconf("SC_CLK_TCK")
+        return sum(map(read_cpu_seconds, list_process_trees(self.get_pids())))
 
     def measure_memory_kib(self) -> int:
         return sum(map(read_anonymous_memory_kib, list_process_trees(self.get_pids())))

@@ -63,6 +63,11 @@ def is_process_running(pid: int) -> bool:
     return bool(fields) and (fields[0] not in "ZX" or int(fields[17]) > 1)
 
 
+def read_cpu_seconds(pid: int) -> float:
+    """Includes the children that the process has waited for."""
+    return sum(map(int, read_process_fields(pid)[11:15])) / os.sysconf("SC_CLK_TCK")
+
+
 def list_process_trees(pids: list[int]) -> list[int]:
     """Returns `pids` and their children."""
     all_pids = (int(path.name) for path in Path("/proc").glob("[0-9]*"))

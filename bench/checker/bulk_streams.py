@@ -160,6 +160,19 @@ class BulkStreamChecker:
                     scans, "a parcel's last scan differs from its stored row")
 
 
+def join_connections(connections: Sequence[Records]) -> Records:
+    """A connection begins at the confirmed position, so it can repeat the last transactions."""
+    joined, *later_connections = connections
+    for deliveries in later_connections:
+        repeated_count = np.count_nonzero(deliveries["end_lsn"] <= joined["end_lsn"].max(initial=0))
+        if repeated_count > 0:
+            first_index = joined["end_lsn"].searchsorted(deliveries["end_lsn"][0])
+            if not joined[first_index:].tobytes().startswith(deliveries[:repeated_count].tobytes()):
+                raise Violation("a repeated transaction differs from its first delivery")
+        joined = np.append(joined, deliveries[repeated_count:])
+    return joined
+
+
 def check_streams_in_bulk(streams: Iterable[Stream], requests: Records, tables: TableArrays,
                           relations: Sequence[tuple[int, str]]) -> int:
     """Returns the number of transactions checked. `relations` has each table's OID and name."""
@@ -167,17 +180,22 @@ def check_streams_in_bulk(streams: Iterable[Stream], requests: Records, tables: 
     checker = BulkStreamChecker(requests, tables)
     transaction_count = 0
     with ProcessPoolExecutor() as pool:
-        results = [pool.map(partial(parse_deliveries, relations), split_file(path, TRANSACTION_END))
-                   for [path] in (stream.paths for stream in streams)]
+        parse_chunk = partial(parse_deliveries, relations)
+        results = [[pool.map(parse_chunk, split_file(path, TRANSACTION_END))
+                    for path in stream.paths] for stream in streams]
         for stream, result in zip(streams, results):
             try:
-                chunks, marker_lists = zip(*result)
-                markers = [marker for each in marker_lists for marker in each]
+                connections, markers = [], []
+                for parsed_chunks in result:
+                    chunks, marker_lists = zip(*parsed_chunks)
+                    connections.append(np.concatenate(chunks))
+                    markers += [marker for each in marker_lists for marker in each]
+                deliveries = join_connections(connections)
                 if any(markers.count(marker) != 1 for marker in stream.markers):
                     raise Violation(f"one of the markers {stream.markers} is missing or repeated")
-                checker.check_stream(stream, np.concatenate(chunks))
+                checker.check_stream(stream, deliveries)
             except Violation as error:
                 pool.shutdown(cancel_futures=True)
                 raise Violation(f"slot {stream.slot_name}: {error}") from None
-            transaction_count += sum(map(len, chunks))
+            transaction_count += len(deliveries)
     return transaction_count

@@ -45,6 +45,12 @@ def dump_tables(server: Server, directory: Path, snapshot_name: str | None = Non
              *(f"--command=\\copy {table} to '{directory / table}'" for table in COLUMNS))
 
 
+def fetch_relations(server: Server) -> list[tuple[int, str]]:
+    """Returns the OID and name of each table."""
+    rows = server.execute("SELECT oid, relname FROM pg_class WHERE relkind = 'r'")
+    return [(oid, name) for oid, name in rows]
+
+
 def sum_digests(lines: Iterable[bytes]) -> int:
     """Forked processes share the seed of hash()."""
     return sum(map(hash, lines))

@@ -1,0 +1,80 @@
+"""Runs load_generator and reads its history."""
+
+import contextlib
+import os
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from bench.checker.history import REQUEST, UNACKNOWLEDGED, Records
+from bench.clock import INITIAL_CLOCK_DIFFERENCE
+from bench.server import Server
+from bench.system import CommandError
+
+COMMITTED, FAILED, UNKNOWN, WRONG_RESULT = range(4)
+# `Attempt` of load_generator.cc. The attempts of a transaction have the same scheduled_time.
+ATTEMPT = np.dtype([
+    ("scheduled_time", "f8"), ("start_time", "f8"), ("end_time", "f8"), ("order_id", "i8"),
+    ("key", "i4"), ("value", "i4"), ("script", "u1"), ("increment", "u1"), ("outcome", "u1"),
+    ("is_disconnected", "?"), ("sqlstate", "S5")], align=True)
+
+
+class PoolOptions(NamedTuple):
+    parcel_count: int
+    session_count: int
+    rate: int  # 0 is unthrottled.
+    has_uniform_skus: bool = False
+    response_timeout_seconds: int = 60
+
+
+class LoadGenerator:
+    def __init__(self, process: "subprocess.Popen[bytes]", history_path: Path) -> None:
+        self.process = process
+        self._history_path = history_path
+
+    def finish_attempts(self) -> Records:
+        """Waits for the transactions scheduled so far. Times are those of read_clock."""
+        self.process.communicate()
+        if self.process.returncode != 0:
+            raise CommandError(f"load_generator exited with status {self.process.returncode}")
+        attempts = np.fromfile(self._history_path, ATTEMPT)
+        self._history_path.unlink()
+        for field in "scheduled_time", "start_time", "end_time":
+            attempts[field] += INITIAL_CLOCK_DIFFERENCE
+        return attempts
+
+
+@contextlib.contextmanager
+def start_load(walshift_binary: Path, server: Server, options: PoolOptions,
+               output_directory: Path) -> Iterator[LoadGenerator]:
+    """Runs the load_generator beside `walshift_binary`, and yields once it has connected."""
+    history_path = output_directory / "attempts"
+    with subprocess.Popen(
+            [walshift_binary.resolve().with_name("load_generator"),
+             f"--history-file={history_path}", f"--sessions={options.session_count}",
+             f"--parcels={options.parcel_count}", f"--rate={options.rate}",
+             f"--response-timeout-ms={options.response_timeout_seconds * 1000}",
+             *(["--uniform-skus"] if options.has_uniform_skus else [])],
+            env={**os.environ, "LOAD_GENERATOR_DSN": server.dsn,
+                 "PGCONNECT_TIMEOUT": str(options.response_timeout_seconds)},
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        try:
+            if not (process.stdout and process.stdout.readline()):
+                raise CommandError(f"load_generator exited with status {process.wait()}")
+            yield LoadGenerator(process, history_path)
+        finally:
+            process.kill()
+
+
+def convert_attempts(attempts: Records, clock_tolerance_seconds: float = 0) -> Records:
+    """Returns the checker's requests. A failed attempt is none, so its effects are a violation."""
+    attempts = attempts.compress(attempts["outcome"] != FAILED)
+    requests = attempts[["script", "key", "increment", "value", "start_time",
+                         "end_time"]].astype(REQUEST)
+    requests["start"] -= clock_tolerance_seconds
+    requests["end"] += clock_tolerance_seconds
+    requests["end"][attempts["outcome"] != COMMITTED] = UNACKNOWLEDGED
+    return requests.take(requests["start"].argsort())
