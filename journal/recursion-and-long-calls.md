@@ -26,3 +26,8 @@ Containment of containers in an array stays quadratic, as does `LIKE`; both can 
 RE2 has no way to stop a search, whose worst case is the text's size times the program's. A limit on
 that product would refuse searches that its DFA finishes in milliseconds. So a search that could be long
 runs on a thread that the session can abandon. The cost is that it keeps running.
+
+I then ran 395 calls and casts with a timeout of 100 ms, on 45 MB of text, 4 million elements or 130,000
+digits (testing build, busy machine). Aggregates of `numeric` took up to 2.5 s of CPU time, so its decimal
+conversions now split the number and yield. The others took at most 0.8 s. Most of those that overran
+reject their input and copy it into an error message; I left them.

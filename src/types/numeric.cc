@@ -7,6 +7,7 @@
 #include <cmath>
 #include <optional>
 
+#include "runtime/task.h"
 #include "types/text.h"
 #include "types/type.h"
 
@@ -126,19 +127,47 @@ Value make_from_digits(bool is_negative, std::string digits, int64_t scale,
   return Value::from_text(is_negative && !is_zero ? '-' + digits : digits);
 }
 
-Value make_from_coefficient(const BigInteger& coefficient, int64_t scale,
-                            bool checks_limits = true) {
-  const BigInteger magnitude = abs(coefficient);
-  return make_from_digits(coefficient < 0,
-                          magnitude <= ~__uint128_t{0}
-                              ? fmt::format("{}", magnitude.convert_to<__uint128_t>())
-                              : magnitude.str(),
-                          scale, checks_limits);
-}
-
 BigInteger compute_power_of_ten(int64_t exponent) {
   return exponent <= kMaxSmallDigitCount ? BigInteger(kPowersOfTen[exponent])
                                          : pow(BigInteger(10), static_cast<unsigned>(exponent));
+}
+
+// Boost's decimal conversions take up to a second and cannot yield, so longer numbers are halved.
+constexpr int64_t kMaxDirectDigitCount = 2000;
+
+std::string format_magnitude(const BigInteger& magnitude) {
+  if (magnitude <= ~__uint128_t{0}) {
+    return fmt::format("{}", magnitude.convert_to<__uint128_t>());
+  }
+  const auto min_digit_count = static_cast<int64_t>(msb(magnitude)) * 3 / 10;
+  if (min_digit_count <= kMaxDirectDigitCount) {
+    return magnitude.str();
+  }
+  const int64_t low_digit_count = min_digit_count / 2;
+  BigInteger high;
+  BigInteger low;
+  divide_qr(magnitude, compute_power_of_ten(low_digit_count), high, low);
+  runtime::yield_after_long_step();
+  return fmt::format("{}{:0>{}}", format_magnitude(high), format_magnitude(low), low_digit_count);
+}
+
+BigInteger parse_magnitude(std::string_view digits) {
+  // Boost reads a leading zero as an octal prefix.
+  digits.remove_prefix(std::min(digits.find_first_not_of('0'), digits.size()));
+  if (std::ssize(digits) <= kMaxDirectDigitCount) {
+    return BigInteger(std::string(digits));
+  }
+  runtime::yield_after_long_step();
+  const std::string_view low_digits = digits.substr(digits.size() / 2);
+  return parse_magnitude(digits.substr(0, digits.size() / 2)) *
+             compute_power_of_ten(std::ssize(low_digits)) +
+         parse_magnitude(low_digits);
+}
+
+Value make_from_coefficient(const BigInteger& coefficient, int64_t scale,
+                            bool checks_limits = true) {
+  return make_from_digits(coefficient < 0, format_magnitude(abs(coefficient)), scale,
+                          checks_limits);
 }
 
 // Returns `value` * 10^`scale`. `scale` must be at least that of `value`.
@@ -150,8 +179,7 @@ BigInteger get_coefficient(const Value& value, int64_t scale) {
   const NumericParts parts = split_numeric(value);
   std::string digits(parts.integer_digits);
   digits.append(parts.fraction_digits).append(scale - parts.fraction_digits.size(), '0');
-  // Boost reads a leading zero as an octal prefix.
-  const BigInteger magnitude(digits.erase(0, digits.find_first_not_of('0')));
+  const BigInteger magnitude = parse_magnitude(digits);
   return parts.is_negative ? -magnitude : magnitude;
 }
 

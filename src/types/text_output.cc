@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "runtime/task.h"
+#include "types/byte_loops.h"
 #include "types/bytea.h"
 #include "types/enum.h"
 #include "types/format.h"
@@ -79,7 +80,9 @@ void append_member(std::string& output, std::string_view text, bool is_in_array)
     return;
   }
   output += '"';
+  YieldCounter counter;
   for (const char character : text) {
+    counter.count_iteration();
     if (character == '"' || character == '\\') {
       output += is_in_array ? '\\' : character;
     }

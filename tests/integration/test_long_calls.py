@@ -25,6 +25,7 @@ LONG_CALLS = [
     "replace(repeat('a', 20000000), 'a', 'b')", "reverse(repeat('a', 30000000))",
     "btrim(repeat('a', 30000000), 'a')", "encode(repeat('é', 5000000)::bytea, 'escape')",
     "format(repeat('%1$s', 5000000), 1)", "repeat('7', 131000)::numeric / 3 / 3 / 3 / 3",
+    "var_pop(repeat('7', 131000)::numeric)",
 ]
 
 
@@ -69,3 +70,9 @@ def test_searches_are_not_quadratic(connection, call, expected):
     """A quadratic algorithm needs minutes for each, and a linear one less than a second."""
     connection.execute("SET statement_timeout = '60s'")
     assert capture_outcome(connection, f"SELECT {call}") == [(expected,)]
+
+
+@pytest.mark.parametrize("digits", ["1" + "0" * 9000 + "7", "9" * 4001, "1002003" * 18000],
+                         ids=["zeros", "nines", "mixed"])
+def test_long_numbers_keep_their_digits(connection, digits):
+    assert capture_outcome(connection, f"SELECT ({digits} * -10)::text") == [(f"-{digits}0",)]
