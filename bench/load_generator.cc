@@ -42,6 +42,7 @@ struct Options {
   std::string history_path;
   int session_count = 800;
   int parcel_count = 1'000'000;
+  int hot_parcel_count = 0;
   double rate = 0;
   int response_timeout_ms = 60'000;
   bool has_uniform_skus = false;
@@ -111,7 +112,10 @@ class Arrivals {
       attempt.value = draw_uniform(1, 1'000'000);
       attempt.increment = draw_uniform(1, 5);
     } else if (attempt.script == Script::kScan) {
-      const double rank = std::exponential_distribution(10.0)(random_) * options_.parcel_count;
+      const double rank =
+          options_.hot_parcel_count > 0
+              ? draw_uniform(1, options_.hot_parcel_count)
+              : std::exponential_distribution(10.0)(random_) * options_.parcel_count;
       attempt.key = permute_rank(static_cast<int64_t>(rank), options_.parcel_count);
       attempt.value = draw_uniform(0, 399);
     } else {
@@ -147,6 +151,7 @@ constexpr Statement kReserve{
     "reserve", "UPDATE inventory SET reserved = reserved + $1 WHERE sku = $2", "UPDATE 1"};
 constexpr Statement kCommit{"commit", "COMMIT", "COMMIT", true};
 constexpr Statement kRollback{"rollback", "ROLLBACK", "ROLLBACK"};
+constexpr Statement kRead{"read", "SELECT depot_id FROM parcels WHERE parcel_id = $1", "SELECT 1"};
 constexpr Statement kScan{"scan",
                           "UPDATE parcels SET depot_id = $1, scan_count = scan_count + 1, "
                           "updated_at = now() WHERE parcel_id = $2",
@@ -217,7 +222,9 @@ class Session {
                run_statement(kReserve, {attempt.increment, attempt.key}, attempt) &&
                run_statement(kCommit, {}, attempt);
       case Script::kScan:
-        return run_statement(kScan, {attempt.value, attempt.key}, attempt);
+        return (options_.hot_parcel_count == 0 ||
+                run_statement(kRead, {1 + options_.parcel_count - attempt.key}, attempt)) &&
+               run_statement(kScan, {attempt.value, attempt.key}, attempt);
       case Script::kHold:
         return run_statement(kHold, {attempt.key}, attempt);
       case Script::kRelease:
@@ -253,7 +260,7 @@ class Session {
       attempt.outcome = Outcome::kWrongResult;
       return false;
     }
-    if (PQntuples(result.get()) > 0) {
+    if (&statement == &kInsertOrder) {
       attempt.order_id = std::stoll(PQgetvalue(result.get(), 0, 0));
     }
     return true;
@@ -352,6 +359,9 @@ int main(int argc, char** argv) {
   app.add_option("--history-file", options.history_path, "The file to write")->required();
   app.add_option("--sessions", options.session_count, "Connections")->check(CLI::PositiveNumber);
   app.add_option("--parcels", options.parcel_count, "Rows in parcels")->check(CLI::PositiveNumber);
+  app.add_option("--hot-parcels", options.hot_parcel_count,
+                 "Scan only this many scattered parcels, each after reading one of as many others")
+      ->check(CLI::NonNegativeNumber);
   app.add_option("--rate", options.rate, "Transactions per second; 0 is unthrottled")
       ->check(CLI::NonNegativeNumber);
   app.add_option("--response-timeout-ms", options.response_timeout_ms,

@@ -47,7 +47,7 @@ def record_clients(cluster: Cluster, options: argparse.Namespace,
             pids["gateway"] = gateway.process.pid
         load = stack.enter_context(start_load(options.binary, server, PoolOptions(
             options.parcels, options.sessions, options.rate, options.uniform_skus,
-            options.response_timeout), output_directory))
+            options.response_timeout, options.hot_parcels), output_directory))
         pids["load generator"] = load.process.pid
         initial_seconds = {name: read_cpu_seconds(pid) for name, pid in pids.items()}
         if not options.no_consumers:
@@ -139,6 +139,8 @@ def parse_options() -> argparse.Namespace:
         add_count_option(command, "--rate", 20_000, "transactions per second; 0 is unthrottled", 0)
         add_count_option(command, "--response-timeout", 5,
                          "seconds without a response after which a session reconnects")
+        add_count_option(command, "--hot-parcels", 0, "scan only this many scattered parcels, "
+                         "each after reading one of as many others", 0)
         command.add_argument("--uniform-skus", action="store_true", help="avoid a hot row")
         command.add_argument("--no-consumers", action="store_true",
                              help="do not switch the mode; for all client machines but one")

@@ -28,6 +28,7 @@ class PoolOptions(NamedTuple):
     rate: int  # 0 is unthrottled.
     has_uniform_skus: bool = False
     response_timeout_seconds: int = 60
+    hot_parcel_count: int = 0
 
 
 class LoadGenerator:
@@ -57,6 +58,7 @@ def start_load(walshift_binary: Path, server: Server, options: PoolOptions,
              f"--history-file={history_path}", f"--sessions={options.session_count}",
              f"--parcels={options.parcel_count}", f"--rate={options.rate}",
              f"--response-timeout-ms={options.response_timeout_seconds * 1000}",
+             f"--hot-parcels={options.hot_parcel_count}",
              *(["--uniform-skus"] if options.has_uniform_skus else [])],
             env={**os.environ, "LOAD_GENERATOR_DSN": server.dsn,
                  "PGCONNECT_TIMEOUT": str(options.response_timeout_seconds)},
