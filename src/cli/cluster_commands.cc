@@ -16,6 +16,9 @@
 namespace walshift::cli {
 namespace {
 
+// A switchover then continues with partly filled caches.
+constexpr Duration kWarmingTimeout = 10min;
+
 // For a node that does not answer. Recovery and reseeding take as long as the data requires.
 constexpr Duration kAnswerTimeout = 60s;
 
@@ -256,7 +259,10 @@ void request_leadership(const NodeLayout& node, const std::string& target, Term 
 
 void switch_primary(const Path& data_directory, std::string_view node_name) {
   const NodeLayout node = select_one_node(data_directory, node_name);
-  const Json status = fetch_node_status(node);
+  Json status;
+  wait_until([&] { return !(status = fetch_node_status(node)).value("is_warming", false); },
+             node.get_qualified_name() + " to load the primary's working set",
+             make_deadline(kWarmingTimeout));
   if (status["role"] == "down") {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "cannot switch over to {}: the node is down", node.get_qualified_name())

@@ -3,6 +3,7 @@
 #include "common/arithmetic.h"
 #include "common/corruption.h"
 #include "common/log.h"
+#include "node/cache_warmer.h"
 #include "node/disk_space.h"
 #include "node/initialization_marker.h"
 #include "node/quarantine.h"
@@ -92,6 +93,8 @@ Node::Node(NodeOptions options)
       redo_end_lsn_(verify_recovery_state(wal_, *store_, initial_checkpoint_.redo_lsn)),
       database_(wal_, *store_, make_spill_options()),
       replicator_(make_replication_options(), wal_, *this),
+      cache_warmer_(std::make_unique<CacheWarmer>(store_->get_hot_set(), replicator_,
+                                                  database_.get_applied_watermark())),
       slot_service_({.node_id = options_.replication.node_id,
                      .directory = options_.directory,
                      .limits = options_.slot_limits,
@@ -100,6 +103,8 @@ Node::Node(NodeOptions options)
                      .on_writable = [this](Term term) { set_writable_term(term); },
                      .on_session_signal = options_.on_session_signal},
                     wal_, database_, replicator_) {}
+
+Node::~Node() { stop(); }
 
 transaction::SpillOptions Node::make_spill_options() const {
   transaction::SpillOptions options = options_.spill;
@@ -148,10 +153,12 @@ void Node::start() {
   disk_monitor_.emplace(options_, *this, *replayer_, *checkpointer_);
   replicator_.start();
   slot_service_.start();
+  cache_warmer_->start();
 }
 
 void Node::stop() {
   storage::set_waiting_for_space(false);
+  cache_warmer_->stop();
   disk_monitor_.reset();
   checkpointer_.reset();
   if (replayer_) {
@@ -204,6 +211,11 @@ bool Node::has_recent_primary() const {
   return get_monotonic_time() < recent_primary_expiry_.load();
 }
 
+bool Node::promote(TimePoint deadline) {
+  cache_warmer_->prepare_promotion(deadline);
+  return replicator_.promote(deadline);
+}
+
 void Node::checkpoint() {
   slot_service_.prepare_checkpoint();
   runtime::run_blocking([this] { checkpointer_->take_checkpoint(); });
@@ -233,6 +245,10 @@ void Node::on_leadership_changed(const replication::Leadership& leadership) {
 
 void Node::on_message_received(NodeId, std::string_view payload) {
   slot_service_.on_message_received(payload);
+}
+
+void Node::on_hot_set_message_received(NodeId sender_id, std::string_view payload) {
+  cache_warmer_->receive_message(sender_id, payload);
 }
 
 consensus::ReplayProgress Node::get_replay_progress() const {

@@ -11,6 +11,8 @@
 
 namespace walshift::node {
 
+class CacheWarmer;
+
 enum class Role {
   kRecovering,  // Has not caught up since it started, or is corrupt, and answers no client.
   kStandby,     // Includes an elected primary before its end of recovery.
@@ -49,7 +51,7 @@ class Node final : private replication::Listener {
  public:
   // Opens the directory, or creates it.
   explicit Node(NodeOptions options);
-  ~Node() override { stop(); }
+  ~Node() override;
 
   // Starts recovery and joins the cluster. No callback runs earlier.
   void start();
@@ -85,6 +87,9 @@ class Node final : private replication::Listener {
     return slot_service_.get_effective_wal_level();
   }
 
+  // Like Replicator::promote, but first lets the caches catch up with the primary's.
+  bool promote(TimePoint deadline);
+
   // The CHECKPOINT statement. Blocks the calling task.
   void checkpoint();
   uint64_t get_checkpoint_count() const { return checkpointer_->get_checkpoint_count(); }
@@ -97,6 +102,7 @@ class Node final : private replication::Listener {
   transaction::Database& get_database() { return database_; }
   replication::Replicator& get_replicator() { return replicator_; }
   SlotService& get_slot_service() { return slot_service_; }
+  const CacheWarmer& get_cache_warmer() const { return *cache_warmer_; }
 
  private:
   replication::Options make_replication_options();
@@ -106,6 +112,7 @@ class Node final : private replication::Listener {
 
   void on_leadership_changed(const replication::Leadership& leadership) override;
   void on_message_received(NodeId sender_id, std::string_view payload) override;
+  void on_hot_set_message_received(NodeId sender_id, std::string_view payload) override;
   consensus::ReplayProgress get_replay_progress() const override;
   void on_reopen_required() override { options_.on_reopen_required(); }
   void export_seed(const Path& output_directory, NodeId recipient_id) override;
@@ -124,6 +131,7 @@ class Node final : private replication::Listener {
   const Lsn redo_end_lsn_;  // What the row store had when it was opened.
   transaction::Database database_;
   replication::Replicator replicator_;
+  const std::unique_ptr<CacheWarmer> cache_warmer_;
   SlotService slot_service_;
   std::optional<Replayer> replayer_;
   std::optional<Checkpointer> checkpointer_;

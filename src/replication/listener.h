@@ -17,6 +17,7 @@ class Listener {
   virtual void on_leadership_changed(const Leadership& leadership) = 0;
 
   virtual void on_message_received(NodeId sender_id, std::string_view payload) = 0;
+  virtual void on_hot_set_message_received(NodeId /*sender_id*/, std::string_view /*payload*/) {}
 
   // Called for each acknowledgment, so it must take no lock.
   virtual consensus::ReplayProgress get_replay_progress() const = 0;

@@ -25,7 +25,12 @@ constexpr Duration kCommitSaveInterval = 1s;
 constexpr uint64_t kMinPeerWalKeepSize = uint64_t{16} << 20;
 
 // The first byte of a frame on a control channel.
-enum class ControlTag : char { kConsensus = 'c', kApplication = 'a', kClientAddress = 'd' };
+enum class ControlTag : char {
+  kConsensus = 'c',
+  kApplication = 'a',
+  kClientAddress = 'd',
+  kHotSet = 'h'
+};
 
 consensus::Configuration make_configuration(const Options& options, uint64_t random_seed) {
   validate_options(options);
@@ -285,6 +290,12 @@ class Replicator::Implementation final : private consensus::Environment {
     if (static_cast<ControlTag>(frame.front()) == ControlTag::kApplication) {
       if (!consensus_.get_membership().has_removed(peer_id)) {
         listener_.on_message_received(peer_id, frame.substr(1));
+      }
+      return;
+    }
+    if (static_cast<ControlTag>(frame.front()) == ControlTag::kHotSet) {
+      if (!consensus_.get_membership().has_removed(peer_id)) {
+        listener_.on_hot_set_message_received(peer_id, frame.substr(1));
       }
       return;
     }
@@ -649,6 +660,15 @@ void Replicator::remove_member(std::string name) {
 void Replicator::send_message(NodeId recipient_id, std::string payload) {
   implementation_->loop_.post([this, recipient_id, payload = std::move(payload)] {
     implementation_->send_application_message(recipient_id, payload);
+  });
+}
+
+void Replicator::send_hot_set_message(NodeId peer_id, const std::string& payload) {
+  Implementation& state = *implementation_;
+  state.loop_.post([&state, peer_id, frame = static_cast<char>(ControlTag::kHotSet) + payload] {
+    if (state.network_.get_peer_version(peer_id) >= kFormatVersion2) {
+      state.network_.send_frame(peer_id, frame);
+    }
   });
 }
 

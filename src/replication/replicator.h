@@ -79,6 +79,9 @@ class Replicator {
   void send_message(NodeId recipient_id, std::string payload);
   void send_to_primary(std::string payload);
 
+  // Like send_message, for Listener::on_hot_set_message_received. A peer of version 1 gets none.
+  void send_hot_set_message(NodeId peer_id, const std::string& payload);
+
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;

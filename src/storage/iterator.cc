@@ -2,6 +2,7 @@
 
 #include "common/bytes.h"
 #include "runtime/task.h"
+#include "storage/hot_set.h"
 #include "storage/nonblocking_read.h"
 #include "storage/range_cache.h"
 #include "storage/readahead.h"
@@ -131,6 +132,7 @@ std::unique_ptr<Iterator> Store::create_iterator(SnapshotPtr snapshot, KeyRange 
   }
   const Sequence sequence = snapshot->GetSequenceNumber();
   auto read_range = [this, snapshot = std::move(snapshot), direction](KeyRange keys) {
+    hot_set_->record_scan(keys, direction);
     return create_stored_iterator(*database_, snapshot, std::move(keys), direction);
   };
   if (direction == Direction::kBackward) {

@@ -99,6 +99,7 @@ RangeCache::Lookup RangeCache::find_pages(std::string_view key, std::string_view
     }
     slot->second.is_referenced = true;
     slot->second.unread_write_count = 0;
+    slot->second.last_hit_number = ++hit_count_;
     lookup.pages.push_back(page);
     key = page->range.end;
     if (lookup.pages.size() == max_page_count) {
@@ -110,6 +111,27 @@ RangeCache::Lookup RangeCache::find_pages(std::string_view key, std::string_view
     lookup.next_key = end_key;
   }
   return lookup;
+}
+
+bool RangeCache::visit_hit_ranges(Cursor& cursor,
+                                  const std::function<void(const KeyRange&)>& visit_range) {
+  constexpr size_t kPagesPerLock = 64;
+  const std::lock_guard lock(mutex_);
+  if (cursor.key.empty()) {
+    cursor.previous_hit_count = std::exchange(cursor.hit_count, hit_count_);
+    if (cursor.previous_hit_count == hit_count_) {
+      return true;
+    }
+  }
+  auto slot = slots_.upper_bound(cursor.key);
+  for (size_t count = 0; count < kPagesPerLock && slot != slots_.end(); ++count, ++slot) {
+    if (slot->second.last_hit_number > cursor.previous_hit_count &&
+        slot->second.page->entries.size() <= kMaxPageSize) {
+      visit_range(slot->second.page->range);
+    }
+  }
+  cursor.key = slot == slots_.end() ? std::string() : std::prev(slot)->first;
+  return cursor.key.empty();
 }
 
 void RangeCache::insert_page(PagePtr page, bool may_evict) {

@@ -71,6 +71,12 @@ class RangeCache {
     std::string next_key;
   };
 
+  struct Cursor {
+    std::string key;                  // The end of the last page that this pass has examined.
+    uint64_t previous_hit_count = 0;  // hit_count_ at the start of the previous pass.
+    uint64_t hit_count = 0;           // At the start of this pass.
+  };
+
   RangeCache(size_t capacity_bytes, Sequence sequence)
       : capacity_bytes_(capacity_bytes), sequence_(sequence), log_start_(sequence) {}
 
@@ -85,6 +91,10 @@ class RangeCache {
   // cache is full and `may_evict` is false.
   void insert_page(PagePtr page, bool may_evict);
 
+  // Examines the next few pages, and visits those that find_pages has returned since the previous
+  // pass of `cursor` began. Returns true at the end of a pass. `visit_range` runs under the mutex.
+  bool visit_hit_ranges(Cursor& cursor, const std::function<void(const KeyRange&)>& visit_range);
+
   // Call after the store has reached `sequence` by writing `mutations`, which are sorted by key,
   // and by changing `changed_ranges` in any other way.
   void apply_writes(std::span<const Mutation> mutations, std::span<const KeyRange> changed_ranges,
@@ -95,6 +105,7 @@ class RangeCache {
     PagePtr page;
     bool is_referenced = true;
     uint8_t unread_write_count = 0;
+    uint64_t last_hit_number : 48 = 0;  // A value of hit_count_.
   };
   using SlotMap = absl::btree_map<std::string, Slot, std::less<>>;  // By the end of the range.
 
@@ -120,6 +131,7 @@ class RangeCache {
   std::mutex mutex_;
   SlotMap slots_;
   size_t size_bytes_ = 0;
+  uint64_t hit_count_ = 0;
   std::string clock_hand_;  // Where the next eviction starts.
   Sequence sequence_;       // The pages reflect all writes up to this state.
 

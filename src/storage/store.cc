@@ -11,6 +11,7 @@
 #include "runtime/row_admission.h"
 #include "runtime/task.h"
 #include "storage/batch.h"
+#include "storage/hot_set.h"
 #include "storage/nonblocking_read.h"
 #include "storage/range_cache.h"
 #include "storage/range_reclaimer.h"
@@ -98,6 +99,8 @@ class Store::Writer {
         range_cache_(range_cache),
         cache_(get_store_memory_limit() / 4),
         patcher_(options.apply_patch) {}
+
+  ValueCache& get_value_cache() { return cache_; }
 
   // Thread-safe. Returns false if `key` is absent.
   bool read_value(const rocksdb::Snapshot* snapshot, std::string_view key, std::string& value) {
@@ -269,6 +272,7 @@ Store::Store(const StoreOptions& options)
   range_cache_ = std::make_unique<RangeCache>(get_store_memory_limit() / 4,
                                               database_->GetLatestSequenceNumber());
   writer_ = std::make_unique<Writer>(*database_, *range_cache_, options);
+  hot_set_ = std::make_unique<HotSet>(*this, writer_->get_value_cache(), *range_cache_);
 }
 
 Store::~Store() = default;

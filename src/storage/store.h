@@ -18,6 +18,7 @@ class Snapshot;
 namespace walshift::storage {
 
 class Batch;
+class HotSet;
 class RangeCache;
 
 // Appends `value` with `patch` applied to `output`. If `value` is itself a patch, the result must
@@ -117,6 +118,8 @@ class Store {
   // Returns the number of compactions since the store was opened.
   uint64_t get_compaction_count() const;
 
+  HotSet& get_hot_set() { return *hot_set_; }
+
   // Blocks the thread until all batches written so far are durable.
   void flush();
 
@@ -131,6 +134,7 @@ class Store {
   std::unique_ptr<rocksdb::DB> database_;
   std::unique_ptr<RangeCache> range_cache_;
   std::unique_ptr<Writer> writer_;
+  std::unique_ptr<HotSet> hot_set_;
 };
 
 }  // namespace walshift::storage

@@ -17,6 +17,8 @@ constexpr size_t kMinShardSize = size_t{256} << 10;
 constexpr size_t kMaxShardCount = 128;
 constexpr size_t kShardSizePerBucket = 1024;
 constexpr size_t kMaxErasureCount = 16;
+constexpr size_t kMaxEntrySize = size_t{64} << 10;
+constexpr size_t kVisitedSizePerLock = 4096;
 
 // The number of bytes that a shard had appended before an entry.
 using Position = uint64_t;
@@ -36,10 +38,12 @@ struct alignas(16) Entry {
   std::string_view get_key() { return {get_bytes(), key_size}; }
   std::string_view get_value() { return {get_bytes() + key_size, value_size}; }
 
-  Sequence sequence;  // The oldest state that is known to have this value.
-  uint32_t key_size;
-  uint32_t value_size;
+  Sequence sequence;        // The oldest state that is known to have this value.
+  uint32_t allocated_size;  // The distance to the next entry.
+  uint16_t key_size;
+  uint16_t value_size;
 };
+static_assert(kMaxEntrySize - sizeof(Entry) <= UINT16_MAX);
 
 // Returns zeroed address space, of which only the touched pages use memory.
 std::shared_ptr<void> map_memory(size_t size) {
@@ -59,7 +63,7 @@ class alignas(64) ValueCache::Shard {
   explicit Shard(std::span<char> memory)
       : buckets_(reinterpret_cast<Bucket*>(memory.data()), memory.size() / kShardSizePerBucket),
         ring_(memory.data() + buckets_.size_bytes()),
-        max_entry_size_(std::min(memory.size() / 16, size_t{64} << 10)),
+        max_entry_size_(std::min(memory.size() / 16, kMaxEntrySize)),
         // An entry that starts near the ring's end continues past it.
         ring_size_(memory.size() - buckets_.size_bytes() - max_entry_size_) {}
 
@@ -67,8 +71,22 @@ class alignas(64) ValueCache::Shard {
     return buckets_[((hash >> 32) * buckets_.size()) >> 32];
   }
 
-  Entry& get_entry(uint64_t slot) const {
-    return *reinterpret_cast<Entry*>(ring_ + get_position(slot) % ring_size_);
+  Entry& get_entry(uint64_t slot) const { return get_entry_at(get_position(slot)); }
+
+  Position get_end() const { return end_; }
+
+  // Visits the keys of a few entries from `position` on, and returns the position after them.
+  Position visit_keys(Position position, Position end,
+                      const std::function<void(std::string_view)>& visit_key) const {
+    position = std::max(position, begin_);
+    end = std::min(end, position + kVisitedSizePerLock);
+    for (; position < end; position += get_entry_at(position).allocated_size) {
+      const std::string_view key = get_entry_at(position).get_key();
+      if (find_slot(compute_checksum(key), key) != nullptr) {
+        visit_key(key);
+      }
+    }
+    return position;
   }
 
   // Returns null if `key` is not cached.
@@ -99,7 +117,10 @@ class alignas(64) ValueCache::Shard {
     uint64_t& oldest_slot = *std::ranges::min_element(get_bucket(hash));
     oldest_slot = ((end_ / sizeof(Entry)) << kTagBitCount) | get_tag(hash);
     end_ += size;
-    begin_ = std::max(begin_, end_ - std::min(end_, ring_size_));
+    while (end_ - begin_ > ring_size_) {
+      begin_ += get_entry_at(begin_).allocated_size;
+    }
+    get_entry(oldest_slot).allocated_size = static_cast<uint32_t>(size);
     write_entry(oldest_slot, key, sequence, value);
   }
 
@@ -135,6 +156,10 @@ class alignas(64) ValueCache::Shard {
   static uint64_t get_tag(uint64_t bits) { return bits % (uint64_t{1} << kTagBitCount); }
   static Position get_position(uint64_t slot) { return (slot >> kTagBitCount) * sizeof(Entry); }
 
+  Entry& get_entry_at(Position position) const {
+    return *reinterpret_cast<Entry*>(ring_ + position % ring_size_);
+  }
+
   bool is_erased(std::string_view key, Position position) const {
     return std::ranges::any_of(erasures_, [&](const Erasure& erasure) {
       return position < erasure.end && key >= erasure.range.begin && key < erasure.range.end;
@@ -144,11 +169,12 @@ class alignas(64) ValueCache::Shard {
   void write_entry(uint64_t slot, std::string_view key, Sequence sequence,
                    std::string_view value) const {
     Entry& entry = get_entry(slot);
-    entry = {sequence, static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size())};
+    entry = {sequence, entry.allocated_size, static_cast<uint16_t>(key.size()),
+             static_cast<uint16_t>(value.size())};
     std::ranges::copy(value, std::ranges::copy(key, entry.get_bytes()).out);
   }
 
-  // The entries between these positions are intact. No entry has position 0.
+  // The entries between these entry boundaries are intact. No entry has position 0.
   Position begin_ = sizeof(Entry);
   Position end_ = begin_;
   const std::span<Bucket> buckets_;
@@ -206,6 +232,24 @@ void ValueCache::insert_value(std::string_view key, Sequence sequence, std::stri
   if (shard.write_sequence <= sequence && shard.find_slot(hash, key) == nullptr) {
     shard.append_entry(hash, key, sequence, value);
   }
+}
+
+bool ValueCache::visit_new_keys(Cursor& cursor,
+                                const std::function<void(std::string_view)>& visit_key) {
+  cursor.positions.resize(shards_.size());
+  Position& position = cursor.positions[cursor.shard_index];
+  Shard& shard = *shards_[cursor.shard_index];
+  const std::lock_guard guard(shard.mutex);
+  if (cursor.end_position == 0) {
+    cursor.end_position = shard.get_end();
+  }
+  position = shard.visit_keys(position, cursor.end_position, visit_key);
+  if (position < cursor.end_position) {
+    return false;
+  }
+  cursor.end_position = 0;
+  cursor.shard_index = (cursor.shard_index + 1) % shards_.size();
+  return cursor.shard_index == 0;
 }
 
 void ValueCache::begin_write(const Batch& batch, Sequence sequence) {

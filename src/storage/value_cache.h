@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -23,6 +24,12 @@ class ValueCache {
   // For find_value: the newest state, with or without the batch that is being written.
   static constexpr Sequence kNewestState = UINT64_MAX;
 
+  struct Cursor {
+    std::vector<uint64_t> positions;  // By shard: of the first entry that has not been visited.
+    size_t shard_index = 0;
+    uint64_t end_position = 0;  // Where this pass leaves the shard. 0 until it has entered it.
+  };
+
   explicit ValueCache(size_t capacity_bytes);
   ~ValueCache();
 
@@ -32,6 +39,11 @@ class ValueCache {
   // `value` must be from the state `sequence` or a later one. Has no effect if `key` may have been
   // written after `sequence`.
   void insert_value(std::string_view key, Sequence sequence, std::string_view value);
+
+  // Visits the next few keys that were inserted, or saved from eviction by a read, since the
+  // previous pass of `cursor`. Returns true at the end of a pass. `visit_key` runs under a shard's
+  // mutex.
+  bool visit_new_keys(Cursor& cursor, const std::function<void(std::string_view)>& visit_key);
 
   // The writer calls these before and after it writes the sorted `batch`, with the state that
   // results from it.

@@ -6,6 +6,7 @@
 
 #include "common/crypto.h"
 #include "common/log.h"
+#include "node/cache_warmer.h"
 #include "node/node.h"
 #include "server/http/credentials.h"
 #include "server/http/metrics.h"
@@ -158,6 +159,7 @@ HttpResponse HttpServer::report_status() const {
       {"applied_lsn", format_lsn(node_.get_database().get_applied_watermark().get_lsn())},
       {"slot_count", slot_count},
       {"slots", slot_names},
+      {"is_warming", node_.get_cache_warmer().is_warming()},
       {"barrier_rejection_count", node_.get_wal().get_barrier_rejection_count()},
   };
   return {200,
@@ -182,7 +184,7 @@ HttpResponse HttpServer::run_command(const HttpRequest& request) {
 }
 
 HttpResponse HttpServer::promote_node() {
-  if (!node_.get_replicator().promote(make_deadline(kHttpPromotionTimeout))) {
+  if (!node_.promote(make_deadline(kHttpPromotionTimeout))) {
     return {503, fmt::format("not elected within {} s: an election needs a majority of the nodes",
                              kHttpPromotionTimeout / 1s)};
   }

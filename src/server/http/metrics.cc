@@ -8,6 +8,7 @@
 #include <set>
 
 #include "common/memory_budget.h"
+#include "node/cache_warmer.h"
 #include "node/disk_space.h"
 #include "node/node.h"
 #include "server/session/session.h"
@@ -82,6 +83,17 @@ void collect_wal_metrics(node::Node& node, const SampleWriter& writer) {
                      "Checkpoints that advanced the redo LSN.");
   writer.add_counter("walshift_compactions_total", node.get_store().get_compaction_count(),
                      "Compactions of the row store.");
+  const node::CacheWarmer& warmer = node.get_cache_warmer();
+  writer.add_gauge("walshift_warming", warmer.is_warming(),
+                   "1 until a standby has first loaded the primary's working set.");
+  writer.add_counter("walshift_warming_entries_total", warmer.get_counters().entry_count.load(),
+                     "Keys and ranges of the primary's working set that were loaded.");
+  writer.add_counter("walshift_warming_disk_reads_total",
+                     warmer.get_counters().disk_read_count.load(),
+                     "Pages of 4 KiB that warming read from the disk.");
+  writer.add_counter("walshift_warming_received_bytes_total",
+                     warmer.get_counters().received_size.load(),
+                     "Size of the keys and ranges that warming received.");
   for (const bool is_rich : {false, true}) {
     const SampleWriter level = writer.extend_labels({{"level", is_rich ? "logical" : "replica"}});
     level.add_gauge("walshift_effective_wal_level", node.get_slot_service().is_rich() == is_rich,

@@ -79,7 +79,7 @@ class BackgroundPromotion {
     for (TimePoint deadline; !is_promoted && deadline < deadline_;) {
       deadline = deadline_;
       lock.unlock();
-      is_promoted = node.get_replicator().promote(deadline);
+      is_promoted = node.promote(deadline);
       lock.lock();
     }
     if (!is_promoted) {
@@ -111,7 +111,7 @@ Value promote_node(const FunctionCall& call, BackgroundPromotion& background_pro
     background_promotion.request_promotion(node, deadline);
     return Value::from_bool(true);
   }
-  bool is_promoted = node.get_replicator().promote(deadline);
+  bool is_promoted = node.promote(deadline);
   while (is_promoted && node.get_writable_term() == 0) {
     is_promoted = get_monotonic_time() < deadline;
     runtime::sleep_for(1ms);

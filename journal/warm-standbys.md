@@ -1,0 +1,58 @@
+# Warm standbys
+
+## Problem
+
+Replay applies patches without reading, so a standby's caches lack the working set. On separate
+machines, with 300,000 hot rows among 15 million and 3,000 IOPS, orders waited up to 32 s after a
+switchover and took 100 s to recover.
+
+## Options
+
+Only the third was built. The figures of the other two are estimates.
+
+| Design | Rows that are only read | Restarted node | Work in a steady state |
+|---|---|---|---|
+| The standby reads the keys that it replays | Never warm: two thirds of the keys in the measurement below | Learns a key at its next write, and cannot tell when it is warm | A queue entry and a lookup per write: 32,000/s at 20,000 orders/s |
+| The primary samples reads into a frequency sketch | Warm, except for what sampling misses | Gets the sketch | A shared write per sampled read, and the whole summary per interval |
+| The standby pulls what the primary's caches contain | Warm | Gets all that is cached, in one finite pass | An entry per cache miss of the primary, and per cached range that it scans |
+
+The value cache's ring buffer already is a log of hot keys: a miss appends, and so does a hit near
+eviction. A position per shard therefore gives a standby exactly the new keys, and a hit costs nothing
+more. The ring had to become traversable, so an entry stores its allocated size, in the same 16 bytes.
+A standby reads each key into its own value cache, which replay updates and compactions do not affect.
+
+A hit in the range cache numbers its page, under the mutex that it already holds. Misses and backward
+scans go into a ring of 8,192 ranges, with `try_lock`. The standby loads only their first 16 entries,
+so a single long scan is not repeated on every node.
+
+Pulling gives flow control, and 32 KiB per reply does not delay heartbeats. The cursors stay on the
+primary, because a position from a peer could point into the middle of an entry.
+
+## Measurement
+
+Three nodes and pgbench on one 8-core VM, testing build (-O1), table files evicted from the page cache.
+1.2 million rows; updates of 15,000 scattered rows and index lookups of 15,000 others, so 45,000 hot
+keys. 45 s at an offered 10,000/s, a switchover, then 10 s more. Three alternating runs:
+
+| | Without warming | With warming |
+|---|---|---|
+| Pages of 4 KiB that the new primary read in those 10 s | 28,272; 23,049; 39,872 | 0; 12; 63 |
+| Duration of the switchover command | 0.08; 0.07; 0.07 s | 0.45; 0.07; 0.08 s |
+| Pages that warming read, per standby | | 41,450; 18,479; 20,081 |
+| CPU time of warming, per standby | | 3.7; 3.4; 3.3 s |
+| CPU time of serving two standbys | | 55; 140; 124 ms |
+| Received per standby, at 13-14 bytes per entry | | 0.6; 1.4; 1.4 MB |
+| CPU of the warming threads of an idle node | | 0.03-0.07% of a core |
+
+Builds kept the load average at 40-100, so latency and throughput were noise and are not reported. The
+cost on the primary's read path was not measured either. These runs precede the second pass below.
+
+## Mistakes and limits
+
+- A promotion first waited only for the pass in progress. A test then found 162 of 990 pages cold:
+  that pass had begun before the primary's last reads. It now waits for one that begins later.
+- The budget counts pages, because the kernel reports no requests per thread, and a block usually spans
+  two. By extrapolation, 300,000 scattered rows take up to 10 minutes.
+- Lookups of absent keys are not listed. Backward scans warm only blocks, which a compaction replaces;
+  the next such scan on the primary warms them again.
+- Elections ignore warmth. That matters if the primary fails soon after a standby's restart.
