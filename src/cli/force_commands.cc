@@ -23,15 +23,22 @@ wal::LogPosition get_flush_position(const Json& node) {
   return {node.value("flush_term", Term{0}), parse_lsn(node.value("flush_lsn", "0/0")).value()};
 }
 
+// A primary keeps its role while its standbys cannot vote, but it commits nothing.
+bool is_blocked_primary(const Json& node) {
+  return node.value("primary", Json()) == node["name"] && !node.value("has_lease", true);
+}
+
 const Json& get_newest_node(const Json& nodes) {
   return *std::max_element(nodes.begin(), nodes.end(), [](const Json& left, const Json& right) {
-    return get_flush_position(left) < get_flush_position(right);
+    return std::pair(get_flush_position(left), is_blocked_primary(left)) <
+           std::pair(get_flush_position(right), is_blocked_primary(right));
   });
 }
 
 const Json* find_primary(const Json& nodes) {
-  const auto primary = std::find_if(nodes.begin(), nodes.end(),
-                                    [](const Json& node) { return node["role"] == "primary"; });
+  const auto primary = std::find_if(nodes.begin(), nodes.end(), [](const Json& node) {
+    return node["role"] == "primary" && !is_blocked_primary(node);
+  });
   return primary == nodes.end() ? nullptr : &*primary;
 }
 
@@ -45,7 +52,10 @@ std::string find_hidden_member(const Json& nodes) {
       return fmt::format("{} is running but does not report its status", name);
     }
     for (const char* key : {"primary", "upstream"}) {  // Version 0.1.0 reports only the second.
-      if (const Json source = node.value(key, Json()); !source.is_null()) {
+      const Json source = node.value(key, Json());
+      if (!source.is_null() && std::ranges::none_of(nodes, [&](const Json& other) {
+            return other["name"] == source && is_blocked_primary(other);
+          })) {
         return fmt::format("{} has the {} {}", name, key, source.get<std::string>());
       }
     }
@@ -60,8 +70,8 @@ std::string find_hidden_member(const Json& nodes) {
   return "";
 }
 
-// Prints and returns the entries of `cluster`. Throws unless it has no primary, and every member
-// that is known to run has answered.
+// Prints and returns the entries of `cluster`. Throws unless it has no working primary, and every
+// member that is known to run has answered.
 Json fetch_survivors(const std::vector<NodeLayout>& cluster, std::string_view action) {
   Json status;
   Json nodes;
@@ -69,7 +79,8 @@ Json fetch_survivors(const std::vector<NodeLayout>& cluster, std::string_view ac
       [&] {
         status = fetch_status(cluster);
         nodes = status["clusters"][0]["nodes"];
-        return find_primary(nodes) != nullptr || find_hidden_member(nodes).empty();
+        return find_primary(nodes) != nullptr || (find_hidden_member(nodes).empty() &&
+                                                  std::ranges::none_of(nodes, is_blocked_primary));
       },
       "the nodes to detect failures", make_deadline(kFailureDetectionTimeout));
   print_status_table(status);

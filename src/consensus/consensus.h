@@ -196,7 +196,7 @@ class Consensus {
   // Reports that the local log is committed up to `commit_lsn`.
   void advance_commit_lsn(Lsn commit_lsn);
 
-  // Reports that the local log ends inside a record of the same term in the primary's log.
+  // Reports that the last local record is not the primary's, although its term is.
   void report_log_mismatch();
 
   const std::optional<HistoryConflict>& get_conflict() const { return conflict_; }
@@ -343,7 +343,8 @@ class Consensus {
   // conflict, it is the history that the node refuses.
   wal::TermHistory primary_history_;
   std::optional<HistoryConflict> conflict_;
-  Term mismatched_term_ = 0;  // The term of the latest report_log_mismatch.
+  Term mismatched_term_ = 0;  // The latest term whose primary had other records within a term.
+  wal::LogPosition initial_log_end_;
   Lsn commit_lsn_;
   Lsn catch_up_lsn_ = kInvalidLsn;
   // The next heartbeat on a primary, the next pre-vote on another voter, else the next probe.

@@ -106,6 +106,9 @@ void Consensus::enter_conflict(const HistoryConflict& conflict) {
 
 void Consensus::report_log_mismatch() {
   mismatched_term_ = state_.term;
+  if (catch_up_lsn_ != kInvalidLsn) {
+    witness_.mismatched_term = state_.term;
+  }
   primary_id_ = kNoNode;
 }
 

@@ -13,6 +13,8 @@ void Consensus::compare_disk_with_witness() {
   if (state_.term == 0 && flush_position.term == 0) {
     witness_ = {};  // An empty disk recovers anyway, or belongs to a cluster that is created again.
   }
+  initial_log_end_ = flush_position;
+  mismatched_term_ = std::exchange(witness_.mismatched_term, 0);
   const bool has_lost_vote = state_.term < witness_.term ||
                              (state_.term == witness_.term && witness_.voted_for != kNoNode &&
                               state_.voted_for != witness_.voted_for);

@@ -47,6 +47,10 @@ bool Consensus::try_follow_primary(NodeId primary_id, const Heartbeat& heartbeat
   save_state();
   forget_lost_commits(heartbeat.end_lsn);
   const Lsn end_lsn = environment_.get_insert_position().lsn;
+  // The heartbeat was sent after this node started, and a primary's log never shrinks.
+  if (initial_log_end_.term == heartbeat.term && initial_log_end_.lsn > heartbeat.end_lsn) {
+    mismatched_term_ = heartbeat.term;
+  }
   // The primary's own term is still growing, so no record of that term diverges.
   const Lsn common_end_lsn =
       environment_.get_term_history().find_common_end(end_lsn, primary_history_, kMaxLsn);

@@ -14,6 +14,7 @@ struct Witness {
   wal::LogPosition flush_position;  // The latest that was acknowledged or counted for a commit.
   Lsn commit_lsn = kInvalidLsn;
   Lsn inherited_end_lsn = kInvalidLsn;  // WAL that an earlier boot may have known to be committed.
+  Term mismatched_term = 0;             // Takes a conflict across the reopening that it causes.
   NodeId voted_for = kNoNode;
   bool is_complete = false;  // The other fields cover the promises of earlier boots too.
 };

@@ -59,8 +59,14 @@ void DiskMonitor::check_corruption() {
     log_warning("stored data is corrupt; the node will replace it with a copy from a peer");
     node_.get_replicator().request_reseed();
   }
-  if (replayer_.has_failed() && node_.get_replicator().get_status().peers.empty()) {
-    log_fatal("cannot replay WAL: stored data is corrupt");
+  if (!replayer_.has_failed()) {
+    return;
+  }
+  // A standby that has received an invalid record remains useful for its disk and its vote. If it
+  // is elected, its stalled replay makes it transfer leadership.
+  const bool is_own_record_invalid = node_.get_writable_term() != 0 && !has_checksum_failure();
+  if (is_own_record_invalid || node_.get_replicator().get_status().peers.empty()) {
+    log_fatal("cannot replay WAL: {}", replayer_.get_failure());
   }
 }
 

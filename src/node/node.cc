@@ -177,8 +177,9 @@ Role Node::get_role() const {
   }
   const Lsn required_lsn =
       std::max(redo_end_lsn_, replicator_.get_catch_up_lsn().value_or(kMaxLsn));
-  return database_.get_applied_watermark().get_lsn() >= required_lsn ? Role::kStandby
-                                                                     : Role::kRecovering;
+  return database_.get_applied_watermark().get_lsn() >= required_lsn && !replayer_->has_failed()
+             ? Role::kStandby
+             : Role::kRecovering;
 }
 
 std::vector<Problem> Node::list_problems() const {
@@ -194,6 +195,18 @@ std::vector<Problem> Node::list_problems() const {
   const std::lock_guard lock(migration_problem_mutex_);
   if (migration_problem_) {
     problems.push_back(*migration_problem_);
+  }
+  if (!has_checksum_failure() && replayer_->has_failed()) {
+    problems.push_back({"replay_failed",
+                        fmt::format("replay has stopped: {}; run \"walshift wal verify\" on every "
+                                    "node, and replace the directories that fail",
+                                    replayer_->get_failure())});
+  }
+  // A standby replaces corrupt data by itself, and so does a primary that has a successor.
+  if (has_checksum_failure() && get_writable_term() != 0) {
+    problems.push_back({"corrupt_data",
+                        "stored data has a wrong checksum, and no standby has become the primary; "
+                        "start the other nodes, or restore a backup"});
   }
   return problems;
 }

@@ -23,10 +23,14 @@ Replayer::Replayer(const Checkpoint& checkpoint, const wal::Wal& wal,
     try {
       replay_records(redo_lsn);
     } catch (const Error& error) {
-      if (error.is_fatal() || !has_checksum_failure()) {
+      // A restart can end an I/O error, but would meet an invalid record again.
+      if (error.is_fatal() ||
+          (!has_checksum_failure() && (error.get_state() == sql_state::kIoError ||
+                                       error.get_state() == sql_state::kDiskFull))) {
         throw;
       }
       log_warning("replay has stopped: {}", error.what());
+      failure_ = error.what();
       has_failed_ = true;
     }
   });

@@ -21,8 +21,10 @@ class Replayer {
   // Returns the applied LSN with the slot state at exactly that LSN. Thread-safe.
   Checkpoint capture_checkpoint();
 
-  // Returns whether replay has stopped at stored data with a wrong checksum. Thread-safe.
+  // Returns whether replay has stopped at corrupt data or an invalid record. Thread-safe.
   bool has_failed() const { return has_failed_; }
+  // Requires has_failed.
+  const std::string& get_failure() const { return failure_; }
 
   // Returns the number of records that replay has begun. Thread-safe.
   uint64_t get_record_count() const { return record_count_.load(std::memory_order_relaxed); }
@@ -45,6 +47,7 @@ class Replayer {
   std::mutex control_record_mutex_;  // Held while the slot state is behind the applied LSN.
   bool is_rich_;                     // Guarded by control_record_mutex_.
   std::atomic<uint64_t> record_count_ = 0;
+  std::string failure_;
   std::atomic<bool> has_failed_ = false;
   std::optional<runtime::Worker> worker_;
 };

@@ -64,7 +64,7 @@ class Replicator::Implementation final : private consensus::Environment {
                                    wal.get_flush_position().lsn)),
         peer_hold_(wal.get_retention().acquire_oldest_hold("the peers")),
         socket_listener_(loop_, runtime::parse_address(configured_address_)),
-        witness_file_(options_),
+        witness_file_(options_, wal),
         consensus_(make_configuration(options_, incarnation_), *this, witness_file_.get_witness(),
                    load_durable_state(options_.directory, wal, commit_file_),
                    commit_watermark_.get_lsn(), get_monotonic_time()),

@@ -303,8 +303,18 @@ ReceivedSeed receive_seed(const SeedTransport& transport, const Path& directory,
   return {end_lsn, reused_size};
 }
 
+Path get_witness_stamp_path(const Path& directory) {
+  return directory / kExportDirectory / "stamp";
+}
+
 bool install_seed(const Path& directory) {
-  fs::remove_all(directory / kExportDirectory);
+  if (const Path exports = directory / kExportDirectory; fs::exists(exports)) {
+    for (const Path& path : std::vector<Path>(fs::directory_iterator(exports), {})) {
+      if (path != get_witness_stamp_path(directory)) {
+        fs::remove_all(path);
+      }
+    }
+  }
   const Path seed_directory = directory / kCompleteSeedDirectory;
   if (!fs::exists(seed_directory)) {
     return false;

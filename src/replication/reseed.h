@@ -50,4 +50,7 @@ void check_seed_path(const Path& relative_path);
 // Returns whether there was a seed.
 bool install_seed(const Path& directory);
 
+// Returns a path among the exports, which release 0.1.0 deletes at startup and install_seed keeps.
+Path get_witness_stamp_path(const Path& directory);
+
 }  // namespace walshift::replication

@@ -1,5 +1,6 @@
 #include "replication/wal_stream.h"
 
+#include "common/checksum.h"
 #include "common/log.h"
 #include "consensus/validation.h"
 
@@ -16,7 +17,7 @@ constexpr size_t kMaxUnflushedSize = size_t{16} << 20;
 enum class FrameKind : uint8_t {
   kBatch,
   kWalUnavailable,
-  // The receiver's log ends inside a record. A receiver of version 1 rejects this frame and
+  // The receiver's last record is not the sender's. A receiver of version 1 rejects this frame and
   // retries.
   kLogMismatch,
 };
@@ -25,6 +26,48 @@ Error make_mismatch_error(const Channel& channel, wal::LogPosition position) {
   return {sql_state::kObjectNotInPrerequisiteState,
           "this node and node id {} have different records of term {} before {}",
           channel.get_peer_id(), position.term, format_lsn(position.lsn)};
+}
+
+uint64_t compute_record_checksum(const wal::Record& record) {
+  return compute_checksum(record.payload, static_cast<uint64_t>(record.type));
+}
+
+// Where the receiver's log ends. If all nodes return to a snapshot, they use its next term again,
+// so equal positions do not prove equal logs.
+struct StreamRequest {
+  wal::LogPosition start;
+  std::optional<uint64_t> last_record_checksum;  // Version 1 neither sends nor reads it.
+};
+
+std::string encode_request(const wal::Wal& wal, wal::LogPosition start) {
+  std::string request;
+  ByteWriter writer(request);
+  writer.write_fixed(start.term);
+  writer.write_fixed(start.lsn);
+  runtime::run_blocking([&] {
+    wal.visit_record_before(start.lsn, [&](const wal::Record& record) {
+      writer.write_fixed(compute_record_checksum(record));
+    });
+  });
+  return request;
+}
+
+StreamRequest decode_request(std::string_view bytes) {
+  ByteReader reader(bytes, sql_state::kProtocolViolation);
+  return {{reader.read_fixed<Term>(), reader.read_fixed<Lsn>()},
+          reader.is_at_end() ? std::nullopt : std::optional(reader.read_fixed<uint64_t>())};
+}
+
+bool matches_last_record(const wal::Wal& wal, const StreamRequest& request) {
+  bool is_matching = true;
+  runtime::run_blocking([&] {
+    wal.visit_record_before(request.start.lsn, [&](const wal::Record& record) {
+      is_matching = record.end_lsn == request.start.lsn &&
+                    (!request.last_record_checksum ||
+                     request.last_record_checksum == compute_record_checksum(record));
+    });
+  });
+  return is_matching;
 }
 
 class Sender {
@@ -36,9 +79,9 @@ class Sender {
         commit_watermark_(commit_watermark),
         idle_timeout_(idle_timeout) {}
 
-  // Returns only if `start` is inside a record.
-  void run(wal::LogPosition start) {
-    position_ = start;
+  // Returns only if the receiver's last record is not this log's.
+  void run(const StreamRequest& request) {
+    position_ = request.start;
     bool is_start_verified = false;
     runtime::Task& task = runtime::Task::get_current();
     while (true) {
@@ -46,9 +89,9 @@ class Sender {
       // Read first: after a truncation it could describe other records than those of the batch.
       const Lsn commit_lsn = commit_watermark_.get_lsn();
       const Lsn insert_lsn = wal_.get_insert_watermark().get_lsn();
-      if (!is_start_verified && wal_.contains(start)) {
-        runtime::run_blocking([&] { is_start_verified = !wal_.is_inside_record(start.lsn); });
-        if (!is_start_verified && wal_.contains(start)) {
+      if (!is_start_verified && wal_.contains(request.start)) {
+        is_start_verified = matches_last_record(wal_, request);
+        if (!is_start_verified && wal_.contains(request.start)) {
           return;
         }
       }
@@ -116,11 +159,10 @@ wal::LogPosition validate_records(wal::LogPosition previous, std::string_view re
 
 void send_wal_stream(Channel& channel, const wal::Wal& wal, const Watermark& commit_watermark,
                      Duration idle_timeout) {
-  ByteReader request(channel.read_frame(idle_timeout), sql_state::kProtocolViolation);
-  const wal::LogPosition start{request.read_fixed<Term>(), request.read_fixed<Lsn>()};
+  const StreamRequest request = decode_request(channel.read_frame(idle_timeout));
   FrameKind kind = FrameKind::kLogMismatch;
   try {
-    Sender(channel, wal, commit_watermark, idle_timeout).run(start);
+    Sender(channel, wal, commit_watermark, idle_timeout).run(request);
   } catch (const Error& error) {
     // The receiver reseeds, which a transient failure must not cause.
     if (error.get_state() != sql_state::kUndefinedFile &&
@@ -132,18 +174,14 @@ void send_wal_stream(Channel& channel, const wal::Wal& wal, const Watermark& com
   }
   channel.write_frame(std::string(1, static_cast<char>(kind)), {}, idle_timeout);
   if (kind == FrameKind::kLogMismatch) {
-    throw make_mismatch_error(channel, start);
+    throw make_mismatch_error(channel, request.start);
   }
 }
 
 void receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& consensus,
                         Duration idle_timeout) {
   wal::LogPosition position = wal.get_insert_position();
-  std::string request;
-  ByteWriter writer(request);
-  writer.write_fixed(position.term);
-  writer.write_fixed(position.lsn);
-  channel.write_frame(request, {}, idle_timeout);
+  channel.write_frame(encode_request(wal, position), {}, idle_timeout);
   while (true) {
     ByteReader frame(channel.read_frame(idle_timeout), sql_state::kProtocolViolation);
     runtime::check_interrupts();

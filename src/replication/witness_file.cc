@@ -8,11 +8,12 @@
 
 #include "common/checksum.h"
 #include "common/log.h"
+#include "replication/reseed.h"
 
 namespace walshift::replication {
 namespace {
 
-constexpr uint64_t kLayoutVersion = 1;
+constexpr uint64_t kLayoutVersion = 2;
 
 // The peer address separates a node from a copy of it on the same machine.
 std::string format_name(const Options& options) {
@@ -46,9 +47,17 @@ void* map_shared_memory(const std::string& name, size_t size) {
   return address;
 }
 
+// No copy of a file has its ctime. Returns 0 if there is no such file.
+int64_t read_change_time(const Path& path) {
+  struct stat status{};
+  return ::stat(path.c_str(), &status) == 0
+             ? status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec
+             : 0;
+}
+
 }  // namespace
 
-WitnessFile::WitnessFile(const Options& options) {
+WitnessFile::WitnessFile(const Options& options, const wal::Wal& wal) {
   try {
     contents_ = static_cast<Contents*>(map_shared_memory(format_name(options), sizeof(Contents)));
   } catch (const Error& error) {
@@ -58,6 +67,21 @@ WitnessFile::WitnessFile(const Options& options) {
   if (contents_->directory_checksum != checksum) {
     *contents_ = {.directory_checksum = checksum};
   }
+  if (wal.get_cluster_version() == kFormatVersion1 && wal.get_flush_position().term > 0) {
+    check_stamp(get_witness_stamp_path(options.directory));
+  }
+}
+
+// Release 0.1.0 can still open this directory, and makes promises without updating the Witness. It
+// deletes the stamp as it starts.
+void WitnessFile::check_stamp(const Path& path) {
+  if (const int64_t time = read_change_time(path); time != 0 && time == contents_->stamp_time) {
+    return;
+  }
+  contents_->witness.is_complete = false;
+  std::error_code error;  // Without a stamp, the next start counts as a reboot too.
+  std::filesystem::create_directories(path, error);
+  contents_->stamp_time = read_change_time(path);
 }
 
 WitnessFile::~WitnessFile() {

@@ -2,6 +2,7 @@
 
 #include "consensus/witness.h"
 #include "replication/options.h"
+#include "wal/wal.h"
 
 namespace walshift::replication {
 
@@ -10,7 +11,7 @@ namespace walshift::replication {
 class WitnessFile {
  public:
   // If the file is unusable, it logs the cause, and the Witness lasts only as long as this object.
-  explicit WitnessFile(const Options& options);
+  WitnessFile(const Options& options, const wal::Wal& wal);
   WitnessFile(const WitnessFile&) = delete;
   WitnessFile& operator=(const WitnessFile&) = delete;
   ~WitnessFile();
@@ -23,8 +24,11 @@ class WitnessFile {
  private:
   struct Contents {
     uint64_t directory_checksum = 0;  // Of the path of the data directory, and of this layout.
+    int64_t stamp_time = 0;           // The ctime of get_witness_stamp_path, in nanoseconds.
     consensus::Witness witness;
   };
+
+  void check_stamp(const Path& path);
 
   Contents private_contents_;
   Contents* contents_ = &private_contents_;

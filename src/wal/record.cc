@@ -3,7 +3,6 @@
 #include <cstring>
 
 #include "common/bytes.h"
-#include "common/check.h"
 #include "common/checksum.h"
 
 namespace walshift::wal {
@@ -113,7 +112,11 @@ std::optional<Record> RecordIterator::read_record() {
     return std::nullopt;
   }
   const size_t size = peek_record_size(bytes_);
-  WALSHIFT_CHECK(size >= kRecordHeaderSize && size <= bytes_.size());
+  // A reader's limit can be a commit LSN that a peer has sent.
+  if (size < kRecordHeaderSize || size > bytes_.size()) [[unlikely]] {
+    throw Error(sql_state::kDataCorrupted, "a read of the WAL ends {} bytes into a record",
+                bytes_.size());
+  }
   const Record record{lsn_, lsn_ + size, static_cast<RecordType>(bytes_[kTypeOffset]),
                       bytes_.substr(kRecordHeaderSize, size - kRecordHeaderSize)};
   bytes_.remove_prefix(size);

@@ -14,7 +14,7 @@ class SyncMarker {
     uint64_t history_entry_count = 0;  // TermHistory::count_entries_before(synced_lsn).
   };
 
-  // Returns the defaults if the file is missing or corrupt.
+  // Returns the defaults if the file is missing, corrupt, or about a tail that was replaced.
   static Contents read_contents(const Path& directory);
 
   explicit SyncMarker(const Path& directory);

@@ -339,28 +339,31 @@ std::optional<Batch> Wal::read_batch_after(LogPosition previous, Lsn limit_lsn,
 }
 
 bool Wal::is_inside_record(Lsn lsn) const {
-  std::unique_lock lock(mutex_);
-  if (lsn >= tail_->get_end_lsn()) {
-    return false;
-  }
-  const std::optional<Batch> block = tail_->find_block(lsn);
-  lock.unlock();
   bool is_inside = false;
-  const auto check_record = [&](const Record& record) {
-    is_inside |= record.start_lsn < lsn && lsn < record.end_lsn;
+  visit_record_before(lsn, [&](const Record& record) { is_inside = lsn < record.end_lsn; });
+  return is_inside;
+}
+
+void Wal::visit_record_before(Lsn lsn, const std::function<void(const Record&)>& visit) const {
+  std::unique_lock lock(mutex_);
+  const std::optional<Batch> block = tail_->find_block(lsn - 1);
+  lock.unlock();
+  const auto filter_record = [&](const Record& record) {
+    if (record.start_lsn < lsn && lsn <= record.end_lsn) {
+      visit(record);
+    }
   };
   if (block) {
     for (auto records = block->iterate_records(); const auto record = records.read_record();) {
-      check_record(*record);
+      filter_record(*record);
     }
-    return is_inside;
+    return;
   }
   try {
-    segments_->scan_segment(lsn, check_record);
+    segments_->scan_segment(lsn - 1, filter_record);
   } catch (const Error&) {
-    return false;  // The caller's own access to the segment reports the failure.
+    return;  // A caller that needs the segment gets the failure from its own access.
   }
-  return is_inside;
 }
 
 void Wal::remove_unretained_segments() { segments_->remove_unretained_segments(retention_); }

@@ -136,6 +136,10 @@ class Wal {
   // would look like corruption, so check an LSN that a peer has sent. May block on the disk.
   bool is_inside_record(Lsn lsn) const;
 
+  // Calls `visit` with the record that has the byte before `lsn`, if that record is retained and
+  // readable. May block on the disk.
+  void visit_record_before(Lsn lsn, const std::function<void(const Record&)>& visit) const;
+
   RetentionRegistry& get_retention() { return retention_; }
 
   // Deletes the segments that no holder needs. Blocks on the disk.

@@ -146,6 +146,7 @@ HttpResponse HttpServer::report_status() const {
       {"role", node::get_role_name(node_.get_role())},
       {"upstream", find_member_name(replication, replication.upstream_id)},
       {"primary", find_member_name(replication, replication.leadership.primary_id)},
+      {"has_lease", node_.get_replicator().has_lease()},
       {"members", describe_members(replication)},
       {"membership_version", replication.membership.version},
       {"problems", describe_problems(node_)},

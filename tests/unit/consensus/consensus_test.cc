@@ -44,7 +44,9 @@ class ScenarioTest : public testing::TestWithParam<int> {
 
   void replace_disk(NodeId id, SimulatedDisk disk) {
     cluster.crash_node(id);
-    cluster.replace_disk(id, std::move(disk));
+    // Unlike SimulatedCluster::replace_disk, this exempts the node from no invariant.
+    disk.truncate_records(disk.flushed_count);
+    cluster.get_node(id).disk = std::move(disk);
     cluster.start_node(id);
   }
 

@@ -72,6 +72,13 @@ void SimulatedCluster::Node::begin_term(Term term) {
                  other.disk.state.term < term)
         << "node " << id << " was elected during the lease of node " << other.id;
   }
+  // This also covers the replaced disks that check_electable_nodes exempts.
+  if (const std::vector<Term>& committed_terms = cluster_.committed_terms_;
+      !committed_terms.empty() && committed_terms.back() < term) {
+    EXPECT_TRUE(std::ranges::mismatch(committed_terms, disk.record_terms).in1 ==
+                committed_terms.end())
+        << "node " << id << " was elected without a committed record";
+  }
   open_term = term;
   disk.record_terms.push_back(term);
 }

@@ -114,6 +114,33 @@ TEST_F(WalTest, TruncatesATornTail) {
   EXPECT_FALSE(wal->has_lost_durable_records());
 }
 
+TEST_F(WalTest, IgnoresTheSyncMarkerOfATailThatRelease1Replaced) {
+  const Lsn committed_lsn = append_durably("first").end_lsn;
+  append_durably(std::string(1000, 'x'));
+  const Path marker_path = get_wal_directory() / "synced";
+  const std::string marker = read_file(marker_path);
+  wal->end_term();
+  wal->truncate(committed_lsn);
+  wal->begin_term(2);
+  for (const size_t size : {1, 2000}) {  // The log ends before the marked LSN, and then after it.
+    const std::string expected(size, 'y');
+    append_durably(expected, wal->get_insert_position().term);
+    wal.reset();
+    write_file_atomically(marker_path, marker);
+    reopen();
+    EXPECT_EQ(read_payloads().back(), expected);
+    wal->begin_term(wal->get_insert_position().term + 1);
+  }
+}
+
+TEST_F(WalTest, ReadLimitInsideARecordIsAnError) {
+  wal.emplace(WalOptions{.directory = get_wal_directory()});
+  wal->begin_term(2);
+  const AppendResult result = append_durably("record", 2);
+  Reader reader(*wal, result.start_lsn);
+  EXPECT_THROW(reader.read_record(result.end_lsn - 1), Error);
+}
+
 TEST_F(WalTest, RemembersCorruptionOfSyncedRecords) {
   append_durably("first");
   append_durably("second");

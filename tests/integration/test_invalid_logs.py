@@ -1,0 +1,127 @@
+"""WAL with valid checksums that is not the cluster's: no node aborts, and status shows the fault."""
+
+import shutil
+
+import psycopg
+import pytest
+
+from bench.system import wait_until
+from tests.formats.test_unknown_records import modify_record, replace_byte
+from tests.integration.test_history_loss import launch_nodes, replace_directory, wait_for_problem
+
+
+def insert_notes(cluster, note, row_count):
+    with cluster.get_primary().connect() as connection:
+        for index in range(row_count):
+            connection.execute("INSERT INTO orders VALUES (%s, %s)", [index + 1, note])
+    cluster.wait_for_replay()
+
+
+@pytest.mark.parametrize("row_count", [5, 10, 15], ids=["shorter", "equal", "longer"])
+def test_log_with_the_same_terms_and_record_sizes_is_a_conflict(start_cluster, tmp_path, row_count):
+    """All machines return to a snapshot, and later one of them gets its original disk back."""
+    cluster = start_cluster(3)
+    cluster.get_primary().execute("CREATE TABLE orders (id int PRIMARY KEY, note text)")
+    cluster.wait_for_replay()
+    cluster.kill()
+    for node in cluster.nodes:
+        shutil.copytree(node.directory, tmp_path / "snapshot" / node.name)
+    cluster.start()
+    insert_notes(cluster, "old", row_count)
+    cluster.kill()
+    for node in cluster.nodes:
+        shutil.copytree(node.directory, tmp_path / "original" / node.name)
+        replace_directory(node, tmp_path / "snapshot" / node.name)
+        node.remove_witness()
+    cluster.start()
+    insert_notes(cluster, "new", 10)
+
+    standby = cluster.get_standbys()[0]
+    standby.kill()
+    replace_directory(standby, tmp_path / "original" / standby.name)
+    launch_nodes(standby)
+    wait_for_problem(standby, "history_conflict")
+    cluster.get_primary().execute("INSERT INTO orders VALUES (0, 'new')")
+    wait_for_problem(standby, "history_conflict")
+    assert standby.read_log().count("reopening the node") <= 1
+    assert cluster.get_primary().execute("SELECT note, count(*) FROM orders GROUP BY 1") == [
+        ("new", 11)]
+
+
+@pytest.mark.parametrize("type_name, offset", [("lean_transaction", 0), ("slot", 5), ("status", 0)])
+def test_standby_survives_a_record_that_it_cannot_replay(start_cluster, type_name, offset):
+    cluster = start_cluster(2)
+    source, [standby] = cluster.get_primary(), cluster.get_standbys()
+    source.execute("CREATE TABLE orders (id int PRIMARY KEY, note text)")
+    receiver = cluster.add_node()
+    receiver.kill()
+    insert_notes(cluster, "lean", 1)
+    source.execute("SELECT pg_create_logical_replication_slot('orders', 'test_decoding')")
+    cluster.wait_for_replay()
+    for node in source, standby:
+        node.execute("CHECKPOINT")  # Their own recovery then does not read the record.
+    cluster.kill()
+    for node in source, standby:
+        modify_record(node, type_name, lambda kind, payload: (kind, replace_byte(payload, offset)))
+    launch_nodes(*cluster.nodes)
+    assert "99" in wait_for_problem(receiver, "replay_failed")
+
+    # Its disk and its vote still count.
+    cluster.get_primary().kill()
+    cluster.get_primary().execute("INSERT INTO orders VALUES (0, 'later')")
+
+
+def test_read_error_on_the_upstream_causes_no_reseed(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    *sources, lagging = cluster.nodes
+    lagging.kill()
+    cluster.get_primary().execute("CREATE TABLE orders (id int PRIMARY KEY, note text)")
+    cluster.kill()
+    launch_nodes(*sources)  # The WAL is then only in their files.
+    cluster.wait_for_recovery()
+    primary = cluster.get_primary()
+    [path] = primary.directory.glob("wal/*.wal")
+    (tmp_path / "loop").symlink_to(path)
+    (tmp_path / "segment").hardlink_to(path)
+    (tmp_path / "loop").replace(path)
+    launch_nodes(lagging)
+    wait_until(lambda: "symbolic links" in primary.read_log(), "the failed read")
+    (tmp_path / "segment").replace(path)
+    cluster.wait_for_recovery()
+    assert not any("reseed" in node.read_log() for node in cluster.nodes)
+
+
+def test_single_node_with_a_corrupt_table_file_is_not_healthy(node):
+    node.execute("CREATE TABLE orders AS SELECT md5(id::text) FROM generate_series(1, 20000) id")
+    node.execute("CHECKPOINT")
+    node.stop()
+    path = max(node.directory.glob("store/*.sst"), key=lambda each: each.stat().st_size)
+    data = bytearray(path.read_bytes())
+    data[len(data) // 2] ^= 1
+    path.write_bytes(data)
+    node.start()
+    with pytest.raises(psycopg.errors.DataCorrupted):
+        node.execute("SELECT count(*) FROM orders")
+    result = node.cluster.run_command("status", "--check", check=False)
+    assert result.returncode != 0 and "corrupt_data" in result.stdout
+
+
+@pytest.mark.parametrize("node_count, command", [(3, "force-election"), (4, "force-primary")])
+def test_primary_whose_only_standby_cannot_vote_can_be_forced(start_cluster, node_count, command):
+    cluster = start_cluster(node_count)
+    primary, (standby, *absent_nodes) = cluster.get_primary(), cluster.get_standbys()
+    primary.execute("CREATE TABLE orders (id int PRIMARY KEY, note text)")
+    cluster.kill(absent_nodes)
+    arguments = [command, "--accept-data-loss"]
+    arguments += ["--to", primary.name] if command == "force-primary" else []
+    assert "is the primary" in cluster.run_command(*arguments, check=False).stderr
+    standby.kill()
+    standby.remove_witness()
+    launch_nodes(standby)
+    wait_until(lambda: not primary.get_status()["has_lease"]
+               and standby.get_status()["role"] != "down",
+               "the standby to start and the lease to end")
+    cluster.run_command(*arguments)
+    primary.pid = primary.get_status()["pid"]
+    cluster.wait_for_recovery()
+    insert_notes(cluster, "forced", 1)
