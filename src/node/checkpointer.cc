@@ -79,7 +79,8 @@ void Checkpointer::run_schedule() {
     try {
       take_checkpoint();
     } catch (const Error& error) {
-      if (error.get_state() != sql_state::kDiskFull && !has_checksum_failure()) {
+      if (error.get_state() != sql_state::kDiskFull && !has_checksum_failure() &&
+          !replayer_.has_failed()) {
         throw;
       }
       log_warning("checkpoint failed: {}", error.what());

@@ -1,5 +1,7 @@
 #include "node/replayer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/corruption.h"
 #include "common/log.h"
 #include "wal/reader.h"
@@ -20,6 +22,7 @@ Replayer::Replayer(const Checkpoint& checkpoint, const wal::Wal& wal,
       is_rich_(checkpoint.is_rich) {
   database_.publish(checkpoint.redo_lsn);
   worker_.emplace("replay", [this, redo_lsn = checkpoint.redo_lsn] {
+    const absl::Cleanup unlocker = [this] { control_record_lock_ = {}; };
     try {
       replay_records(redo_lsn);
     } catch (const Error& error) {
@@ -38,6 +41,9 @@ Replayer::Replayer(const Checkpoint& checkpoint, const wal::Wal& wal,
 
 Checkpoint Replayer::capture_checkpoint() {
   const std::lock_guard lock(control_record_mutex_);
+  if (has_failed_) {  // The applied LSN may be past the record, which recovery would then skip.
+    throw Error(sql_state::kDataCorrupted, "replay has stopped: {}", failure_);
+  }
   return {database_.get_applied_watermark().get_lsn(), is_rich_, slot_service_.capture_state()};
 }
 
@@ -58,16 +64,17 @@ void Replayer::replay_records(Lsn redo_lsn) {
       runtime::check_interrupts();
       record_count_.store(get_record_count() + 1, std::memory_order_relaxed);
       apply_record(*record, limit_lsn);
+      control_record_lock_ = {};
     }
   }
 }
 
-std::unique_lock<std::mutex> Replayer::lock_slot_state(const wal::Record& record) {
+void Replayer::lock_slot_state(const wal::Record& record) {
   if constexpr (injection::kEnabled) {
     runtime::pause_at_injection_point(
         fmt::format("replay_before_{}", wal::get_record_type_name(record.type)));
   }
-  return std::unique_lock(control_record_mutex_);
+  control_record_lock_ = std::unique_lock(control_record_mutex_);
 }
 
 // The switch has no default, so a new type does not compile until it has a case. wal::Reader
@@ -86,39 +93,33 @@ void Replayer::apply_record(const wal::Record& record, Lsn limit_lsn) {
       }
       return;
     case kLeanBegin:
-    case kRichBegin: {
-      const auto lock = lock_slot_state(record);
+    case kRichBegin:
+      lock_slot_state(record);
       slot_service_.begin_chunked_transaction(record.start_lsn);
       return database_.publish(record.end_lsn);
-    }
     case kCommit:
-    case kAbort: {
-      const auto lock = lock_slot_state(record);
+    case kAbort:
+      lock_slot_state(record);
       database_.apply_record(record);
       database_.publish(record.end_lsn);
       return slot_service_.end_chunked_transaction(
           wal::split_chunked_payload(record.payload).begin_lsn);
-    }
-    case kTermStart: {
-      const auto lock = lock_slot_state(record);
+    case kTermStart:
+      lock_slot_state(record);
       database_.apply_record(record);
       return slot_service_.apply_record(record);
-    }
-    case kStatus: {
-      const auto lock = lock_slot_state(record);
+    case kStatus:
+      lock_slot_state(record);
       slot_service_.apply_record(record);
       is_rich_ = wal::decode_status(record.payload);
       return;
-    }
-    case kSlot: {
-      const auto lock = lock_slot_state(record);
+    case kSlot:
+      lock_slot_state(record);
       return slot_service_.apply_record(record);
-    }
-    case kClusterVersion: {
-      const auto lock = lock_slot_state(record);
+    case kClusterVersion:
+      lock_slot_state(record);
       slot_service_.apply_record(record);
       return on_cluster_version_applied_();
-    }
     case kMembership:
       return database_.publish(record.end_lsn);  // It took effect when it was appended.
   }

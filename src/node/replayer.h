@@ -18,7 +18,8 @@ class Replayer {
            const runtime::Watermark& commit_watermark, transaction::Database& database,
            SlotService& slot_service, std::function<void()> on_cluster_version_applied);
 
-  // Returns the applied LSN with the slot state at exactly that LSN. Thread-safe.
+  // Returns the applied LSN with the slot state at exactly that LSN. Throws XX001 once replay has
+  // failed. Thread-safe.
   Checkpoint capture_checkpoint();
 
   // Returns whether replay has stopped at corrupt data or an invalid record. Thread-safe.
@@ -37,7 +38,7 @@ class Replayer {
   // Applies `record`, and publishes it unless more records up to `limit_lsn` can share its batch.
   void apply_record(const wal::Record& record, Lsn limit_lsn);
   // Excludes capture_checkpoint while `record` changes the slot state.
-  std::unique_lock<std::mutex> lock_slot_state(const wal::Record& record);
+  void lock_slot_state(const wal::Record& record);
 
   const wal::Wal& wal_;
   const runtime::Watermark& commit_watermark_;
@@ -46,6 +47,7 @@ class Replayer {
   const std::function<void()> on_cluster_version_applied_;
   std::mutex control_record_mutex_;  // Held while the slot state is behind the applied LSN.
   bool is_rich_;                     // Guarded by control_record_mutex_.
+  std::unique_lock<std::mutex> control_record_lock_;  // Held until a failure is recorded, too.
   std::atomic<uint64_t> record_count_ = 0;
   std::string failure_;
   std::atomic<bool> has_failed_ = false;

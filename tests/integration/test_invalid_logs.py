@@ -50,20 +50,23 @@ def test_log_with_the_same_terms_and_record_sizes_is_a_conflict(start_cluster, t
 
 @pytest.mark.parametrize("type_name, offset", [("lean_transaction", 0), ("slot", 5), ("status", 0)])
 def test_standby_survives_a_record_that_it_cannot_replay(start_cluster, type_name, offset):
-    cluster = start_cluster(2)
-    source, [standby] = cluster.get_primary(), cluster.get_standbys()
+    cluster = start_cluster(3, {"checkpoint_timeout": "1s"})
+    source, (standby, receiver) = cluster.get_primary(), cluster.get_standbys()
     source.execute("CREATE TABLE orders (id int PRIMARY KEY, note text)")
-    receiver = cluster.add_node()
     receiver.kill()
     insert_notes(cluster, "lean", 1)
     source.execute("SELECT pg_create_logical_replication_slot('orders', 'test_decoding')")
-    cluster.wait_for_replay()
+    source.execute("SELECT pg_drop_replication_slot('orders')")
+    cluster.wait_for_wal_level("replica")
     for node in source, standby:
         node.execute("CHECKPOINT")  # Their own recovery then does not read the record.
     cluster.kill()
     for node in source, standby:
         modify_record(node, type_name, lambda kind, payload: (kind, replace_byte(payload, offset)))
     launch_nodes(*cluster.nodes)
+    wait_until(lambda: "checkpoint failed" in receiver.read_log(), "a refused checkpoint", 30)
+    receiver.kill()
+    launch_nodes(receiver)
     assert "99" in wait_for_problem(receiver, "replay_failed")
 
     # Its disk and its vote still count.

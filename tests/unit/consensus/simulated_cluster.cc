@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/history_epoch.h"
+
 namespace walshift::consensus {
 namespace {
 
@@ -72,9 +74,10 @@ void SimulatedCluster::Node::begin_term(Term term) {
                  other.disk.state.term < term)
         << "node " << id << " was elected during the lease of node " << other.id;
   }
-  // This also covers the replaced disks that check_electable_nodes exempts.
+  // This also covers the replaced disks that check_electable_nodes exempts. Only a forced
+  // primary starts a later epoch.
   if (const std::vector<Term>& committed_terms = cluster_.committed_terms_;
-      !committed_terms.empty() && committed_terms.back() < term) {
+      !committed_terms.empty() && committed_terms.back() < term && get_history_epoch(term) == 0) {
     EXPECT_TRUE(std::ranges::mismatch(committed_terms, disk.record_terms).in1 ==
                 committed_terms.end())
         << "node " << id << " was elected without a committed record";
