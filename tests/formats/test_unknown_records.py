@@ -27,9 +27,8 @@ def encode_record(lsn, record_type, payload):
                               record_type) + payload
 
 
-def modify_record(node, type_name, modify):
+def modify_record(node, lsn, size, modify):
     """Replaces the type and the payload of a record with modify(type, payload)."""
-    lsn, size = find_record(node, type_name)
     [path] = node.directory.glob("wal/*.wal")
     data = path.read_bytes()
     segment_header_size = 20
@@ -63,7 +62,7 @@ def node(node):
      "has cluster version 99")], ids=["type", "entry", "operation", "status", "version"])
 def test_recovery_and_the_wal_commands_stop_at_it(node, type_name, modify, message):
     node.kill()
-    modify_record(node, type_name, modify)
+    modify_record(node, *find_record(node, type_name), modify)
     for arguments in (["serve", "--config", node.directory.with_suffix(".toml")],
                       ["wal", "verify", node.directory], ["wal", "dump", node.directory]):
         result = run_command(node.cluster.binary, *arguments, check=False, timeout=30)
@@ -73,7 +72,8 @@ def test_recovery_and_the_wal_commands_stop_at_it(node, type_name, modify, messa
 def test_decoding_stops_at_it(node):
     node.execute("CHECKPOINT")  # Recovery then does not read the record.
     node.stop()
-    modify_record(node, "rich_transaction", lambda _, payload: (UNKNOWN_VALUE, payload))
+    modify_record(node, *find_record(node, "rich_transaction"),
+                  lambda _, payload: (UNKNOWN_VALUE, payload))
     node.start()
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="has unknown type 99"):
         node.execute("SELECT * FROM pg_logical_slot_get_changes('notes', NULL, NULL)")

@@ -1,4 +1,4 @@
-"""WAL with valid checksums that is not the cluster's: no node aborts, and status shows the fault."""
+"""WAL with valid checksums that is not the cluster's: no node aborts, and status shows it."""
 
 import shutil
 
@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from bench.system import wait_until
-from tests.formats.test_unknown_records import modify_record, replace_byte
+from tests.formats.test_unknown_records import find_record, modify_record, replace_byte
 from tests.integration.test_history_loss import launch_nodes, replace_directory, wait_for_problem
 
 
@@ -58,11 +58,12 @@ def test_standby_survives_a_record_that_it_cannot_replay(start_cluster, type_nam
     source.execute("SELECT pg_create_logical_replication_slot('orders', 'test_decoding')")
     source.execute("SELECT pg_drop_replication_slot('orders')")
     cluster.wait_for_wal_level("replica")
+    lsn, size = find_record(source, type_name)
     for node in source, standby:
         node.execute("CHECKPOINT")  # Their own recovery then does not read the record.
     cluster.kill()
     for node in source, standby:
-        modify_record(node, type_name, lambda kind, payload: (kind, replace_byte(payload, offset)))
+        modify_record(node, lsn, size, lambda kind, payload: (kind, replace_byte(payload, offset)))
     launch_nodes(*cluster.nodes)
     wait_until(lambda: "checkpoint failed" in receiver.read_log(), "a refused checkpoint", 30)
     receiver.kill()
