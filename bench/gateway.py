@@ -18,19 +18,18 @@ def get_client_address(server: Server) -> str:
 
 
 class Gateway(Server):
-    """A gateway on the loopback ports `port` and, for HTTP, `port` + 1."""
+    """A gateway for the cluster of `node`, on the loopback ports `port` and, for HTTP, `port` + 1."""
 
-    def __init__(self, cluster: Cluster, port: int, node_addresses: Sequence[str],
-                 options: Sequence[object] = ()) -> None:
-        passfile = Path(conninfo_to_dict(cluster.nodes[0].dsn)["passfile"])
+    def __init__(self, binary: Path, node: Server, port: int,
+                 node_addresses: Sequence[str]) -> None:
+        passfile = Path(conninfo_to_dict(node.dsn)["passfile"])
         password = passfile.read_text().splitlines()[0].rsplit(":", 1)[1]
         super().__init__("gateway", make_conninfo(host="127.0.0.1", port=port, user="postgres",
                                                   dbname="postgres", password=password))
         self.http_address = f"127.0.0.1:{port + 1}"
         self.log_path = passfile.parent.parent / f"gateway-{port}.log"
-        self._command = [cluster.binary, "gateway", "--listen-address", f"127.0.0.1:{port}",
-                         "--http-address", self.http_address, "--nodes", ",".join(node_addresses),
-                         *options]
+        self._command = [binary, "gateway", "--listen-address", f"127.0.0.1:{port}",
+                         "--http-address", self.http_address, "--nodes", ",".join(node_addresses)]
         authority_path = passfile.parent / "certificates/ca.crt"
         if authority_path.exists():
             self._command += ["--ca-file", authority_path]
@@ -38,7 +37,6 @@ class Gateway(Server):
     def start(self) -> None:
         with self.log_path.open("a") as log:
             self.process = subprocess.Popen(list(map(str, self._command)), stderr=log)
-        wait_until(self.is_healthy, "the gateway to reach a node")
 
     def kill(self) -> None:
         self.process.kill()
@@ -61,14 +59,14 @@ class Gateway(Server):
 
 
 @contextlib.contextmanager
-def start_gateway(cluster: Cluster, node_addresses: Sequence[str] = (),
-                  options: Sequence[object] = ()) -> Iterator[Gateway]:
+def start_gateway(cluster: Cluster, node_addresses: Sequence[str] = ()) -> Iterator[Gateway]:
     """By default, the gateway is given the addresses of all nodes."""
     with reserve_ports() as port:
-        gateway = Gateway(cluster, port,
-                          node_addresses or list(map(get_client_address, cluster.nodes)), options)
+        gateway = Gateway(cluster.binary, cluster.nodes[0], port,
+                          node_addresses or list(map(get_client_address, cluster.nodes)))
         try:
             gateway.start()
+            wait_until(gateway.is_healthy, "the gateway to reach a node")
             yield gateway
             gateway.process.terminate()
             if gateway.process.wait() != 0:

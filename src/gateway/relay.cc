@@ -44,6 +44,9 @@ bool Relay::run() {
       client_.flush(make_deadline(Link::kSilenceTimeout));
       return false;
     }
+    if (is_between_transactions()) {
+      context_.check_closure();
+    }
     TimePoint deadline = stream_ ? leave_superseded_node() : kNoDeadline;
     std::optional<runtime::Watermark::Alarm> route_alarm;
     if (!stream_) {
@@ -198,7 +201,7 @@ void Relay::return_input() { client_.prepend_input(input_); }
 // A node answers Flush with a resume point, and with a token if one is due. Returns when to call it
 // again. In a transaction, Flush would restart idle_in_transaction_session_timeout.
 TimePoint Relay::renew_token() {
-  if (has_pending_input() || point_.transaction_state != TransactionState::kIdle) {
+  if (!is_between_transactions()) {
     return kNoDeadline;
   }
   if (get_monotonic_time() >= renewal_time_) {

@@ -14,6 +14,18 @@ struct RelayContext {
   // Inside a node: returns whether that node is the primary.
   std::function<bool()> is_local_primary = [] { return false; };
 
+  // While this is set, the next session that is between transactions clears it and ends.
+  std::atomic<bool> should_close_session = false;
+
+  // Call it between transactions. Throws a fatal 57P01 if the session is to end.
+  void check_closure() {
+    if (should_close_session.load(std::memory_order_relaxed) &&
+        should_close_session.exchange(false)) [[unlikely]] {
+      throw Error(sql_state::kAdminShutdown, "terminating connection because the node is stopping")
+          .mark_fatal();
+    }
+  }
+
   std::atomic<uint64_t> session_count = 0;
   std::atomic<uint64_t> move_count = 0;
   std::atomic<uint64_t> failed_move_count = 0;
@@ -43,6 +55,9 @@ class Relay {
  private:
   uint64_t get_input_end() const { return input_start_ + input_.size(); }
   bool has_pending_input() const { return token_.empty() || get_input_end() > point_.input_offset; }
+  bool is_between_transactions() const {
+    return !has_pending_input() && point_.transaction_state == TransactionState::kIdle;
+  }
   bool can_move() const;
 
   bool receive_output();

@@ -19,18 +19,23 @@ size_t get_max_worker_count(const Settings& settings) {
 
 ClientListener::ClientListener(const ServerContext& server)
     : server_(server),
-      listener_(accept_loop_, runtime::parse_address(server.configuration.listen_address)) {
+      listener_(std::in_place, accept_loop_,
+                runtime::parse_address(server.configuration.listen_address)) {
   accept_loop_.spawn([this] { accept_clients(); });
 }
 
 ClientListener::~ClientListener() {
   accept_loop_.stop();
+  listener_.reset();  // Clients that reconnect must be refused, so that they try the next node.
+  if (connection_count_ > 0) {
+    server_.relay.close_sessions_gradually();
+  }
   server_.relay.close_links();
 }
 
 void ClientListener::accept_clients() {
   while (true) {
-    start_client(std::make_shared<runtime::Socket>(listener_.accept(session_loop_)), nullptr);
+    start_client(std::make_shared<runtime::Socket>(listener_->accept(session_loop_)), nullptr);
   }
 }
 

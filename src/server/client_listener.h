@@ -24,7 +24,7 @@ class ClientListener {
   std::atomic<size_t> connection_count_ = 0;
   runtime::EventLoop session_loop_{"session"};
   runtime::EventLoop accept_loop_{"accept"};
-  runtime::Listener listener_;
+  std::optional<runtime::Listener> listener_;
 };
 
 }  // namespace walshift::server

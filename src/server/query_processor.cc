@@ -120,6 +120,10 @@ class QueryProcessor {
     status.is_admitted.store(false, std::memory_order_release);
     has_bound_portal_ = false;
     session_.release_request_memory();
+    if (session_.get_relay() == nullptr && status.state == SessionState::kIdle &&
+        !connection_.has_buffered_input()) {
+      session_.get_server().relay.check_closure();
+    }
     if (connection_.peek_message_type() == FrontendType::kTerminate) {
       return true;
     }

@@ -256,11 +256,11 @@ class Checker:
                     for fault in self._find_faults(each.start_time, each.end_time)):
                 continue
             if each.sqlstate == "XX001" and any(
-                    fault.name.startswith("flip") and each.node in fault.nodes
+                    fault.name.startswith("flip") and each.node in [*fault.nodes, None]
                     for fault in self._find_faults(0, each.end_time)):
                 continue
             if each.sqlstate == "58030" and any(
-                    fault.name.startswith("failed_sync") and each.node in fault.nodes
+                    fault.name.startswith("failed_sync") and each.node in [*fault.nodes, None]
                     for fault in self._find_faults(each.start_time, each.end_time)):
                 continue
             yield Violation("clear errors", f"no fault explains {each}")

@@ -16,13 +16,16 @@ RETRY_INTERVAL = 0.02
 
 
 class Session:
-    """A connection to the node with index `node`. Methods raise psycopg2.Error."""
+    """A connection to the node with index `node`, or with None to the gateway.
+
+    Methods raise psycopg2.Error.
+    """
 
     def __init__(self, workload, node, is_replication=False):
         self.node = node
         self._history = workload.history
         self.connection = psycopg2.connect(
-            workload.dsns[node], **CONNECTION_OPTIONS, connection_factory=(
+            workload.get_dsn(node), **CONNECTION_OPTIONS, connection_factory=(
                 psycopg2.extras.LogicalReplicationConnection if is_replication else None))
         if not is_replication:
             self.connection.autocommit = True

@@ -6,6 +6,7 @@ import random
 import time
 
 from bench.checker import Violation
+from bench.gateway import Gateway, get_client_address
 from bench.program import print_progress
 from bench.system import create_directory, run_command, wait_until
 from bench.workload import load_schema
@@ -18,6 +19,7 @@ from tests.fault.testbed import start_nodes, wait_for_roles
 from tests.fault.workload import Workload
 
 EXAMPLES_PER_GUARANTEE = 3
+GATEWAY_PORT = 6432  # In the private network namespace.
 
 
 def check_history(history):
@@ -101,7 +103,9 @@ def run_workload(options, nodes, directory, seed, consumer_count=0, check_result
     dsns = [node.dsn for node in nodes]
     if options.sessions:
         load_schema(wait_for_roles(nodes)[0], PARCEL_COUNT)
-    with Workload(dsns, directory, consumer_count, is_extended=options.extended) as workload:
+    gateway = Gateway(options.binary, nodes[0], GATEWAY_PORT, list(map(get_client_address, nodes)))
+    with Workload(dsns, directory, consumer_count, is_extended=options.extended,
+                  gateway=gateway) as workload:
         with OrderLoad(dsns, directory, options.sessions, options.rate) as order_load:
             trial = Trial(nodes, workload, seed, options.recovery_timeout)
             trial.wait_for_clients(120)

@@ -3,6 +3,7 @@
 import gc
 import math
 import multiprocessing
+import random
 import time
 from concurrent import futures
 
@@ -28,11 +29,13 @@ class Workload:
     `slowdown` multiplies the pauses between requests. `is_extended` adds the clients of
     tests.fault.datasets and tests.fault.member_lists. `added_nodes` are the indexes of the nodes
     that are not members at the start, and `removed_nodes` of those that are not at the end.
+    `gateway` adds writers and readers behind that Gateway, which is killed at random times.
     """
 
     def __init__(self, dsns, output_directory, consumer_count=0, slowdown=1, is_extended=False,
-                 added_nodes=(), removed_nodes=()):
+                 added_nodes=(), removed_nodes=(), gateway=None):
         self.dsns = dsns
+        self._gateway = gateway
         self.output_directory = output_directory
         self.history = HistoryWriter(output_directory)
         self.slowdown = slowdown
@@ -44,7 +47,8 @@ class Workload:
         self._consumer_names = [f"continuous{index}" for index in range(consumer_count or 0)]
         self._slots = [slot_clients.SLOT_PREFIX + name for name in self._consumer_names]
         self._progress = {kind: multiprocessing.RawArray("d", len(dsns))
-                          for kind in ["commit", "creation", "delivery", "disk full", *self._slots]}
+                          for kind in ["commit", "creation", "delivery", "disk full",
+                                       "relayed commit", *self._slots]}
         self._stop_times = {group: multiprocessing.RawValue("d", math.inf)
                             for group in ("consumers", "writers")}
         self._processes = {group: [] for group in self._stop_times}
@@ -60,6 +64,9 @@ class Workload:
             if self._is_extended:
                 self._start_process("writers", Workload._run_clients, node,
                                     [*dataset_clients.CLIENTS, (member_lists.poll_members,)])
+        if self._gateway:
+            self._start_process("writers", Workload._run_gateway)
+            self._start_process("writers", Workload._run_table_clients, None)
         for index, name in enumerate(self._consumer_names):
             self._start_process("consumers", slot_clients.run_continuous_consumer,
                                 index % len(self.dsns), name)
@@ -81,6 +88,9 @@ class Workload:
 
         return wait_until(try_nodes, "a primary")
 
+    def get_dsn(self, node):
+        return self._gateway.dsn if node is None else self.dsns[node]
+
     def get_stop_time(self, group):
         return self._stop_times[group].value
 
@@ -88,6 +98,8 @@ class Workload:
         return self.get_stop_time(group) < math.inf
 
     def report_progress(self, kind, node, request_time):
+        if node is None:
+            kind, node = f"relayed {kind}", 0
         if times := self._progress.get(kind):
             times[node] = max(times[node], request_time)
 
@@ -98,8 +110,8 @@ class Workload:
     def find_stalled_clients(self, start_time):
         """Names the clients without a successful request that began after `start_time`."""
         self._check_processes()
-        stalled = [kind for kind in ["commit", *self._slots]
-                   if not self.has_progressed(kind, start_time)]
+        kinds = ["commit", *self._slots] + ["relayed commit"] * bool(self._gateway)
+        stalled = [kind for kind in kinds if not self.has_progressed(kind, start_time)]
         return stalled + [f"{kind} on node {node}"
                           for kind in ([] if self._slots else ["creation", "delivery"])
                           for node, request_time in enumerate(self._progress[kind])
@@ -162,8 +174,19 @@ class Workload:
         process.start()
         self._processes[group].append(process)
 
+    def _run_gateway(self):
+        while not self.is_stopping("writers"):
+            self._gateway.start()
+            kill_time = time.monotonic() + random.uniform(5, 30)
+            while time.monotonic() < kill_time and not self.is_stopping("writers"):
+                time.sleep(RETRY_INTERVAL)
+            if self._gateway.process.poll() is not None:
+                raise Violation(f"the gateway has exited; see {self._gateway.log_path}")
+            self._gateway.kill()
+
     def _run_table_clients(self, node):
-        clients = [(table_clients.write_transfer, node * WRITERS_PER_NODE + index)
+        first_index = (len(self.dsns) if node is None else node) * WRITERS_PER_NODE
+        clients = [(table_clients.write_transfer, first_index + index)
                    for index in range(WRITERS_PER_NODE)]
         clients += [(table_clients.read_snapshot,)] * READERS_PER_NODE
         self._run_clients(node, [*clients, (table_clients.write_padding,)])

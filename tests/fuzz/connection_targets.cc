@@ -6,11 +6,14 @@
 
 #include <future>
 
+#include "gateway/link_stream.h"
+#include "gateway/output_filter.h"
 #include "node/node.h"
 #include "protocol/handshake.h"
 #include "replication/channel.h"
 #include "server/query_processor.h"
 #include "server/relay/relay_service.h"
+#include "server/relay/session_state.h"
 #include "server/session/node_settings.h"
 #include "server/session/session.h"
 #include "sql/access/privileges.h"
@@ -68,7 +71,7 @@ class Server {
   }
 
   // `input` has messages without their lengths, which mutation would break, separated by "`".
-  void run_session(std::string_view input) {
+  void run_session(std::string_view input, const gateway::SessionState& state = {}) {
     std::string messages;
     for (const absl::string_view message :
          absl::StrSplit(std::string(input) + "`X", '`', absl::SkipEmpty())) {
@@ -79,6 +82,7 @@ class Server {
       server::Session session(
           context_, connection,
           {.settings = settings_.get_snapshot()->values, .user_oid = user_oid_});
+      server::import_state(session, state);
       if (user_oid_ != sql::kInitialRoleOid) {
         session.get_settings().set_default(server::Setting::kStatementTimeout, "500ms");
         session.apply_settings();
@@ -131,9 +135,49 @@ class Server {
   Oid user_oid_ = sql::kInitialRoleOid;
 };
 
-void run_session(std::string_view input) {
+Server& get_server() {
   static Server server;
-  server.run_session(input);
+  return server;
+}
+
+void run_session(std::string_view input) { get_server().run_session(input); }
+
+// The first byte is the key. A restored unnamed statement is then executed.
+void restore_session(std::string_view input) {
+  const std::string key(input.substr(0, 1));
+  get_server().run_session("B\0\0\0\0\0\0\0\0`E\0\0\0\0\0`S"s,
+                           {{key, std::string(input.substr(key.size()))}});
+}
+
+void run_link(std::string_view input) {
+  serve_input(input, [](runtime::Socket socket) {
+    protocol::Connection connection(std::move(socket));
+    std::vector<std::shared_ptr<gateway::LinkStream>> streams;
+    const auto accept_stream = [&](std::shared_ptr<gateway::LinkStream> stream) {
+      streams.emplace_back(std::move(stream))->try_write("output");
+    };
+    std::make_shared<gateway::Link>(runtime::Address())
+        ->run(connection,
+              {.accept_stream = accept_stream, .handle_status = gateway::decode_status});
+  });
+}
+
+// The result must not depend on how the network splits the input.
+void filter_relay_output(std::string_view input) {
+  const auto filter_in_parts = [input](size_t part_size) {
+    gateway::OutputFilter filter;
+    std::string output;
+    for (size_t offset = 0; offset < input.size(); offset += part_size) {
+      filter.get_input() += input.substr(offset, part_size);
+      filter.filter_input(output, [&](protocol::BackendType type, std::string_view body) {
+        if (type == protocol::BackendType::kResumePoint) {
+          write_resume_point(output, gateway::decode_resume_point(body));
+        }
+      });
+    }
+    return std::pair(output, filter.get_progress());
+  };
+  WALSHIFT_CHECK(filter_in_parts(input.size()) == filter_in_parts(3));
 }
 
 void run_client_handshake(std::string_view input) {
@@ -160,6 +204,17 @@ void add_connection_targets(Targets& targets) {
       {add_length("\4\322\26\57") + add_length("\0\3\0\2user\0a\0_pq_.b\0c\0\0"s) + "p" +
        add_length("SCRAM-SHA-256\0\0\0\0\11n,,n=,r=a"s) + "p" +
        add_length("c=biws,r=a,p=" + std::string(43, 'A') + "=")}};
+  targets["relay_link"] = {
+      run_link,
+      {"o" + add_length("\1") + "d" + add_length("\1input") + "c" + add_length("\1\6") + "w" +
+       add_length("\1\1") + "s" + add_length('\0' + gateway::encode_status({1, 2, 3, {"a:1"}})) +
+       "x" + add_length("\1")}};
+  std::string relay_output = "D" + add_length("row") + "#" + add_length("token");
+  write_resume_point(relay_output, gateway::ResumePoint{.input_offset = 5, .state = {{"q", "1"}}});
+  targets["relay_output"] = {filter_relay_output, {relay_output}};
+  targets["session_state"] = {
+      restore_session,
+      {"s\4role\1\4none\3a.b\0\1c"s, "q\5\5\7", "p\0\5BEGIN"s, "p\1checksum\3UTC\7TABLE t"}};
   targets["peer_handshake"] = {run_peer_handshake,
                                {"\100\0\0\0WALSHIFT\1"s + std::string(100, '\0')}};
   targets["client_session"] = {

@@ -1,13 +1,16 @@
 """Sessions continue across a change of primary, both directly and through a gateway."""
 
+import asyncio
 import contextlib
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import asyncpg
 import psycopg
 import psycopg2.extras
 import pytest
+from psycopg.conninfo import conninfo_to_dict
 from slot_support import hold_injection_point
 
 from bench.gateway import get_client_address, start_gateway
@@ -162,3 +165,53 @@ def test_each_increment_applies_once_through_faults_and_a_rolling_restart(cluste
             is_stopping.set()
     assert [future.result() for future in futures.values()] == [None] * len(amounts)
     assert dict(cluster.get_primary().execute("SELECT * FROM counters")) == amounts
+
+
+def test_session_that_polls_a_local_slot_does_not_move(tls_cluster):
+    primary = tls_cluster.get_primary()
+    primary.execute("SET logical_slot_scope = local;"
+                    "SELECT pg_create_logical_replication_slot('own', 'test_decoding')")
+    with contextlib.closing(primary.connect()) as connection:
+        connection.execute("SELECT pg_logical_slot_get_changes('own', NULL, NULL)")
+        tls_cluster.switch_primary(tls_cluster.get_standbys()[0])
+        with pytest.raises(psycopg.OperationalError):
+            connection.execute("SELECT 1")
+        assert connection.closed
+    primary.execute("SELECT pg_drop_replication_slot('own')")
+
+
+def test_idle_asyncpg_statement_survives_switchovers(tls_cluster, endpoint):
+    async def run_session():
+        options = conninfo_to_dict(endpoint.dsn)
+        connection = await asyncpg.connect(**{
+            name: options.get(name) for name in ("host", "port", "user", "password", "passfile")})
+        # This ends with Flush instead of Sync.
+        statement = await connection.prepare(INCREMENT % "$1")
+        amounts = [await statement.fetchval(1) for _ in rotate_primary(tls_cluster)]
+        await connection.close()
+        return amounts
+
+    assert asyncio.run(run_session()) == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("is_relayed", [False, True])
+def test_stopping_standby_ends_a_busy_session_between_transactions(tls_cluster, is_relayed):
+    node = tls_cluster.get_primary() if is_relayed else tls_cluster.get_standbys()[0]
+    with contextlib.closing(node.connect()) as connection, ThreadPoolExecutor() as executor:
+        if is_relayed:
+            tls_cluster.switch_primary(tls_cluster.get_standbys()[0])
+        connection.execute("BEGIN")
+        with contextlib.closing(node.connect()) as controller:
+            controller.execute("BEGIN; SELECT injection_points_attach('closure_requested', 'hold')")
+            stop = executor.submit(node.stop)
+            wait_until(lambda: controller.execute(
+                "SELECT injection_points_hit_count('closure_requested')").fetchone()[0])
+            connection.execute("SELECT 1")
+            connection.execute("COMMIT")
+            with pytest.raises(psycopg.OperationalError):
+                connection.execute("SELECT 1")
+            with contextlib.suppress(psycopg.OperationalError):
+                controller.execute("SELECT injection_points_detach('closure_requested')")
+        stop.result()
+    node.start()
+    tls_cluster.wait_for_recovery()

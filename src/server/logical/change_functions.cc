@@ -56,6 +56,9 @@ class ChangeGenerator final : private decoding::MessageSink {
     }
     decoding::MessageSink& sink = *this;
     acquisition_ = session_.get_deferred_advances().acquire_slot(std::string(call[0].get_text()));
+    if (acquisition_->get_slot().scope == slot::Scope::kLocal) {
+      session_.record_local_slot();
+    }
     reader_.emplace(session_, *acquisition_, kInvalidLsn, upto_lsn,
                     make_plugin_options(call.arguments.subspan(3)), sink);
     if (reader_->has_binary_output() && !variant.is_binary) {

@@ -21,6 +21,7 @@ void check_slot_options(slot::Scope scope, bool is_temporary, SlotOptions option
 slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOptions options) {
   if (session.get_settings().get_text(Setting::kLogicalSlotScope) == "local") {
     creation.scope = slot::Scope::kLocal;
+    session.record_local_slot();
     // A deposed primary would start the slot before acknowledged commits.
     session.wait_for_lease();
   }

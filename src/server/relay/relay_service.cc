@@ -74,7 +74,9 @@ void RelayService::serve_link(protocol::Connection& connection,
                 "relaying needs cluster version 2, which this node has not reached");
   }
   const bool is_member = request.security == protocol::LinkSecurity::kMemberCertificate;
-  accept_link(connection, request, is_member ? member_tls_.get() : client_tls, deadline);
+  // A link between hosts is encrypted even if the setting ssl is off, because it carries tokens.
+  accept_link(connection, request,
+              is_member || client_tls == nullptr ? member_tls_.get() : client_tls, deadline);
 
   const auto state = std::make_shared<LinkState>(connection.is_encrypted());
   const auto link = std::make_shared<gateway::Link>(connection.get_transport().get_peer_address());
@@ -100,6 +102,20 @@ void RelayService::serve_link(protocol::Connection& connection,
                            accept_stream(std::move(stream), state);
                          },
                          make_status});
+}
+
+void RelayService::close_sessions_gradually() {
+  constexpr Duration kClosureInterval = 5ms;
+  constexpr Duration kIdleTimeout = 100ms;
+  const TimePoint deadline = make_deadline(10s);
+  for (TimePoint idle_deadline = deadline; node_.get_role() == node::Role::kStandby &&
+                                           get_monotonic_time() < std::min(deadline, idle_deadline);
+       runtime::sleep_for(kClosureInterval)) {
+    if (!relay_context_.should_close_session.exchange(true)) {
+      runtime::pause_at_injection_point("closure_requested");
+      idle_deadline = make_deadline(kIdleTimeout);
+    }
+  }
 }
 
 void RelayService::close_links() {

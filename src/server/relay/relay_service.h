@@ -47,6 +47,12 @@ class RelayService {
                                const runtime::TlsContext* client_tls, TimePoint deadline,
                                const StreamAcceptor& accept_stream);
 
+  // Call it between the transactions of a direct session. Throws if the session is to end.
+  void check_closure() { relay_context_.check_closure(); }
+
+  // On a standby, ends the busy sessions one at a time, so that they do not reconnect at once.
+  void close_sessions_gradually();
+
   // Call it before ending the sessions, so that their relays move them instead of ending them too.
   void close_links();
 

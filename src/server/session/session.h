@@ -106,6 +106,8 @@ class Session final : public sql::SessionContext {
 
   // Returns whether another node could continue the session after its transaction.
   bool can_move() const;
+  // Another node lacks a local slot, or has a different one of the same name.
+  void record_local_slot() { has_used_local_slot_ = true; }
   void record_temporary_slot() { has_created_temporary_slot_ = true; }
 
   // Call it between transactions. Returns true if the next one belongs on another node.
@@ -210,6 +212,7 @@ class Session final : public sql::SessionContext {
   SessionStatus status_;
   bool is_statement_active_ = false;
   bool has_created_temporary_slot_ = false;
+  bool has_used_local_slot_ = false;
   SessionRelay* relay_ = nullptr;
 
   SessionMemory memory_;

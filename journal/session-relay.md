@@ -1,0 +1,56 @@
+# Sessions that outlive their primary
+
+**Problem.** A switchover's write gap was 30-90 ms for one probe, but all 800 sessions were disconnected,
+and their TLS and SCRAM handshakes delayed orders by 1.7-4.7 s. The options below were compared by
+reasoning. Only the chosen design was built, and its measurements are in the entry on drills.
+
+## Who understands the client's messages?
+
+| Option | Result |
+|---|---|
+| The relay tracks Parse, SET and transactions, as poolers do | A second implementation of the session, and wrong for `set_config`, savepoints and errors in pipelines. |
+| Chosen: the node reports an input offset and opaque state after each response | The relay never parses input and buffers no whole message. The same export serves a former primary. Each response grows by about 25 bytes, and a statement's text travels back once per Parse. |
+
+The next primary gets the unanswered input again and decides: it runs it, fails it with 40001, or
+answers it from the log. Ordinary error recovery then keeps a pipeline in step, with no code for that.
+Statements are restored as texts and planned at their first use. Eager planning would put 800 times 50
+statements into the write gap, and would end a session whose statement names a dropped table.
+
+## How does the next primary know an outcome?
+
+| Option | Result |
+|---|---|
+| A table of each session's last commit, built by replay | Work for each commit on every node, a checkpoint and seed format, and a rule for removing entries. |
+| Chosen: search the WAL | Standbys do nothing. The link reports the applied LSN every 10 ms, so a search covers the request's lifetime and little more. If a checkpoint has just removed that segment, the connection closes. |
+
+Knowing that a request committed is not enough: an autocommit `UPDATE` needs its row count, and
+`RETURNING` its rows. The unsent output buffer at commit is exactly that, so the tag logs it. We first
+wanted to log the changed prepared statements too. That would have put the text of each unnamed
+statement into the WAL. The next primary instead runs only the Parse and Close messages again.
+
+Two faults were found on paper. With a counter per attachment, a second crash during a resumption would
+hide the first attachment's commit, so offsets count from the session's start. And a resumption that
+the network delays could execute its input a second time, so input waits for the node's reply.
+
+## Effects outside the transaction
+
+A repeated request could refuse `setval` or a slot creation with 40001. But a creation that reports an
+error must leave no slot (I6), and the next primary cannot know whether the first attempt got that far.
+The node therefore tells the relay first, and waits one round trip. The same wait, extended to the
+client's kernel, keeps `pg_logical_slot_get_changes` at least once through a relay.
+
+## Holding transactions
+
+Sessions move only between transactions, and the check precedes the read of the next message, so a
+request of any size can move. asyncpg ends a preparation with Flush, which leaves an implicit
+transaction open on an idle pooled connection. It would have failed every hold, so a Flush
+without a Bind now ends that transaction.
+
+A long transaction must not make each attempt stall the others for a second, and a slow machine must not
+turn short transactions into errors. The last attempt therefore holds as long as transactions keep ending.
+
+## Known weakness
+
+Use and revocation of a token are known only to the node that saw them. Someone who kept a terminated
+session's token can use it on the next primary until it expires, unless the role has lost LOGIN. Logging
+revocations would close that, at the price of the table that the WAL search avoids.
