@@ -18,7 +18,7 @@ def get_client_address(server: Server) -> str:
 
 
 class Gateway(Server):
-    """A gateway for the cluster of `node`, on the loopback ports `port` and, for HTTP, `port` + 1."""
+    """A gateway to the cluster of `node`, on loopback ports `port` and, for HTTP, `port` + 1."""
 
     def __init__(self, binary: Path, node: Server, port: int,
                  node_addresses: Sequence[str]) -> None:

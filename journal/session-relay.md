@@ -49,6 +49,12 @@ without a Bind now ends that transaction.
 A long transaction must not make each attempt stall the others for a second, and a slow machine must not
 turn short transactions into errors. The last attempt therefore holds as long as transactions keep ending.
 
+## Found by the fault test
+
+Two writers hung after their own node was elected again. Their responses had arrived from the former
+primary, and the relay returned the sessions to the node without flushing. All directed tests had passed,
+because a switchover drains its requests first.
+
 ## Known weakness
 
 Use and revocation of a token are known only to the node that saw them. Someone who kept a terminated

@@ -55,6 +55,7 @@ bool Relay::run() {
       if (get_monotonic_time() < retry_time_) {
         deadline = retry_time_;
       } else if (context_.is_local_primary()) {
+        client_.flush();  // The local session would wait for input first.
         retry_time_ = make_deadline(kRetryInterval);
         return true;
       } else {
@@ -87,6 +88,7 @@ bool Relay::receive_output() {
     client_.flush();
     client_.get_transport().wait_for_output(*delivery_request);
     stream_->confirm_delivery();
+    runtime::Task::get_current().unpark();  // Those waits can have consumed a stream's wakeup.
   }
   if (state == LinkStream::State::kClosed && is_resuming_) {
     ++context_.failed_move_count;

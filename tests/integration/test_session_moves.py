@@ -102,6 +102,26 @@ def test_switchover_ends_only_what_cannot_move(tls_cluster, endpoint):
         assert lock_holder.closed
 
 
+def test_response_is_delivered_when_a_session_returns_to_its_node(tls_cluster):
+    node = tls_cluster.get_primary()
+
+    def run_requests(connection):
+        # A former primary answers SHOW, so a response is in flight when the session moves.
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            while True:
+                connection.execute("SHOW lock_timeout")
+
+    with ThreadPoolExecutor(4) as executor, contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(contextlib.closing(node.connect())) for _ in range(4)]
+        tls_cluster.switch_primary(tls_cluster.get_standbys()[0])
+        for connection in connections:
+            connection.execute("SET idle_in_transaction_session_timeout = '30s'")
+            connection.execute("BEGIN")
+        results = executor.map(run_requests, connections)
+        tls_cluster.switch_primary(node)
+        assert list(results) == [None] * 4
+
+
 def test_stream_continues_through_a_switchover(tls_cluster, endpoint):
     with contextlib.closing(psycopg2.connect(
             endpoint.dsn, connection_factory=psycopg2.extras.LogicalReplicationConnection)) as link:
