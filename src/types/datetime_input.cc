@@ -202,7 +202,9 @@ class DatetimeParser {
   // `token` has punctuation: it is a date, a zone name, or a number with a negative offset.
   void add_compound_token(std::string_view token) {
     Scanner lookahead = scanner_;
-    lookahead.skip_spaces();
+    lookahead.read_while([](char character) {
+      return absl::ascii_isspace(character) || character == ',' || character == '/';
+    });
     if (type_ == kTime ? token.data() == trim_spaces(text_).data() &&
                              !lookahead.read_digits().empty() && lookahead.consume(':')
                        : prefix_ == Prefix::kNone && !has_fields(kMonth | kDay)) {
@@ -325,9 +327,10 @@ class DatetimeParser {
       add_fields(kEra);
       is_bc_ = word == "bc";
     } else if (word == "dst") {
-      check_syntax(offset_seconds_.has_value());
       add_fields(kDaylightSaving);
-      *offset_seconds_ += 1h / 1s;
+      if (offset_seconds_) {
+        *offset_seconds_ += 1h / 1s;
+      }
     } else if (word == "allballs") {
       add_fields(kClock | kZone);
       offset_seconds_ = 0;
