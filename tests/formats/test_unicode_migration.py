@@ -81,6 +81,7 @@ def test_changes_during_the_migration_are_not_missed(old_node, event):
         session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         old_node.execute("INSERT INTO names VALUES (7, 'ÉMILE'); DELETE FROM names WHERE id = 1")
         assert not has_unicode_rules(old_node)
+        assert not old_node.execute("SELECT 1 FROM pg_class WHERE relname ~ '^pg_unicode'")
         if event == "ddl":
             old_node.execute("CREATE INDEX late_names ON names (initcap(name))")
         if event == "crash":

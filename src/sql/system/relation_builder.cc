@@ -10,6 +10,26 @@
 #include "types/format.h"
 
 namespace walshift::sql::system {
+namespace {
+
+// Omits the copies of indexes and checks that the migration to Unicode rules is building.
+catalog::CatalogPtr hide_replacements(const catalog::CatalogPtr& catalog) {
+  if (catalog->has_unicode_rules()) {
+    return catalog;
+  }
+  const auto is_replacement = [](const auto& object) { return object.replaced_oid != kInvalidOid; };
+  std::vector<catalog::Change> changes;
+  for (const auto& [oid, original] : catalog->list_tables()) {
+    catalog::Table table = *original;
+    if (std::erase_if(table.indexes, is_replacement) + std::erase_if(table.checks, is_replacement) >
+        0) {
+      changes.push_back(catalog::make_put_change(std::move(table)));
+    }
+  }
+  return catalog->apply_changes(changes);
+}
+
+}  // namespace
 
 const VirtualTableRegistry::Tables& RowBuilder::get_virtual_tables() const {
   return session_.get_virtual_tables().get_tables();
@@ -43,7 +63,7 @@ void add_relations(VirtualTableRegistry& registry, std::string_view schema_name,
                        add_rows = definition.add_rows](SessionContext& session) {
       RowBuilder builder(columns, defaults, session);
       if (add_rows != nullptr) {
-        add_rows(get_session_catalog(session), builder);
+        add_rows(*hide_replacements(session.get_transaction().get_catalog()), builder);
       }
       return builder.release_rows();
     };
