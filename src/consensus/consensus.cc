@@ -34,6 +34,7 @@ Consensus::Consensus(Configuration configuration, Environment& environment, Witn
 
 void Consensus::handle_message(NodeId sender_id, const Message& message, TimePoint now) {
   validate_message(sender_id, message);
+  expire_save_deferral(now);
   if (is_removed_ || state_.has_unrelated_log) {
     return;
   }
@@ -70,6 +71,7 @@ void Consensus::handle_flush(TimePoint now) {
 }
 
 void Consensus::handle_timer(TimePoint now) {
+  expire_save_deferral(now);
   if (state_.is_primary_forced) {
     continue_forced_start(now);
   }
@@ -131,6 +133,9 @@ void Consensus::save_state() {
 
 // Saving here makes every promise durable before it leaves, with one sync for a term and its vote.
 void Consensus::send_message(NodeId recipient_id, Message message) {
+  if (saving_deferred_until_ && state_ != saved_state_) {
+    return;
+  }
   save_state();
   environment_.send_message(recipient_id, std::move(message));
 }

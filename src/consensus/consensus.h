@@ -66,6 +66,8 @@ class Environment {
 
   // Returns when the current bounded write to the log began, or kNoDeadline if there is none.
   virtual TimePoint get_disk_wait_start() const = 0;
+  // The same for the oldest unfinished read of the row store.
+  virtual TimePoint get_read_wait_start() const { return kNoDeadline; }
   virtual ReplayProgress get_replay_progress() const = 0;
 
   // Returns whether the writers are ready for a requested transfer. Is called until they are.
@@ -119,6 +121,8 @@ struct MemberState {
     Lsn sampled_lsn = kInvalidLsn;
     TimePoint sampled_at = kNever;
     bool is_lagging = false;
+    TimePoint late_sync_at = kNever;  // When it was last more than one heartbeat interval behind.
+    Duration sync_advantage{};        // For how long it has synced much faster than the primary.
   } progress;
 
   bool is_responsive_voter(TimePoint since) const {
@@ -236,7 +240,14 @@ class Consensus {
     Lsn target_lsn = kInvalidLsn;  // The successor must flush this before the next step.
     TimePoint deadline = kNever;
     bool is_log_closed = false;
-    bool is_requested = false;  // By an operator, so there is time for prepare_transfer.
+    bool is_requested = false;  // There is time for prepare_transfer.
+  };
+
+  // The primary's log at a heartbeat.
+  struct SyncSample {
+    Lsn insert_lsn = kInvalidLsn;
+    Lsn commit_lsn = kInvalidLsn;
+    Lsn flush_lsn = kInvalidLsn;
   };
 
   // consensus.cc
@@ -309,13 +320,20 @@ class Consensus {
   void become_primary(TimePoint now);
   void step_down(TimePoint now);
   void run_primary_timer(TimePoint now);
-  void begin_transfer_if_needed(TimePoint now);
   void update_lag(MemberState::Progress& progress, TimePoint now) const;
-  void update_replay_stall(TimePoint now);
   void send_heartbeats(TimePoint now);
   void evaluate_quorum(TimePoint now);
   bool is_commit_current(TimePoint now) const;
   void begin_transfer(NodeId successor_id, TimePoint now, bool is_requested = false);
+
+  // degradation.cc
+  void update_replay_stall(bool is_disk_stalled, TimePoint now);
+  void update_read_stall(TimePoint now);
+  void compare_syncs(TimePoint now);
+  bool can_standbys_elect(TimePoint now) const;
+  void begin_transfer_if_needed(TimePoint now);
+  void defer_saving_if_degraded(TimePoint now);
+  void expire_save_deferral(TimePoint now);
 
   // standby.cc
   void process_message(MemberState& sender, const Heartbeat& heartbeat, TimePoint now);
@@ -337,6 +355,7 @@ class Consensus {
 
   DurableState state_;
   DurableState saved_state_;
+  std::optional<TimePoint> saving_deferred_until_;  // See defer_saving_if_degraded.
   NodeId primary_id_ = kNoNode;
   Member followed_primary_;
   // While a primary is known, the local log is a prefix of the log with this history. During a
@@ -372,6 +391,13 @@ class Consensus {
   ReplayProgress replay_progress_;
   TimePoint replay_stall_start_ = kNever;
   bool is_replay_stalled_ = false;
+  SyncSample sync_sample_;
+  bool are_syncs_slow_ = false;
+  TimePoint read_wait_start_ = kNoDeadline;
+  Duration read_stall_duration_{};
+  TimePoint slow_read_at_ = kNever;
+  bool has_slow_reads_ = false;
+  bool is_disk_degraded_ = false;
   std::string_view stall_cause_;
   bool is_forced_primary_ = false;
   bool declines_leadership_ = false;

@@ -91,9 +91,11 @@ struct Acknowledgment {
   NodeId upstream_id = kNoNode;
   bool is_voter = false;  // If false, it counts toward neither commit nor lease.
   Lsn applied_lsn = kInvalidLsn;
+  bool has_slow_reads = false;  // A read of the sender's row store has recently been slow.
 
   auto get_fields() {
-    return std::tie(term, heartbeat_sent_at, flush_position, upstream_id, is_voter, applied_lsn);
+    return std::tie(term, heartbeat_sent_at, flush_position, upstream_id, is_voter, applied_lsn,
+                    codec::kSinceVersion2, has_slow_reads);
   }
 };
 

@@ -18,6 +18,7 @@ void Consensus::become_primary(TimePoint now) {
   for (auto& [id, member] : members_) {
     member.progress = {.acknowledged_at = now, .sampled_at = now};
   }
+  sync_sample_ = {};
   raise_cluster_version();
   if (membership_.version == 0) {
     // From now on, an edit of a configuration file cannot change a quorum.
@@ -66,57 +67,6 @@ void Consensus::run_primary_timer(TimePoint now) {
   begin_transfer_if_needed(now);
   send_heartbeats(now);
   continue_transfer(now);
-}
-
-// Time counts only while a standby has applied what this node could apply too, so WAL that is slow
-// to apply on every node causes no election.
-void Consensus::update_replay_stall(TimePoint now) {
-  const ReplayProgress progress = environment_.get_replay_progress();
-  const bool has_pending_records =
-      progress.applied_lsn < std::min(commit_lsn_, environment_.get_flush_position().lsn);
-  const bool is_standby_ahead = std::ranges::any_of(members_, [&](const auto& entry) {
-    return entry.second.progress.acknowledgment.applied_lsn > progress.applied_lsn;
-  });
-  const bool has_progressed = std::exchange(replay_progress_, progress) != progress;
-  if (has_progressed || !has_pending_records || !is_standby_ahead) {
-    replay_stall_start_ = now;
-  }
-  // Only progress ends a stall, so a stalled node that is elected again transfers at once.
-  is_replay_stalled_ |= replay_stall_start_ < now - get_stall_timeout();
-  is_replay_stalled_ &= !has_progressed;
-}
-
-// No commit is acknowledged before it is durable and applied here.
-void Consensus::begin_transfer_if_needed(TimePoint now) {
-  const bool is_disk_stalled = environment_.get_disk_wait_start() < now - get_stall_timeout();
-  update_replay_stall(now);
-  stall_cause_ = is_disk_stalled      ? "a write to the WAL has stalled"
-                 : is_replay_stalled_ ? "WAL replay has stalled"
-                                      : "";
-  if (stall_cause_.empty() && !declines_leadership_ &&
-      membership_.has_voter(configuration_.node_id)) {
-    return;
-  }
-  // During a stall, only a successor that is ahead has shown that it works. A standby's replay may
-  // have stalled a little later, so after a replay stall the one that has applied the most is
-  // chosen.
-  const Lsn required_flush_lsn =
-      is_disk_stalled ? environment_.get_flush_position().lsn + 1 : kInvalidLsn;
-  Lsn required_applied_lsn = is_replay_stalled_ ? replay_progress_.applied_lsn + 1 : kInvalidLsn;
-  NodeId successor_id = kNoNode;
-  for (const Member& member : membership_.members) {
-    const MemberState& peer = get_member(member.id);
-    const Acknowledgment& report = peer.progress.acknowledgment;
-    if (membership_.has_voter(peer.id) && peer.is_responsive_voter(now - get_lease_duration()) &&
-        !peer.progress.is_lagging && report.flush_position.lsn >= required_flush_lsn &&
-        report.applied_lsn >= required_applied_lsn) {
-      successor_id = peer.id;
-      required_applied_lsn = is_replay_stalled_ ? report.applied_lsn + 1 : kMaxLsn;
-    }
-  }
-  if (successor_id != kNoNode) {
-    begin_transfer(successor_id, now);
-  }
 }
 
 // The two thresholds differ, so that a cascading standby does not alternate between upstreams.
@@ -260,6 +210,9 @@ void Consensus::continue_transfer(TimePoint now) {
     // A closed term cannot be reopened, so after a timeout this node succeeds itself.
     const Resignation resignation{
         state_.term, is_successor_ready ? transfer_->successor_id : configuration_.node_id};
+    if (is_successor_ready) {
+      defer_saving_if_degraded(now);
+    }
     step_down(now);
     broadcast_message(resignation);
     process_message(get_member(configuration_.node_id), resignation, now);

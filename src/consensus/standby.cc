@@ -18,6 +18,10 @@ void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat,
       (primary_id_ != kNoNode || !try_follow_primary(sender.id, heartbeat, now))) {
     return;
   }
+  // Heartbeats that have queued during a pause arrive together, and count once.
+  if (now + get_lease_duration() - configuration_.heartbeat_interval / 2 > granted_lease_expiry_) {
+    update_read_stall(now);
+  }
   heartbeat_sent_at_ = std::max(heartbeat_sent_at_, heartbeat.sent_at);
   granted_lease_expiry_ = now + get_lease_duration();
   // A delayed heartbeat must not undo the effect of a closed connection.
@@ -44,7 +48,9 @@ void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat,
 
 bool Consensus::try_follow_primary(NodeId primary_id, const Heartbeat& heartbeat, TimePoint now) {
   primary_history_ = heartbeat.history;
-  save_state();
+  if (!saving_deferred_until_) {
+    save_state();
+  }
   forget_lost_commits(heartbeat.end_lsn);
   const Lsn end_lsn = environment_.get_insert_position().lsn;
   // The heartbeat was sent after this node started, and a primary's log never shrinks.
@@ -63,6 +69,7 @@ bool Consensus::try_follow_primary(NodeId primary_id, const Heartbeat& heartbeat
   primary_id_ = primary_id;
   followed_primary_ = {primary_id, heartbeat.primary_name, heartbeat.primary_address};
   if (common_end_lsn < end_lsn) {
+    save_state();
     witness_.flush_position = std::min(
         witness_.flush_position, {primary_history_.get_term_at(common_end_lsn), common_end_lsn});
     environment_.truncate_log(common_end_lsn);
@@ -92,9 +99,10 @@ void Consensus::process_message(MemberState& sender, const Resignation& resignat
 
 void Consensus::send_acknowledgment() {
   witness_.flush_position = environment_.get_flush_position();
-  send_message(primary_id_, Acknowledgment{state_.term, heartbeat_sent_at_, witness_.flush_position,
-                                           get_upstream_id(), is_voter_,
-                                           environment_.get_replay_progress().applied_lsn});
+  send_message(
+      primary_id_,
+      Acknowledgment{state_.term, heartbeat_sent_at_, witness_.flush_position, get_upstream_id(),
+                     is_voter_, environment_.get_replay_progress().applied_lsn, has_slow_reads_});
 }
 
 void Consensus::request_leadership() {

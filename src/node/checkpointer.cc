@@ -33,6 +33,7 @@ void Checkpointer::take_checkpoint() {
                   "cannot take a checkpoint with {} bytes of disk space available",
                   space.available_size);
     }
+    wal_.wait_for_replayed_records();
     store_.flush();
     runtime::pause_at_injection_point("checkpoint_before_save");
     directory_.save_checkpoint(checkpoint);

@@ -8,6 +8,7 @@
 #include "node/initialization_marker.h"
 #include "node/quarantine.h"
 #include "replication/vote_file.h"
+#include "storage/read_timer.h"
 #include "storage/verification.h"
 #include "storage/waiting_file.h"
 
@@ -45,9 +46,11 @@ wal::WalOptions make_wal_options(const NodeOptions& options, Lsn redo_lsn) {
           .try_quarantine_records = std::bind_front(try_quarantine_records, std::cref(options))};
 }
 
-storage::StoreOptions make_store_options(const NodeOptions& options, Lsn redo_lsn) {
+storage::StoreOptions make_store_options(const NodeOptions& options, Lsn redo_lsn,
+                                         const wal::Wal& wal) {
   return {.directory = get_store_directory(options.directory),
-          .min_applied_lsn = redo_lsn == wal::kFirstLsn ? kInvalidLsn : redo_lsn};
+          .min_applied_lsn = redo_lsn == wal::kFirstLsn ? kInvalidLsn : redo_lsn,
+          .wait_for_wal = [&wal] { wal.wait_for_replayed_records(); }};
 }
 
 }  // namespace
@@ -89,7 +92,8 @@ Node::Node(NodeOptions options)
                  options_.replication.node_id),
       initial_checkpoint_(directory_.load_checkpoint()),
       wal_(make_wal_options(options_, initial_checkpoint_.redo_lsn)),
-      store_(transaction::open_store(make_store_options(options_, initial_checkpoint_.redo_lsn))),
+      store_(transaction::open_store(
+          make_store_options(options_, initial_checkpoint_.redo_lsn, wal_))),
       redo_end_lsn_(verify_recovery_state(wal_, *store_, initial_checkpoint_.redo_lsn)),
       database_(wal_, *store_, make_spill_options()),
       replicator_(make_replication_options(), wal_, *this),
@@ -121,6 +125,7 @@ replication::Options Node::make_replication_options() {
   replication::Options options = options_.replication;
   options.directory = options_.directory;
   options.committed_lsn = redo_end_lsn_;
+  options.get_read_wait_start = storage::get_oldest_read_start;
   if (!options_.can_create_cluster) {
     prevent_cluster_creation(options_.directory);
   }

@@ -11,7 +11,12 @@ namespace walshift::node {
 // Bounds the memory of a batch, and the wait of its first commit, during catch-up.
 constexpr uint64_t kMaxUnpublishedSize = uint64_t{256} << 10;
 
-Replayer::Replayer(const Checkpoint& checkpoint, const wal::Wal& wal,
+// How long a commit that the standbys have made durable waits for the primary's own sync.
+constexpr Duration kLateSyncDelay = 10ms;
+// Unflushed WAL stays in memory, so commits wait for the local disk beyond this size.
+constexpr uint64_t kMaxEarlyReplaySize = uint64_t{64} << 20;
+
+Replayer::Replayer(const Checkpoint& checkpoint, wal::Wal& wal,
                    const runtime::Watermark& commit_watermark, transaction::Database& database,
                    SlotService& slot_service, std::function<void()> on_cluster_version_applied)
     : wal_(wal),
@@ -47,19 +52,36 @@ Checkpoint Replayer::capture_checkpoint() {
   return {database_.get_applied_watermark().get_lsn(), is_rich_, slot_service_.capture_state()};
 }
 
-void Replayer::replay_records(Lsn redo_lsn) {
+Lsn Replayer::wait_for_records(Lsn replayed_lsn, TimePoint deadline) {
+  if (!commit_watermark_.wait_for(replayed_lsn + 1, deadline)) {
+    return replayed_lsn;
+  }
   const runtime::Watermark& flush_watermark = wal_.get_flush_watermark();
+  const auto wait_for_flush = [&] {
+    flush_watermark.wait_for(replayed_lsn + 1, std::min(deadline, make_deadline(kLateSyncDelay)));
+  };
+  if (flush_watermark.get_lsn() == replayed_lsn) {
+    wait_for_flush();
+  }
+  // In this order: an earlier flush LSN could belong to a tail that has since been replaced.
+  const Lsn commit_lsn = commit_watermark_.get_lsn();
+  const Lsn flush_lsn = flush_watermark.get_lsn();
+  if (flush_lsn > replayed_lsn) {
+    return std::min(commit_lsn, flush_lsn);
+  }
+  const Lsn limit_lsn = replayed_lsn - flush_lsn < kMaxEarlyReplaySize
+                            ? wal_.permit_early_replay(commit_lsn)
+                            : replayed_lsn;
+  if (limit_lsn <= replayed_lsn) {
+    wait_for_flush();
+  }
+  return limit_lsn;
+}
+
+void Replayer::replay_records(Lsn redo_lsn) {
   wal::Reader reader(wal_, redo_lsn);
   while (true) {
-    const TimePoint deadline = database_.drain_overlays();
-    if (!commit_watermark_.wait_for(reader.get_lsn() + 1, deadline) ||
-        !flush_watermark.wait_for(reader.get_lsn() + 1, deadline)) {
-      continue;
-    }
-    // In this order: an earlier flush LSN could belong to a tail that has since been replaced.
-    const Lsn commit_lsn = commit_watermark_.get_lsn();
-    const Lsn limit_lsn = std::min(commit_lsn, flush_watermark.get_lsn());
-
+    const Lsn limit_lsn = wait_for_records(reader.get_lsn(), database_.drain_overlays());
     while (const std::optional<wal::Record> record = reader.read_record(limit_lsn)) {
       runtime::check_interrupts();
       record_count_.store(get_record_count() + 1, std::memory_order_relaxed);
@@ -117,6 +139,8 @@ void Replayer::apply_record(const wal::Record& record, Lsn limit_lsn) {
       lock_slot_state(record);
       return slot_service_.apply_record(record);
     case kClusterVersion:
+      // No file may have a newer format than the durable WAL permits.
+      wal_.get_flush_watermark().wait_for(record.end_lsn);
       lock_slot_state(record);
       slot_service_.apply_record(record);
       return on_cluster_version_applied_();

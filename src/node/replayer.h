@@ -9,14 +9,15 @@
 
 namespace walshift::node {
 
-// Applies the WAL that is both quorum-committed and locally durable (I2), on its own thread, until
-// it is stopped. The primary, the standbys and crash recovery all use this one path.
+// Applies the WAL that is quorum-committed (I2), on its own thread, until it is stopped. The
+// primary, the standbys and crash recovery all use this one path. Only a primary whose sync is late
+// applies records that are not yet locally durable.
 class Replayer {
  public:
   // The arguments, except `checkpoint`, must outlive the Replayer.
-  Replayer(const Checkpoint& checkpoint, const wal::Wal& wal,
-           const runtime::Watermark& commit_watermark, transaction::Database& database,
-           SlotService& slot_service, std::function<void()> on_cluster_version_applied);
+  Replayer(const Checkpoint& checkpoint, wal::Wal& wal, const runtime::Watermark& commit_watermark,
+           transaction::Database& database, SlotService& slot_service,
+           std::function<void()> on_cluster_version_applied);
 
   // Returns the applied LSN with the slot state at exactly that LSN. Throws XX001 once replay has
   // failed. Thread-safe.
@@ -35,12 +36,14 @@ class Replayer {
 
  private:
   void replay_records(Lsn redo_lsn);
+  // Returns the end of the records that may be applied, which can be `replayed_lsn` or less.
+  Lsn wait_for_records(Lsn replayed_lsn, TimePoint deadline);
   // Applies `record`, and publishes it unless more records up to `limit_lsn` can share its batch.
   void apply_record(const wal::Record& record, Lsn limit_lsn);
   // Excludes capture_checkpoint while `record` changes the slot state.
   void lock_slot_state(const wal::Record& record);
 
-  const wal::Wal& wal_;
+  wal::Wal& wal_;
   const runtime::Watermark& commit_watermark_;
   transaction::Database& database_;
   SlotService& slot_service_;

@@ -292,6 +292,7 @@ void SlotService::save_local_slots() {
     if (auto bytes = state_machine_.begin_local_save()) {
       const std::string fallback_bytes = state_machine_.encode_local_fallback();
       lock.unlock();
+      wal_.wait_for_replayed_records();
       local_file_.save_slots(*bytes, fallback_bytes);
       lock.lock();
       state_machine_.finish_local_save(std::move(*bytes));

@@ -38,6 +38,9 @@ struct Options {
 
   // Called when the node learns that it is no longer a member. Must not block.
   std::function<void()> on_removed = [] {};
+
+  // See consensus::Environment. Must not block.
+  std::function<TimePoint()> get_read_wait_start = [] { return kNoDeadline; };
 };
 
 // Returns the member of `options` with `id`. Throws F0000 if there is none.

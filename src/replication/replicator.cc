@@ -108,6 +108,7 @@ class Replicator::Implementation final : private consensus::Environment {
   wal::TermHistory get_term_history() const override { return wal_.get_term_history(); }
   bool is_inside_record(Lsn lsn) const override { return wal_.is_inside_record(lsn); }
   TimePoint get_disk_wait_start() const override { return wal_.get_disk_wait_start(); }
+  TimePoint get_read_wait_start() const override { return options_.get_read_wait_start(); }
   consensus::ReplayProgress get_replay_progress() const override {
     return listener_.get_replay_progress();
   }

@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "common/log.h"
+#include "storage/read_timer.h"
 #include "storage/waiting_file.h"
 
 namespace walshift::storage {
@@ -28,6 +29,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   rocksdb::IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions&,
                          rocksdb::Slice* result, char* buffer,
                          rocksdb::IODebugContext*) const override {
+    const ReadTimer timer;
     *result = {};
     size_t total_size = 0;
     while (total_size < size) {

@@ -263,6 +263,7 @@ Store::Store(const StoreOptions& options)
   }
   rocksdb::Options rocksdb_options = make_rocksdb_options(options);
   rocksdb_options.listeners.push_back(compaction_counter_);
+  rocksdb_options.listeners.push_back(make_flush_listener(options.wait_for_wal));
   std::filesystem::create_directory(options.directory);  // Otherwise RocksDB logs an error.
   set_waiting_for_space(false);                          // Opening on a full disk fails with 53100.
   rocksdb::DB* database = nullptr;

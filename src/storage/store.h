@@ -31,6 +31,10 @@ struct StoreOptions {
 
   // Opening throws XX001, and changes no file, unless the store durably has this LSN.
   Lsn min_applied_lsn = kInvalidLsn;
+
+  // Blocks until the WAL of all batches written so far is durable, or throws 53100. Each flush
+  // calls it first, on a background thread, also while the store closes.
+  std::function<void()> wait_for_wal = [] {};
 };
 
 // Returns the applied LSN of the closed store in `directory`, and changes no file. Throws XX001 if

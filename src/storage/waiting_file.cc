@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "common/clock.h"
+#include "common/error.h"
 
 namespace walshift::storage {
 namespace {
@@ -17,6 +18,7 @@ constexpr Duration kSpaceRetryInterval = 100ms;
 
 std::atomic<bool> is_waiting_enabled = true;
 thread_local bool is_next_file_compaction_output = false;
+thread_local bool is_next_file_ahead_of_wal = false;
 
 // A file's I/O priority does not identify a compaction: during a write stall, flushes have the
 // same.
@@ -45,6 +47,31 @@ rocksdb::IOStatus retry_while_disk_full(bool should_wait, Operation operation) {
   }
   return status;
 }
+
+class FlushListener final : public rocksdb::EventListener {
+ public:
+  explicit FlushListener(std::function<void()> wait_for_wal)
+      : wait_for_wal_(std::move(wait_for_wal)) {}
+
+  // The flush has chosen its memtables, and holds no mutex. A listener cannot fail it, so
+  // WaitingFileSystem does.
+  void OnTableFileCreationStarted(const rocksdb::TableFileCreationBriefInfo& file) override {
+    is_next_file_ahead_of_wal = file.reason == rocksdb::TableFileCreationReason::kFlush &&
+                                !retry_while_disk_full(true, [this] { return try_wait(); }).ok();
+  }
+
+ private:
+  rocksdb::IOStatus try_wait() const {
+    try {
+      wait_for_wal_();
+      return rocksdb::IOStatus::OK();
+    } catch (const Error& error) {
+      return rocksdb::IOStatus::NoSpace(error.what());
+    }
+  }
+
+  const std::function<void()> wait_for_wal_;
+};
 
 class WaitingFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
@@ -92,6 +119,9 @@ class WaitingFileSystem final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                                     std::unique_ptr<rocksdb::FSWritableFile>* result,
                                     rocksdb::IODebugContext* context) override {
+    if (std::exchange(is_next_file_ahead_of_wal, false)) {
+      return rocksdb::IOStatus::NoSpace(path, "its WAL is not durable");
+    }
     const bool should_wait = !std::exchange(is_next_file_compaction_output, false);
     rocksdb::IOStatus status = retry_while_disk_full(
         should_wait, [&] { return target()->NewWritableFile(path, options, result, context); });
@@ -111,6 +141,10 @@ std::shared_ptr<rocksdb::FileSystem> make_waiting_file_system(
 
 std::shared_ptr<rocksdb::EventListener> make_table_file_listener() {
   return std::make_shared<TableFileListener>();
+}
+
+std::shared_ptr<rocksdb::EventListener> make_flush_listener(std::function<void()> wait_for_wal) {
+  return std::make_shared<FlushListener>(std::move(wait_for_wal));
 }
 
 void set_waiting_for_space(bool is_enabled) { is_waiting_enabled = is_enabled; }

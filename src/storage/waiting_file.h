@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 namespace rocksdb {
@@ -18,6 +19,9 @@ std::shared_ptr<rocksdb::FileSystem> make_waiting_file_system(
 
 // Returns a listener that tells that file system which files are the output of compactions.
 std::shared_ptr<rocksdb::EventListener> make_table_file_listener();
+
+// Returns a listener that delays each flush until StoreOptions::wait_for_wal has succeeded.
+std::shared_ptr<rocksdb::EventListener> make_flush_listener(std::function<void()> wait_for_wal);
 
 // While disabled, current and later writes fail on a full disk, so that a store can close. Opening
 // a store enables it. Process-wide and thread-safe.

@@ -94,7 +94,9 @@ AppendResult Wal::begin_term(Term term) {
 
 void Wal::end_term() {
   const std::lock_guard lock(mutex_);
-  open_term_ = 0;
+  if (std::exchange(open_term_, 0) != 0) {
+    closed_term_end_lsn_ = tail_->get_end_lsn();
+  }
 }
 
 AppendResult Wal::append(RecordType type, std::string_view payload, Term term,
@@ -251,6 +253,27 @@ LogPosition Wal::get_insert_position() const {
 LogPosition Wal::get_flush_position() const {
   const std::lock_guard lock(mutex_);
   return get_position_unlocked(flush_watermark_);
+}
+
+Lsn Wal::permit_early_replay(Lsn commit_lsn) {
+  const std::lock_guard lock(mutex_);
+  // A checkpoint that frees space must not depend on WAL that waits for space.
+  if (!is_space_exhausted_ && !is_disk_full_) {
+    early_replay_lsn_ =
+        std::max(early_replay_lsn_.load(),
+                 open_term_ != 0 ? commit_lsn : std::min(commit_lsn, closed_term_end_lsn_));
+  }
+  return early_replay_lsn_;
+}
+
+void Wal::wait_for_replayed_records() const {
+  const Lsn lsn = early_replay_lsn_;
+  while (!flush_watermark_.wait_for(lsn, make_deadline(kDiskFullRetryInterval))) {
+    if (is_disk_full_) {
+      throw Error(sql_state::kDiskFull, "cannot write WAL up to {}: the disk of \"{}\" is full",
+                  format_lsn(lsn), directory_.native());
+    }
+  }
 }
 
 bool Wal::contains(LogPosition position) const {

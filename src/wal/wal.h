@@ -96,6 +96,13 @@ class Wal {
   LogPosition get_insert_position() const;
   LogPosition get_flush_position() const;
 
+  // Returns how far replay may pass the flush position: up to `commit_lsn`, in the records that
+  // this node has appended as a primary, unless its disk is full.
+  Lsn permit_early_replay(Lsn commit_lsn);
+  // Blocks until those records are durable. Call it between capturing replayed state and writing it
+  // to a file (I2). Throws 53100 if the records wait for disk space.
+  void wait_for_replayed_records() const;
+
   bool contains(LogPosition position) const;
   Term get_term_at(Lsn end_lsn) const;
   TermHistory get_term_history() const;
@@ -174,6 +181,7 @@ class Wal {
   const std::unique_ptr<TailCache> tail_;
   TermHistory history_;
   Term open_term_ = 0;
+  Lsn closed_term_end_lsn_ = kInvalidLsn;  // Where the previous open_term_ ended.
   bool is_barrier_raised_ = false;
   OpenTransactions lean_transactions_;  // Of open_term_.
   bool is_stopping_ = false;
@@ -185,6 +193,7 @@ class Wal {
   std::atomic<bool> is_space_exhausted_ = false;
   std::atomic<uint64_t> barrier_rejection_count_ = 0;
   std::atomic<uint64_t> truncation_count_ = 0;
+  std::atomic<Lsn> early_replay_lsn_ = kInvalidLsn;
   runtime::Watermark insert_watermark_;
   runtime::Watermark flush_watermark_;
   RetentionRegistry retention_;

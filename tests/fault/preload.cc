@@ -1,4 +1,4 @@
-// A library for LD_PRELOAD that shifts one process's wall clock, delays its syncs and fails its
+// A library for LD_PRELOAD that shifts one process's wall clock, and delays or fails its
 // I/O. The driver changes the faults at run time through the file named by WALSHIFT_FAULT_FILE.
 
 #include <dlfcn.h>
@@ -7,6 +7,7 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <array>
@@ -24,6 +25,8 @@ namespace {
 struct ProcessFaults {
   std::atomic<int64_t> clock_offset_seconds;
   std::atomic<int64_t> sync_delay_ms;
+  std::atomic<int64_t> write_delay_ms;  // Of pwrite to a WAL segment.
+  std::atomic<int64_t> read_delay_ms;   // Of preadv2, which then finds nothing in the page cache.
   std::atomic<int64_t> sync_errno;
   std::atomic<int64_t> write_errno;    // pwrite fails with this code, and writes nothing.
   std::atomic<int64_t> written_errno;  // pwrite writes all bytes, and then fails with this code.
@@ -58,16 +61,17 @@ constinit int (*read_clock)(clockid_t, timespec*) = [](clockid_t clock, timespec
   faults = static_cast<ProcessFaults*>(address);
 }
 
-// Sets errno and returns true if a call on `descriptor` must fail with `code`.
-bool inject_failure(int descriptor, int64_t code) {
-  if (code == 0) {
-    return false;
-  }
+bool has_path_substring(int descriptor, const char* substring) {
   std::array<char, 32> link_path{};
   std::array<char, 4096> path{};
   std::snprintf(link_path.data(), link_path.size(), "/proc/self/fd/%d", descriptor);
-  if (readlink(link_path.data(), path.data(), path.size() - 1) < 0 ||
-      std::strstr(path.data(), faults->path_substring.data()) == nullptr ||
+  return readlink(link_path.data(), path.data(), path.size() - 1) >= 0 &&
+         std::strstr(path.data(), substring) != nullptr;
+}
+
+// Sets errno and returns true if a call on `descriptor` must fail with `code`.
+bool inject_failure(int descriptor, int64_t code) {
+  if (code == 0 || !has_path_substring(descriptor, faults->path_substring.data()) ||
       (faults->max_failure_count != 0 && faults->failure_count >= faults->max_failure_count)) {
     return false;
   }
@@ -76,10 +80,15 @@ bool inject_failure(int descriptor, int64_t code) {
   return true;
 }
 
-int run_sync(int (*original)(int), int descriptor) {
-  for (int64_t elapsed_ms = 0; elapsed_ms < faults->sync_delay_ms; ++elapsed_ms) {
+// Returns early if the driver lowers `delay_ms`.
+void inject_delay(const std::atomic<int64_t>& delay_ms) {
+  for (int64_t elapsed_ms = 0; elapsed_ms < delay_ms; ++elapsed_ms) {
     usleep(1000);
   }
+}
+
+int run_sync(int (*original)(int), int descriptor) {
+  inject_delay(faults->sync_delay_ms);
   return inject_failure(descriptor, faults->sync_errno) ? -1 : original(descriptor);
 }
 
@@ -98,7 +107,21 @@ int fdatasync(int descriptor) {
   return run_sync(original, descriptor);
 }
 
+ssize_t preadv2(int descriptor, const iovec* vectors, int count, off_t offset, int flags) {
+  static auto* original = find_original<ssize_t(int, const iovec*, int, off_t, int)>("preadv2");
+  if ((flags & RWF_NOWAIT) == 0) {
+    inject_delay(faults->read_delay_ms);
+  } else if (faults->read_delay_ms > 0) {
+    errno = EAGAIN;
+    return -1;
+  }
+  return original(descriptor, vectors, count, offset, flags);
+}
+
 ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
+  if (faults->write_delay_ms > 0 && has_path_substring(descriptor, ".wal")) {
+    inject_delay(faults->write_delay_ms);
+  }
   if (inject_failure(descriptor, faults->write_errno)) {
     return -1;
   }

@@ -23,8 +23,9 @@ class ProcessFaults(ctypes.Structure):
     """Shared with preload.cc."""
 
     _fields_ = [*((name, ctypes.c_int64) for name in (
-        "clock_offset_seconds", "sync_delay_ms", "sync_errno", "write_errno", "written_errno",
-        "failure_count", "max_failure_count")), ("path_substring", ctypes.c_char * 64)]
+        "clock_offset_seconds", "sync_delay_ms", "write_delay_ms", "read_delay_ms", "sync_errno",
+        "write_errno", "written_errno", "failure_count", "max_failure_count")),
+        ("path_substring", ctypes.c_char * 64)]
 
     @classmethod
     def create_file(cls, path):

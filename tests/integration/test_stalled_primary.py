@@ -9,12 +9,26 @@ from slot_support import hold_injection_point
 from bench.system import wait_until
 
 
-@pytest.mark.parametrize("point", ["wal_before_sync", "replay_before_commit"])
-def test_stalled_primary_transfers_leadership(start_cluster, point):
+def test_primary_with_stalled_sync_commits_and_transfers_leadership(start_cluster):
     cluster = start_cluster(settings={"transaction_spill_threshold": "64kB"})
     stalled_node = cluster.get_primary()
     stalled_node.execute("CREATE TABLE items (id int PRIMARY KEY, data text)")
-    with hold_injection_point(stalled_node, point):
+    with hold_injection_point(stalled_node, "wal_before_sync"):
+        stalled_node.execute(
+            "INSERT INTO items SELECT i, repeat('x', 1000) FROM generate_series(1, 100) i")
+        wait_until(lambda: cluster.get_primary() is not stalled_node, "another primary")
+        assert "has stalled" in stalled_node.read_log()
+        cluster.get_primary().execute("INSERT INTO items VALUES (0)")
+    cluster.wait_for_replay()
+    for node in cluster.nodes:
+        assert node.fetch_value("SELECT count(*) FROM items") == 101
+
+
+def test_stalled_primary_transfers_leadership(start_cluster):
+    cluster = start_cluster(settings={"transaction_spill_threshold": "64kB"})
+    stalled_node = cluster.get_primary()
+    stalled_node.execute("CREATE TABLE items (id int PRIMARY KEY, data text)")
+    with hold_injection_point(stalled_node, "replay_before_commit"):
         # The client is released, with an unknown outcome.
         with pytest.raises(psycopg.OperationalError):
             stalled_node.execute(

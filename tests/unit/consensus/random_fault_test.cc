@@ -11,6 +11,7 @@ struct FaultMix {
   bool changes_membership = false;
   bool has_disk_faults = false;
   bool forces_elections = false;
+  bool degrades_primary = false;
 };
 
 // The parameter is the initial number of members.
@@ -115,6 +116,29 @@ class RandomFaultTest : public testing::TestWithParam<NodeId> {
     }
   }
 
+  // Returns soon after the transfer, while the former primary has not saved the new term.
+  static void degrade_primary(SimulatedCluster& cluster, std::mt19937& random) {
+    heal_faults(cluster);
+    const NodeId id = cluster.run_until_commit(3s) ? cluster.find_primary() : kNoNode;
+    if (id == kNoNode) {
+      return;
+    }
+    SimulatedCluster::Node& node = cluster.get_node(id);
+    const unsigned kind = random() % 4;
+    node.replays_early = true;
+    node.is_disk_stalled = kind == 0;
+    node.sync_duration = kind == 1 ? 300ms : 0ms;
+    node.read_started_at = kind >= 2 ? cluster.get_time() : kNoDeadline;
+    std::ignore = cluster.run_until([&] { return cluster.find_primary() != id; }, 6s);
+    node.sync_duration = 0s;
+    node.read_started_at = kNoDeadline;
+    cluster.run_for(1ms * (1 << (random() % 9)));
+    if (random() % 2 == 0) {
+      random() % 2 == 0 ? cluster.power_off_node(id) : cluster.crash_node(id);
+      cluster.start_node(id);
+    }
+  }
+
   static void try_force_election(SimulatedCluster& cluster, NodeId id) {
     try {
       if (std::optional<Consensus>& consensus = cluster.get_node(id).consensus) {
@@ -190,6 +214,10 @@ TEST_P(RandomFaultTest, KeepsCommitsAndRecoversAfterDiskFaultsDuringMembershipCh
   run_seeds({.changes_membership = true, .has_disk_faults = true});
 }
 
+TEST_P(RandomFaultTest, KeepsCommitsAndRecoversWhileDegradedPrimariesResign) {
+  run_seeds({.changes_membership = true, .has_disk_faults = true, .degrades_primary = true});
+}
+
 TEST_P(RandomFaultTest, ForcedElectionsEraseNoKnownCommit) {
   run_seeds({.has_disk_faults = true, .forces_elections = true});
 }
@@ -220,6 +248,9 @@ void RandomFaultTest::run_seeds(FaultMix mix) {
       cluster.run_for(1ms * static_cast<int>(mix.changes_membership ? random() % 20 : 0));
       if (mix.forces_elections && random() % 8 == 0) {
         try_force_election(cluster, pick_member(cluster, random));
+      }
+      if (mix.degrades_primary && random() % 8 == 0) {
+        degrade_primary(cluster, random);
       }
       if (mix.has_disk_faults && random() % 3 == 0) {
         inject_disk_fault(cluster, random, copies);

@@ -93,6 +93,12 @@ void SimulatedCluster::Node::truncate_log(Lsn end_lsn) {
 }
 
 void SimulatedCluster::Node::send_message(NodeId recipient_id, Message message) {
+  EXPECT_EQ(disk.state.term, consensus->get_term()) << "node " << id << " has not saved its term";
+  if (const auto* reply = std::get_if<VoteReply>(&message);
+      reply != nullptr && reply->is_granted && reply->request.kind != VoteKind::kPreVote) {
+    EXPECT_EQ(disk.state.voted_for, recipient_id) << "node " << id << " has not saved its vote";
+    EXPECT_EQ(witness.voted_for, recipient_id);
+  }
   const bool is_heartbeat = std::holds_alternative<Heartbeat>(message);
   if (is_heartbeat) {
     cluster_.check_lease(*this);
@@ -337,7 +343,9 @@ void SimulatedCluster::run_step() {
       ++node.replay_progress.step_count;
     } else if (!node.is_replay_stalled) {
       node.replay_progress.applied_lsn =
-          SimulatedDisk::kFirstLsn + std::min(node.committed_count, node.disk.flushed_count);
+          SimulatedDisk::kFirstLsn +
+          std::min(node.committed_count,
+                   node.open_term != 0 && node.replays_early ? SIZE_MAX : node.disk.flushed_count);
     }
     node.consensus->handle_timer(now_);
     node.has_replaced_disk &= !node.consensus->is_voter();
@@ -350,6 +358,14 @@ void SimulatedCluster::run_step() {
       disk.record_terms.push_back(node.open_term);
     } else if (action <= 2) {
       stream_records(node);
+    } else if (node.sync_duration > 0s) {
+      if (now_ >= node.sync_end_time) {
+        disk.flushed_count = std::clamp(std::exchange(node.syncing_count, disk.record_terms.size()),
+                                        disk.flushed_count, disk.record_terms.size());
+        node.sync_end_time =
+            now_ + node.sync_duration * static_cast<int>(75 + random_() % 50) / 100;
+        node.consensus->handle_flush(now_);
+      }
     } else if (action <= 4 && disk.flushed_count < disk.record_terms.size() &&
                !node.is_disk_stalled && !node.is_writing_large_record) {
       disk.flushed_count += 1 + random_() % (disk.record_terms.size() - disk.flushed_count);

@@ -49,13 +49,17 @@ class SimulatedCluster {
     wal::TermHistory get_term_history() const override;
     bool is_inside_record(Lsn) const override { return false; }
     TimePoint get_disk_wait_start() const override { return disk_progress_at; }
+    TimePoint get_read_wait_start() const override { return read_started_at; }
     ReplayProgress get_replay_progress() const override { return replay_progress; }
     void begin_term(Term term) override;
     void end_term() override { open_term = 0; }
     void append_membership(Term term, std::string_view payload) override;
     void append_cluster_version(Term term, FormatVersion cluster_version) override;
     void truncate_log(Lsn end_lsn) override;
-    void save_state(const DurableState& state) override { disk.state = state; }
+    void save_state(const DurableState& state) override {
+      disk.state = state;
+      ++save_count;
+    }
     void send_message(NodeId recipient_id, Message message) override;
     void publish_commit_lsn(Lsn commit_lsn) override;
     void publish_lease_expiry(TimePoint expiry) override;
@@ -74,8 +78,14 @@ class SimulatedCluster {
     bool is_disk_stalled = false;
     bool is_writing_large_record = false;  // The disk works, but the flush position stays.
     TimePoint disk_progress_at = kNoDeadline;
+    Duration sync_duration{};  // If positive, a sync covers the records that it found at its start.
+    TimePoint sync_end_time = kNever;
+    size_t syncing_count = 0;
+    size_t save_count = 0;
+    TimePoint read_started_at = kNoDeadline;
     bool is_replay_stalled = false;
     bool is_replay_slow = false;  // Replay works, but the applied LSN stays.
+    bool replays_early = false;   // As the primary, it applies committed records before their sync.
     ReplayProgress replay_progress;
     Term open_term = 0;
     size_t committed_count = 0;

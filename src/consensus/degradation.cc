@@ -1,0 +1,140 @@
+// Detects that the primary's disk or replay is degraded, and chooses a successor whose own is not.
+
+#include <algorithm>
+
+#include "consensus/consensus.h"
+
+namespace walshift::consensus {
+namespace {
+
+// How long a slow read keeps a node from succeeding a degraded primary.
+constexpr Duration kSlowReadPenalty = 30s;
+
+}  // namespace
+
+// Time counts only while a standby has applied what this node could apply too, so WAL that is slow
+// to apply on every node causes no election.
+void Consensus::update_replay_stall(bool is_disk_stalled, TimePoint now) {
+  const ReplayProgress progress = environment_.get_replay_progress();
+  const bool has_pending_records =
+      progress.applied_lsn <
+      std::min(commit_lsn_, is_disk_stalled ? kMaxLsn : environment_.get_flush_position().lsn);
+  const bool is_standby_ahead = std::ranges::any_of(members_, [&](const auto& entry) {
+    return entry.second.progress.acknowledgment.applied_lsn > progress.applied_lsn;
+  });
+  const bool has_progressed = std::exchange(replay_progress_, progress) != progress;
+  if (has_progressed || !has_pending_records || !is_standby_ahead) {
+    replay_stall_start_ = now;
+  }
+  // Only progress ends a stall, so a stalled node that is elected again transfers at once.
+  is_replay_stalled_ |= replay_stall_start_ < now - get_stall_timeout();
+  is_replay_stalled_ &= !has_progressed;
+}
+
+// Counts heartbeats instead of time, so that a pause of the process is no stall.
+void Consensus::update_read_stall(TimePoint now) {
+  const TimePoint start_time = environment_.get_read_wait_start();
+  const bool is_same_read = std::exchange(read_wait_start_, start_time) == start_time;
+  read_stall_duration_ = is_same_read && start_time != kNoDeadline
+                             ? read_stall_duration_ + configuration_.heartbeat_interval
+                             : 0s;
+  if (read_stall_duration_ >= configuration_.election_timeout / 2) {
+    slow_read_at_ = now;
+  }
+  has_slow_reads_ = slow_read_at_ > now - kSlowReadPenalty;
+}
+
+// A standby gains only while it syncs within one heartbeat interval and this node is a whole
+// interval behind the commit quorum. That needs a disk that is about twice as fast, so neither
+// equal disks nor the successor's own comparison move leadership.
+void Consensus::compare_syncs(TimePoint now) {
+  const Lsn flush_lsn = environment_.get_flush_position().lsn;
+  const SyncSample previous =
+      std::exchange(sync_sample_, {environment_.get_insert_position().lsn, commit_lsn_, flush_lsn});
+  const bool is_late = flush_lsn < previous.commit_lsn;
+  bool has_faster_peer = false;
+  for (const Member& member : membership_.members) {
+    MemberState::Progress& progress = get_member(member.id).progress;
+    const bool is_peer_late = progress.acknowledgment.flush_position.lsn < previous.insert_lsn;
+    progress.late_sync_at = is_peer_late ? now : progress.late_sync_at;
+    const int weight = is_late && !is_peer_late ? 1 : -4;
+    progress.sync_advantage =
+        std::clamp<Duration>(progress.sync_advantage + weight * configuration_.heartbeat_interval,
+                             0s, get_stall_timeout());
+    has_faster_peer |= progress.sync_advantage == get_stall_timeout();
+  }
+  // The write of one large record is not a slow sync.
+  are_syncs_slow_ = has_faster_peer && (are_syncs_slow_ || flush_lsn > previous.flush_lsn);
+}
+
+bool Consensus::can_standbys_elect(TimePoint now) const {
+  return membership_.find_quorum_value(get_election_quorum, [&](NodeId id) {
+    return id != configuration_.node_id &&
+           members_.at(id).is_responsive_voter(now - get_lease_duration());
+  });
+}
+
+void Consensus::begin_transfer_if_needed(TimePoint now) {
+  const bool is_disk_stalled = environment_.get_disk_wait_start() < now - get_stall_timeout();
+  update_replay_stall(is_disk_stalled, now);
+  update_read_stall(now);
+  compare_syncs(now);
+  const bool is_read_stalled = read_stall_duration_ >= configuration_.election_timeout;
+  // Commits continue on the standbys' disks, but an election that needs this node's vote would wait
+  // for its disk.
+  const bool has_sync_fault = (is_disk_stalled || are_syncs_slow_) && can_standbys_elect(now);
+  is_disk_degraded_ = is_read_stalled || has_sync_fault;
+  stall_cause_ = is_read_stalled      ? "a read of the row store has stalled"
+                 : is_replay_stalled_ ? "WAL replay has stalled"
+                 : !has_sync_fault    ? ""
+                 : is_disk_stalled    ? "a write to the WAL has stalled"
+                                      : "syncs of the WAL are slower than on the standbys";
+  if (stall_cause_.empty() && !declines_leadership_ &&
+      membership_.has_voter(configuration_.node_id)) {
+    return;
+  }
+  // Such a primary cannot serve at all, so any successor that is ahead is better.
+  const bool must_resign =
+      is_replay_stalled_ || declines_leadership_ || !membership_.has_voter(configuration_.node_id);
+  const auto has_better_disk = [&](const MemberState::Progress& progress) {
+    return !progress.acknowledgment.has_slow_reads &&
+           (is_read_stalled   ? progress.late_sync_at < now - get_stall_timeout()
+            : is_disk_stalled ? progress.acknowledgment.flush_position.lsn > sync_sample_.flush_lsn
+                              : progress.sync_advantage == get_stall_timeout());
+  };
+  // A standby's replay may have stalled a little later, so after a replay stall the one that has
+  // applied the most is chosen.
+  Lsn required_applied_lsn = is_replay_stalled_ ? replay_progress_.applied_lsn + 1 : kInvalidLsn;
+  NodeId successor_id = kNoNode;
+  for (const Member& member : membership_.members) {
+    const MemberState& peer = get_member(member.id);
+    const Acknowledgment& report = peer.progress.acknowledgment;
+    if (membership_.has_voter(peer.id) && peer.is_responsive_voter(now - get_lease_duration()) &&
+        !peer.progress.is_lagging && (must_resign || has_better_disk(peer.progress)) &&
+        report.applied_lsn >= required_applied_lsn) {
+      successor_id = peer.id;
+      required_applied_lsn = is_replay_stalled_ ? report.applied_lsn + 1 : kMaxLsn;
+    }
+  }
+  if (successor_id != kNoNode) {
+    const bool can_transactions_finish = has_sync_fault && !is_read_stalled && !must_resign;
+    begin_transfer(successor_id, now, can_transactions_finish);
+  }
+}
+
+// The next term would block this node on its disk before it has learned the successor and the
+// outcome of its last commits. So it follows without saving the term, and sends nothing meanwhile:
+// to its peers, that equals lost messages.
+void Consensus::defer_saving_if_degraded(TimePoint now) {
+  if (is_disk_degraded_ && can_standbys_elect(now)) {
+    saving_deferred_until_ = now + configuration_.election_timeout;
+  }
+}
+
+void Consensus::expire_save_deferral(TimePoint now) {
+  if (saving_deferred_until_ <= now) {
+    saving_deferred_until_.reset();
+  }
+}
+
+}  // namespace walshift::consensus
