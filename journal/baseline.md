@@ -84,7 +84,7 @@ warmup instead of 4 s, keeps the clients' files on the servers' disk, and rates 
 | T2 commits/s | 56,276; 57,367; 51,456 |
 | T3 commits/s | 93,354; 97,515; 100,465 |
 
-**CPU steal in the other runs** of `docs/benchmarks.md`, in percent:
+**CPU steal in the other runs** of `runs-0.1.0-loopback.md`, in percent:
 
 | Measure | c42a233 | PostgreSQL |
 |---|---|---|

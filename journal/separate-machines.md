@@ -1,7 +1,7 @@
 # Measuring on separate machines
 
 **Problem.** A gain on one machine may depend on free round trips and flushes. The figures are in
-`docs/benchmarks-separate-machines.md`; this is how the setup was chosen.
+`runs-0.1.0-separate-machines.md`; this is how the setup was chosen.
 
 **The plan was wrong about the network.** It was to measure a fast network and then add 2 ms. The first T1
 run, with the clients on their own VM, reached 11,800/s on a primary that was half idle. `pgbench -r` showed

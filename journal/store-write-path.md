@@ -91,7 +91,7 @@ were the same without it, and all in the first seconds, while pgbench prepares i
 
 ## Data ten times the memory
 
-Four machines, 67,000,000 parcels, 1.5 GB of memory ([method](../docs/sizing.md#method)); the mix at
+Four machines, 67,000,000 parcels, 1.5 GB of memory ([method](runs-0.1.0-large-data.md#method)); the mix at
 peak without consumers, 30 s per run, unchecked. Almost every parcel update reads the disk.
 
 | Variant | Commits/s |

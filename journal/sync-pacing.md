@@ -5,7 +5,7 @@
 10 stalled: small groups emptied the token bucket early in each 100 ms, and then every session waited.
 
 **What there is to gain.** T1 on one cluster, with the rule changed on all nodes between alternating runs of
-15 s, of which the last 8 s count. The setup is that of `docs/benchmarks-separate-machines.md`.
+15 s, of which the last 8 s count. The setup is that of `runs-0.1.0-separate-machines.md`.
 
 | Minimum interval between syncs | Commits/s | p50, ms | p99.9, ms | Maximum, ms |
 |---|---|---|---|---|

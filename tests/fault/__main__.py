@@ -1,4 +1,4 @@
-"""Fault tests. docs/guarantees.md describes them."""
+"""Fault tests. docs/testing.md describes them."""
 
 import argparse
 import functools

@@ -1,4 +1,4 @@
-"""Tests and measures the running clusters of a fleet, all at once. docs/fleet.md describes it."""
+"""Tests and measures the running clusters of a fleet, all at once. See docs/testing.md."""
 
 import argparse
 import contextlib

@@ -32,7 +32,7 @@ def test_each_check_in_the_list_of_promises_exists():
     paths = [*REPOSITORY.glob("tests/**/*.py"), *REPOSITORY.glob("tests/**/*_test.cc")]
     names = {name for path in paths
              for name in [path.stem, *re.findall(r"def (\w+)", path.read_text())]}
-    text = (REPOSITORY / "docs/verification.md").read_text()
+    text = (REPOSITORY / "docs/testing.md").read_text()
     assert not set(re.findall(r"`((?:test|check)_\w+|\w+_test)`", text)) - names
 
 

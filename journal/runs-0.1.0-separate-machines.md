@@ -1,8 +1,11 @@
-# Benchmarks on separate machines
+# Runs of 0.1.0 on separate machines
 
-The [targets](benchmarks.md#method), with each of the four nodes on its own VM. A cell lists every run in
+These are the individual runs of release 0.1.0. [Performance](../docs/performance.md) has the current
+figures and the method, and defines T1 to T9.
+
+The targets, with each of the four nodes on its own VM. A cell lists every run in
 order. Walshift and PostgreSQL 18.6 alternated on the same VMs, and every run passed the
-[checker](benchmarks.md#the-checker).
+checker.
 
 | Part | Setup |
 |---|---|
@@ -41,7 +44,7 @@ Measured at bda46e3 with the sync pacing of e32706c. The primary's VM had 8 core
 
 Standbys and consumers caught up within 0.3 s. At peak, pgbench, the primary and the tunnel keep the VM
 67-89% busy. The ceiling reached 101,000-113,000 commits/s in T2 and 252,000-258,000 in T3. On slow disks
-Walshift [spaces its syncs](architecture.md#threads), without which it sustains about 15,000 commits/s of T1.
+Walshift spaces its syncs, without which it sustains about 15,000 commits/s of T1.
 A node still stalls once every 30 s, which these runs are too short to show. Three earlier runs of T1 without a
 pause between them held the rate too, with maximums of 97, 186 and 473 ms.
 

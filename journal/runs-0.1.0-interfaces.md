@@ -1,4 +1,7 @@
-# Interface benchmarks
+# Runs of 0.1.0 for each client interface
+
+These are the individual runs of release 0.1.0. [Performance](../docs/performance.md) has the current
+figures and the method, and defines T1 to T9.
 
 Two programs run four Walshift nodes and four PostgreSQL nodes with the same commit quorum on one
 machine, and measure them alternately. `bench.interfaces` times each client interface, compares the
@@ -87,7 +90,7 @@ An idle session that has run one prepared read takes 29 KiB, and 1,456 KiB in Po
 ## Queries and COPY
 
 Microseconds of elapsed time in three runs on the same tables. The first `COPY` out of a table, in text
-format, starts as soon as its load has committed, so it overlaps the [drain](large-transactions.md).
+format, starts as soon as its load has committed, so it overlaps the drain.
 The loads have ascending keys and no secondary index. With random keys, with a secondary index or
 without a primary key, they take 2.1 to 2.5 times PostgreSQL's time.
 
@@ -122,8 +125,8 @@ without a primary key, they take 2.1 to 2.5 times PostgreSQL's time.
 ## Beyond the range cache
 
 Three runs with `--parcels 1300000 --rows 1100000 --statements 6000`. The scanned table is five times
-the size of Walshift's [range cache](query-execution.md#the-range-cache) and still fits PostgreSQL's
-buffers. No commits run meanwhile, so both servers [scan in parallel](query-execution.md#long-scans).
+the size of Walshift's range cache and still fits PostgreSQL's
+buffers. No commits run meanwhile, so both servers scan in parallel.
 
 | Operation | Walshift | PostgreSQL | Ratio |
 |---|---|---|---|
