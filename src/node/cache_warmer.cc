@@ -43,9 +43,10 @@ ThreadUsage get_thread_usage() {
 }
 
 // Returns the time at which the work from `start` to `end` is within the budget.
-TimePoint compute_resume_time(const ThreadUsage& start, const ThreadUsage& end) {
+TimePoint compute_resume_time(const ThreadUsage& start, const ThreadUsage& end,
+                              int interval_per_cpu_time = kIntervalPerCpuTime) {
   return start.time + std::max((end.disk_read_count - start.disk_read_count) * kIntervalPerDiskRead,
-                               (end.cpu_time - start.cpu_time) * kIntervalPerCpuTime);
+                               (end.cpu_time - start.cpu_time) * interval_per_cpu_time);
 }
 
 std::string encode_header(MessageType type, replication::Incarnation incarnation, uint64_t index) {
@@ -214,7 +215,8 @@ void CacheWarmer::load_reply(const Reply& reply) {
   const auto enforce_budget = [&] {
     const ThreadUsage end = get_thread_usage();
     counters_.disk_read_count += end.disk_read_count - start.disk_read_count;
-    pause_until(compute_resume_time(start, end));
+    // The first pass may use a whole core, because a rolling restart waits for it.
+    pause_until(compute_resume_time(start, end, is_warm_ ? kIntervalPerCpuTime : 1));
     start = end;
     start.time = get_monotonic_time();
   };
