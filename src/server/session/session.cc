@@ -113,11 +113,13 @@ bool Session::should_move() {
       [[likely]] {
     return false;
   }
-  if (term != 0) {
-    status_.primary_term = 0;
-    set_primary_term(term);
+  // A relay can have sent the same input to another primary since `primary_term`.
+  if (term == 0 || relay_ != nullptr) {
+    return true;
   }
-  return term == 0;
+  status_.primary_term = 0;
+  set_primary_term(term);
+  return false;
 }
 
 void Session::import_settings(std::string_view bytes) {
