@@ -55,8 +55,23 @@ Two writers hung after their own node was elected again. Their responses had arr
 primary, and the relay returned the sessions to the node without flushing. All directed tests had passed,
 because a switchover drains its requests first.
 
+## Found by an independent reading
+
+- **A commit applied twice.** A session between transactions adopted its node's next term. With a request
+  delayed on the link, a switchover and a switchover back, the second primary ran the request, and then
+  the first ran it too: only an attachment on the node that resumes is fenced. A relayed session now
+  belongs to one term. The test found two rows for one `INSERT` before that.
+- **node-postgres exited at `end()`.** It sends Terminate, closes its side and keeps reading. The relay
+  does not parse Terminate, and answered the end of the input with 08006, which is an unhandled event
+  in Node.js. libpq and JDBC never read it. The relay now closes without a message.
+- **A wrong guess.** `RESET ALL` just after a move seemed to export an empty value that the node would
+  not report. The default role is always exported, so the value is never empty. A test covers it.
+
 ## Known weakness
 
 Use and revocation of a token are known only to the node that saw them. Someone who kept a terminated
 session's token can use it on the next primary until it expires, unless the role has lost LOGIN. Logging
 revocations would close that, at the price of the table that the WAL search avoids.
+
+By reading, not reproduced: a standby that has not replayed a password change accepts the old password
+on a link, and the primary accepts its token. `require_ssl` is checked at the login, not at a resumption.

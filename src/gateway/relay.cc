@@ -17,6 +17,16 @@ constexpr Duration kHandoverTimeout = 200ms;
 
 constexpr Duration kRetryInterval = 10ms;
 
+// The end of the input can follow a Terminate message, after which a client expects no error.
+std::string_view read_client_input(protocol::Connection& client) {
+  try {
+    return client.try_read_bytes();
+  } catch (const Error&) {
+    client.get_transport().shut_down();
+    throw;
+  }
+}
+
 }  // namespace
 
 Relay::Relay(RelayContext& context, protocol::Connection& client,
@@ -259,7 +269,7 @@ void Relay::wait_and_read_client(TimePoint deadline) {
     task.park(is_flushed ? deadline : std::min(deadline, make_deadline(kRetryInterval)));
   } else if (client_.has_buffered_input() ||
              client_.get_transport().wait_ready(!is_flushed, deadline)) {
-    input_ += client_.try_read_bytes();
+    input_ += read_client_input(client_);
     runtime::yield_if_due(runtime::Interrupts::kFatalOnly);
   }
 }
