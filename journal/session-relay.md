@@ -64,6 +64,8 @@ because a switchover drains its requests first.
 - **node-postgres exited at `end()`.** It sends Terminate, closes its side and keeps reading. The relay
   does not parse Terminate, and answered the end of the input with 08006, which is an unhandled event
   in Node.js. libpq and JDBC never read it. The relay now closes without a message.
+- **A commit reported as a refusal.** If the resumption was refused, a request that had committed got
+  that error, such as 28000. It now gets 08007, with the cause as its detail.
 - **A wrong guess.** `RESET ALL` just after a move seemed to export an empty value that the node would
   not report. The default role is always exported, so the value is never empty. A test covers it.
 
@@ -75,3 +77,4 @@ revocations would close that, at the price of the table that the WAL search avoi
 
 By reading, not reproduced: a standby that has not replayed a password change accepts the old password
 on a link, and the primary accepts its token. `require_ssl` is checked at the login, not at a resumption.
+An expired token gives 28000 even if the pending request has committed.

@@ -41,9 +41,22 @@ SessionOptions make_resumed_options(const ServerContext& server, const SessionId
   return options;
 }
 
-void restore_session(Session& session, gateway::ResumePoint& point) {
-  import_state(session, std::exchange(point.state, {}));
-  session.get_connection().set_input_offset(point.input_offset);
+std::unique_ptr<Session> restore_session(const ServerContext& server,
+                                         protocol::Connection& connection,
+                                         const SessionIdentity& identity, ResumedSession& resumed) {
+  try {
+    auto session =
+        std::make_unique<Session>(server, connection, make_resumed_options(server, identity));
+    import_state(*session, std::exchange(resumed.resumption.point.state, {}));
+    connection.set_input_offset(resumed.resumption.point.input_offset);
+    return session;
+  } catch (const Error& error) {
+    // The client would take `error` as the failure of its committed request.
+    if (resumed.commit) {
+      throw make_unknown_outcome_error(error.get_message());
+    }
+    throw;
+  }
 }
 
 void complete_startup(Session& session) {
@@ -119,9 +132,8 @@ void run_direct_session(const ServerContext& server, protocol::Connection& conne
       resumed->attachment->revoke_tokens();
       resumed->attachment = nullptr;
       std::exchange(relay, nullptr)->return_input();
-      Session session(server, connection, make_resumed_options(server, identity));
-      restore_session(session, resumed->resumption.point);
-      relay = process_direct_queries(session, &*resumed);
+      const auto session = restore_session(server, connection, identity, *resumed);
+      relay = process_direct_queries(*session, &*resumed);
     }
   }
 }
@@ -147,9 +159,8 @@ void resume_relayed_session(const ServerContext& server, protocol::Connection& c
     return write_empty_message(connection.get_output(), protocol::BackendType::kResumeRetry);
   }
   connection.shrink_buffers();
-  Session session(server, connection, make_resumed_options(server, identity));
-  restore_session(session, resumed->resumption.point);
-  process_relayed_queries(session, *resumed->attachment, &*resumed);
+  const auto session = restore_session(server, connection, identity, *resumed);
+  process_relayed_queries(*session, *resumed->attachment, &*resumed);
 }
 
 }  // namespace walshift::server

@@ -4,6 +4,7 @@ import contextlib
 import threading
 
 import pytest
+from psycopg.pq import DiagnosticField
 from relay_support import LinkProxy, RawSession
 from test_wire_protocol import join_message_types
 
@@ -69,3 +70,26 @@ def test_reelected_primary_does_not_execute_a_delayed_request(cluster, stack):
         "SELECT 1 FROM pg_stat_activity WHERE pid = %s", [process_id]), "the old attachment's end")
     primary.execute("INSERT INTO items VALUES (2)")  # Earlier commits are then visible.
     assert primary.execute("SELECT id FROM items ORDER BY id") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("cause", ["not permitted to log in", "used or revoked"])
+def test_refused_resumption_does_not_report_a_commit_as_failed(node, stack, cause):
+    node.execute("CREATE TABLE items (id integer); CREATE ROLE clerk SUPERUSER LOGIN PASSWORD 'a'")
+    proxy, gateway = start_proxied_gateway(stack, node)
+    connection = stack.enter_context(
+        contextlib.closing(gateway.connect(user="clerk", password="a")))
+    process_id = connection.info.backend_pid
+    proxy.drops_output = True
+    connection.pgconn.send_query(b"INSERT INTO items VALUES (1)")
+    wait_until(lambda: node.execute("TABLE items"), "the commit")
+    if cause == "used or revoked":
+        read_state = f"SELECT state FROM pg_stat_activity WHERE pid = {process_id}"
+        wait_until(lambda: node.execute(read_state) == [("idle",)], "the response")
+        node.execute(f"SELECT pg_terminate_backend({process_id})")
+        wait_until(lambda: not node.execute(read_state), "the termination")
+    else:
+        node.execute("ALTER ROLE clerk NOLOGIN")
+    proxy.cut_link()
+    result = connection.pgconn.get_result()
+    assert result.error_field(DiagnosticField.SQLSTATE) == b"08007"
+    assert cause in result.error_field(DiagnosticField.MESSAGE_DETAIL).decode()

@@ -33,10 +33,17 @@ std::optional<ResumedSession> prepare_resumption(node::Node& node, TokenAuthorit
                 "terminating connection because the cluster may have lost its earlier commits")
         .mark_fatal();
   }
-  ResumedSession session{
-      std::make_unique<TokenAuthority::Attachment>(authority, identity, transport),
-      std::move(resumption)};
+  ResumedSession session{.resumption = std::move(resumption)};
   gateway::ResumePoint& point = session.resumption.point;
+  try {
+    session.attachment =
+        std::make_unique<TokenAuthority::Attachment>(authority, identity, transport);
+  } catch (const Error& error) {
+    if (point.lsn != kInvalidLsn) {
+      throw make_unknown_outcome_error(error.get_message());
+    }
+    throw;
+  }
   if (point.lsn == kInvalidLsn) {
     return session;
   }
