@@ -151,7 +151,7 @@ def parse_options() -> argparse.Namespace:
                              help="the sequence of drills")
         add_count_option(command, "--repeats", 1, "repetitions of that sequence")
         add_count_option(command, "--interval", 6, "seconds from one drill to the next; "
-                         "twice that after kill and pause, and four times after restart")
+                         "twice that after kill and pause, and ten times after restart")
         command.add_argument("--output-directory", type=Path, default=REPOSITORY / "build/drill",
                              metavar="DIRECTORY", help="for the recordings and the plot")
     for command in clients, faults:

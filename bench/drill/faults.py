@@ -67,7 +67,7 @@ FAULTS = {
     "kill": Fault(kill_primary, 700, allows_errors=True, interval_count=2),
     "pause": Fault(pause_primary, 2500, allows_errors=True, interval_count=2),
     "restart": Fault(lambda primary: primary.cluster.restart_nodes(), 200, is_on_all_hosts=True,
-                     interval_count=4),
+                     interval_count=10),
 }
 
 
