@@ -12,6 +12,7 @@ namespace walshift::cli {
 namespace {
 
 // The sanitizers replace jemalloc.
+// NOLINTNEXTLINE(misc-redundant-expression): both macros can expand to 0.
 constexpr bool kHasJemalloc = !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer);
 
 size_t read_anonymous_memory_size() {

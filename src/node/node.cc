@@ -152,7 +152,7 @@ void Node::start() {
   log_info("recovery starts at {}; the WAL ends at {}", format_lsn(initial_checkpoint_.redo_lsn),
            format_lsn(wal_.get_flush_watermark().get_lsn()));
   replayer_.emplace(initial_checkpoint_, wal_, replicator_.get_commit_watermark(), database_,
-                    slot_service_, options_.on_cluster_version_applied);
+                    slot_service_);
   checkpointer_.emplace(options_.checkpoint, directory_, wal_, *store_, database_, slot_service_,
                         *replayer_);
   disk_monitor_.emplace(options_, *this, *replayer_, *checkpointer_);

@@ -35,9 +35,6 @@ struct NodeOptions {
   // Called after get_writable_term has changed. Must not block.
   std::function<void()> on_writable_term_changed;
 
-  // Called when replay has applied a higher cluster version, also during redo. Must not block.
-  std::function<void()> on_cluster_version_applied = [] {};
-
   SessionSignalHandler on_session_signal = [](int32_t, slot::Operation) {};
 
   // Asks the owner to destroy the node and call open_node, which replaces its files. Must not

@@ -18,12 +18,11 @@ constexpr uint64_t kMaxEarlyReplaySize = uint64_t{64} << 20;
 
 Replayer::Replayer(const Checkpoint& checkpoint, wal::Wal& wal,
                    const runtime::Watermark& commit_watermark, transaction::Database& database,
-                   SlotService& slot_service, std::function<void()> on_cluster_version_applied)
+                   SlotService& slot_service)
     : wal_(wal),
       commit_watermark_(commit_watermark),
       database_(database),
       slot_service_(slot_service),
-      on_cluster_version_applied_(std::move(on_cluster_version_applied)),
       is_rich_(checkpoint.is_rich) {
   database_.publish(checkpoint.redo_lsn);
   worker_.emplace("replay", [this, redo_lsn = checkpoint.redo_lsn] {
@@ -142,8 +141,7 @@ void Replayer::apply_record(const wal::Record& record, Lsn limit_lsn) {
       // No file may have a newer format than the durable WAL permits.
       wal_.get_flush_watermark().wait_for(record.end_lsn);
       lock_slot_state(record);
-      slot_service_.apply_record(record);
-      return on_cluster_version_applied_();
+      return slot_service_.apply_record(record);
     case kMembership:
       return database_.publish(record.end_lsn);  // It took effect when it was appended.
   }

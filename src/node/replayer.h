@@ -16,8 +16,7 @@ class Replayer {
  public:
   // The arguments, except `checkpoint`, must outlive the Replayer.
   Replayer(const Checkpoint& checkpoint, wal::Wal& wal, const runtime::Watermark& commit_watermark,
-           transaction::Database& database, SlotService& slot_service,
-           std::function<void()> on_cluster_version_applied);
+           transaction::Database& database, SlotService& slot_service);
 
   // Returns the applied LSN with the slot state at exactly that LSN. Throws XX001 once replay has
   // failed. Thread-safe.
@@ -47,7 +46,6 @@ class Replayer {
   const runtime::Watermark& commit_watermark_;
   transaction::Database& database_;
   SlotService& slot_service_;
-  const std::function<void()> on_cluster_version_applied_;
   std::mutex control_record_mutex_;  // Held while the slot state is behind the applied LSN.
   bool is_rich_;                     // Guarded by control_record_mutex_.
   std::unique_lock<std::mutex> control_record_lock_;  // Held until a failure is recorded, too.

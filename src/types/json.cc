@@ -261,7 +261,7 @@ std::vector<JsonMember> list_json_members(std::string_view json) {
   for (JsonMemberReader reader(json); auto member = reader.read_member();) {
     // A growing vector has its old and its new elements at once.
     check_new_value_size(2 * members.size() * sizeof(JsonMember));
-    members.push_back(*std::move(member));
+    members.push_back(std::move(*member));
   }
   return members;
 }
