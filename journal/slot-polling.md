@@ -29,8 +29,9 @@ interval. Its next call, on any node, would get 55006.
 
 A call without rows has nothing to lose and advances at once.
 
-A portal that the client closes early counts as delivered. Discarding its advance looked safer, but a driver
+A portal that the client closes early first counted as delivered. Discarding its advance looked safer, but a driver
 that fetches one value sends Execute with a limit of 1 and then Sync, so `SELECT count(*)` would never consume.
+[slot-audit.md](slot-audit.md) replaces that rule.
 
 ## The lag of an idle consumer
 

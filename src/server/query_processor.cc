@@ -4,6 +4,7 @@
 #include "server/logical/replication_command.h"
 #include "server/relay/relay_service.h"
 #include "server/relay/resumption.h"
+#include "server/session/deferred_advances.h"
 #include "server/session/session.h"
 #include "server/utility/utility.h"
 #include "types/input_memory.h"
@@ -247,7 +248,9 @@ class QueryProcessor {
     if (error.is_fatal()) {
       throw error;
     }
-    session_.discard_deferred_advances();
+    if (DeferredAdvances* advances = session_.find_deferred_advances()) {
+      advances->on_error();
+    }
     protocol::write_error(connection_.get_output(), error);
     is_skipping_until_sync_ = true;
   }

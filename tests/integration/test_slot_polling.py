@@ -1,20 +1,26 @@
 """pg_logical_slot_get_changes delivers at least once, and repeats nothing without a fault."""
 
+import asyncio
 import os
 import select
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
+import asyncpg
 import psycopg
 import pytest
 
 from bench.system import wait_until
-from tests.integration.slot_support import (CREATE_TABLE, DROP_SLOT, both_scopes, capture_sql_state,
-                                            create_slot, get_slot_column, hold_injection_point,
-                                            insert_items, parse_item_ids, peek_item_ids)
+from tests.integration.slot_support import (CREATE_TABLE, DROP_SLOT, SUCCESS, both_scopes,
+                                            capture_sql_state, create_slot, get_slot_column,
+                                            hold_injection_point, insert_items, parse_item_ids,
+                                            peek_item_ids)
 
 CHANGES = "pg_logical_slot_get_changes('orders', NULL, NULL)"
 GET_CHANGES = f"SELECT data FROM {CHANGES}"
+STORE_CHANGES = f"INSERT INTO copies {GET_CHANGES}"
+DECLARE = f"DECLARE changes CURSOR FOR {GET_CHANGES}"
+FAIL = "SELECT 1 / 0"
 
 
 def create_backlog(node, scope="cluster"):
@@ -87,6 +93,76 @@ def test_rows_in_a_cursor_or_an_open_write_are_not_consumed(node, first_statemen
         connection.execute(first_statement)
         connection.execute(last_statement)
         assert peek_item_ids(node, "orders") == []
+
+
+@pytest.mark.parametrize("statements, expected_ids", [
+    ([STORE_CHANGES, "ROLLBACK"], [1, 2]),
+    ([f"{STORE_CHANGES}; ROLLBACK"], [1, 2]),
+    ([STORE_CHANGES, FAIL], [1, 2]),
+    ([STORE_CHANGES, "SAVEPOINT s", FAIL, "ROLLBACK TO s", "COMMIT"], []),
+    ([STORE_CHANGES.replace("NULL)", "1)"), "SAVEPOINT s", STORE_CHANGES, "ROLLBACK TO s",
+      "COMMIT"], [2]),
+    ([STORE_CHANGES.replace("NULL)", "1)"), GET_CHANGES, "ROLLBACK"], [1, 2]),
+    ([f"{STORE_CHANGES}; COMMIT AND CHAIN", "INSERT INTO copies VALUES ('')", "ROLLBACK"], []),
+    (["INSERT INTO copies VALUES ('')", f"{GET_CHANGES}; ROLLBACK"], []),
+    ([DECLARE, "FETCH 1 changes", "ROLLBACK"], [1, 2]),
+    ([f"{DECLARE} ORDER BY lsn", "FETCH 5 changes", "CLOSE changes"], [1, 2]),
+    ([DECLARE, "FETCH 5 changes", "COMMIT"], [1, 2]),
+    ([DECLARE, "FETCH 5 changes", "FETCH 1 changes"], []),
+    ([DECLARE, "MOVE 6 changes"], []),
+    ([DECLARE, "FETCH 1 changes", f"FETCH ALL changes; {FAIL}"], [1, 2]),
+])
+def test_only_fetched_or_committed_rows_are_consumed(shared_node, statements, expected_ids):
+    shared_node.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+    shared_node.execute("DROP TABLE IF EXISTS items, copies; CREATE TABLE copies (data text)")
+    create_backlog(shared_node)
+    with shared_node.connect() as connection:
+        for statement in ["BEGIN", *statements]:
+            assert capture_sql_state(connection, statement) == (
+                "22012" if FAIL in statement else SUCCESS)
+        assert peek_item_ids(shared_node, "orders") == expected_ids
+
+
+def test_cursor_returns_each_row_once(node):
+    create_backlog(node)
+    node.execute("SELECT pg_logical_emit_message(true, 'large', repeat('x', 3000000))")
+    expected = node.execute(GET_CHANGES.replace("get", "peek"))
+    with node.connect(autocommit=False) as connection, connection.cursor("changes") as cursor:
+        cursor.itersize = 1
+        assert list(cursor.execute(GET_CHANGES)) == expected
+
+
+def test_portal_with_a_row_limit_consumes_only_if_no_row_remains(node):
+    create_backlog(node)
+
+    async def fetch_first_value(query):
+        connection = await asyncpg.connect(host="127.0.0.1", port=node.port, user="postgres",
+                                           password=node.password)
+        await connection.fetchval(query)
+        await connection.close()
+
+    for query, expected_ids in (GET_CHANGES, [1, 2]), (f"SELECT count(*) FROM {CHANGES}", []):
+        asyncio.run(fetch_first_value(query))
+        assert peek_item_ids(node, "orders") == expected_ids
+
+
+def test_drop_does_not_wait_for_its_own_session(node):
+    create_backlog(node)
+    with node.connect(replication="database", autocommit=False) as connection:
+        connection.execute(f"{DECLARE}; FETCH 1 changes")
+        with ThreadPoolExecutor() as executor:
+            try:
+                executor.submit(connection.execute, "DROP_REPLICATION_SLOT orders WAIT").result(20)
+            finally:
+                connection.cancel()
+
+
+@both_scopes
+def test_copy_in_the_consuming_query_repeats_nothing(node, scope):
+    create_backlog(node, scope)
+    node.execute(f"{GET_CHANGES}; SELECT pg_copy_logical_replication_slot('orders', 'duplicate')")
+    insert_items(node, 3)
+    assert peek_item_ids(node, "duplicate") == [3]
 
 
 def test_next_call_on_any_session_or_node_repeats_nothing(cluster):

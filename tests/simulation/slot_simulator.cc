@@ -271,23 +271,40 @@ void SlotSimulator::apply_records(Node& node, uint64_t max_count) {
 void SlotSimulator::apply_slot_record(Node& node) {
   const slot::SlotSet& slots = node.machine->get_slot_set(Scope::kCluster);
   const slot::Command command = slot::decode_command(log_.get_record(node.applied_lsn).payload);
-  const slot::Slot before =
-      slots.find_slot(command.name) != nullptr ? *slots.find_slot(command.name) : slot::Slot();
+  const slot::SlotSet::Map previous_slots = slots.get_slots();
   log_.apply_record(*node.machine, node.applied_lsn);
   if (command.operation == Operation::kRevokeNode) {
     last_revocation_time_ = time_;
   }
-  const slot::Slot* after = slots.find_slot(command.name);
-  if (after == nullptr) {
-    creations_[before.plugin].is_dropped |= command.operation == Operation::kDrop;
-  } else if (before.state == slot::State::kReady && after->confirmed_lsn != before.confirmed_lsn) {
-    const bool skips_only_slot_records =
-        before.holder.is_set() && before.confirmed_lsn == node.applied_lsn - 1;
-    count_event("caught-up slot passes a slot record", after->confirmed_lsn == node.applied_lsn);
-    check_invariant(after->confirmed_lsn > before.confirmed_lsn &&
-                        (before.holder == command.session || skips_only_slot_records),
-                    "a slot moved backward, or for a session that does not hold it");
+  for (const auto& [name, before] : previous_slots) {
+    const bool is_named = name == command.name;
+    const slot::Slot* after = slots.find_slot(name);
+    if (after == nullptr) {
+      creations_[before.plugin].is_dropped |= is_named && command.operation == Operation::kDrop;
+    } else if (before.state == slot::State::kReady &&
+               after->confirmed_lsn != before.confirmed_lsn) {
+      const bool skips_this_record = before.confirmed_lsn == node.applied_lsn - 1 &&
+                                     after->confirmed_lsn == node.applied_lsn &&
+                                     is_holder_caught_up(before);
+      count_event("caught-up slot passes a slot record", skips_this_record);
+      check_invariant(after->confirmed_lsn > before.confirmed_lsn &&
+                          ((is_named && before.holder == command.session) || skips_this_record),
+                      "a slot moved backward, or for a session that does not hold it");
+    }
   }
+}
+
+// Searches the adjacent slot records that end at the slot's position.
+bool SlotSimulator::is_holder_caught_up(const slot::Slot& slot) const {
+  for (Lsn lsn = slot.confirmed_lsn; log_.get_record(lsn).kind == RecordKind::kSlot; --lsn) {
+    const slot::Command command = slot::decode_command(log_.get_record(lsn).payload);
+    if (command.name == slot.name && command.session == slot.holder &&
+        (command.operation == Operation::kAcquire ||
+         (command.operation == Operation::kAdvance && command.is_caught_up))) {
+      return command.operation == Operation::kAdvance;
+    }
+  }
+  return false;
 }
 
 void SlotSimulator::deliver_message() {
@@ -465,12 +482,18 @@ void SlotSimulator::step_session(Node& node, Session& session) {
     submit_command(node, session, Operation::kRelease, SessionState::kIdle);
   } else if (result) {
     count_event("advance after a revocation", result->slot.holder.node_id != node.id);
-    session.command.confirmed_lsn = draw_number(node.applied_lsn + 1);
+    // A stream that ends submits its last advance and its release together.
+    const bool is_ending = draw_chance(30);
+    session.command.confirmed_lsn =
+        is_ending ? node.applied_lsn : draw_number(node.applied_lsn + 1);
     session.command.restart_lsn = log_.get_restart_lsn(session.command.confirmed_lsn);
     session.command.is_caught_up = draw_chance(50);
     Lsn& processed_lsn = creations_[result->slot.plugin].processed_lsn;
     processed_lsn = std::max(processed_lsn, session.command.confirmed_lsn);
     submit_command(node, session, Operation::kAdvance, SessionState::kConsuming);
+    if (is_ending) {
+      submit_command(node, session, Operation::kRelease, SessionState::kIdle);
+    }
   }
 }
 

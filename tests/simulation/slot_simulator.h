@@ -107,6 +107,7 @@ class SlotSimulator {
   void report_leadership(Node& node);
   void apply_records(Node& node, uint64_t max_count);
   void apply_slot_record(Node& node);
+  bool is_holder_caught_up(const slot::Slot& slot) const;
   void commit_record(Term term);
   void deliver_message();
   void step_writer(Node& node);

@@ -59,6 +59,7 @@ class ChangeGenerator final : private decoding::MessageSink {
     if (acquisition_->get_slot().scope == slot::Scope::kLocal) {
       session_.record_local_slot();
     }
+    start_lsn_ = acquisition_->get_slot().confirmed_lsn;
     reader_.emplace(session_, *acquisition_, kInvalidLsn, upto_lsn,
                     make_plugin_options(call.arguments.subspan(3)), sink);
     if (reader_->has_binary_output() && !variant.is_binary) {
@@ -120,11 +121,12 @@ class ChangeGenerator final : private decoding::MessageSink {
       runtime::check_interrupts();
       const bool is_at_limit = row_count_ >= max_row_count_;
       if ((is_at_limit && !reader_->is_inside_transaction()) || !reader_->decode_step(limit_lsn_)) {
-        if (is_consuming_) {
+        // The slot is further back if an earlier call was undone between two batches.
+        if (is_consuming_ && acquisition_->get_slot().confirmed_lsn == start_lsn_) {
           runtime::check_interrupts();
-          acquisition_->set_position(reader_->get_position().restart_lsn, reader_->get_lsn(),
-                                     /*is_caught_up=*/reader_->get_lsn() >= limit_lsn_);
-          session_.get_deferred_advances().advance_slot(acquisition_, /*has_rows=*/row_count_ != 0);
+          session_.get_deferred_advances().advance_slot(
+              acquisition_, reader_->get_position(),
+              /*is_caught_up=*/reader_->get_lsn() >= limit_lsn_, /*has_rows=*/row_count_ != 0);
         }
         reader_.reset();
         acquisition_.reset();
@@ -173,6 +175,7 @@ class ChangeGenerator final : private decoding::MessageSink {
 
   Session& session_;
   const bool is_consuming_;
+  Lsn start_lsn_ = kInvalidLsn;
   Lsn limit_lsn_ = kInvalidLsn;
   int64_t max_row_count_ = std::numeric_limits<int64_t>::max();
   int64_t row_count_ = 0;

@@ -5,6 +5,7 @@
 #include "server/logical/backup_sender.h"
 #include "server/logical/slot_creation.h"
 #include "server/logical/wal_sender.h"
+#include "server/session/deferred_advances.h"
 #include "server/session/session.h"
 #include "sql/access/privileges.h"
 #include "transaction/database.h"
@@ -97,6 +98,7 @@ std::string_view dispatch_command(Session& session, const ReplicationCommand& co
       alter_slot(session, command);
       return "ALTER_REPLICATION_SLOT";
     case Kind::kDropSlot:
+      session.get_deferred_advances().discard_advance(command.slot_name);
       session.get_node().get_slot_service().drop_slot(session.get_process_id(), command.slot_name,
                                                       command.wait_if_active);
       return "DROP_REPLICATION_SLOT";

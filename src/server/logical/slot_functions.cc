@@ -49,7 +49,12 @@ Row copy_logical_slot(const FunctionCall& call) {
        .plugin = call.arguments.size() > 3 ? get_string(call, 3) : source.plugin,
        .source_name = source.name,
        .is_temporary = call.arguments.size() > 2 ? call[2].get_bool() : source.is_temporary});
-  return {call[1], Value::from_lsn(slot.confirmed_lsn)};
+  // The copy also passes what this session has consumed from the source with a deferred advance.
+  Session& session = get_session(call.session);
+  const Lsn consumed_lsn = session.get_deferred_advances().preview_slot(source).confirmed_lsn;
+  return {call[1], Value::from_lsn(consumed_lsn > slot.confirmed_lsn
+                                       ? advance_slot(session, slot.name, consumed_lsn)
+                                       : slot.confirmed_lsn)};
 }
 
 Row advance_logical_slot(const FunctionCall& call) {

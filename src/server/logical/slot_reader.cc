@@ -150,8 +150,8 @@ Lsn advance_slot(Session& session, const std::string& slot_name, Lsn target_lsn)
       cursor.read_record(applied.lsn);
     }
   }
-  acquisition->set_position(restart_lsn, target_lsn, /*is_caught_up=*/false);
-  session.get_deferred_advances().advance_slot(acquisition, /*has_rows=*/false);
+  session.get_deferred_advances().advance_slot(acquisition, {target_lsn, restart_lsn},
+                                               /*is_caught_up=*/false, /*has_rows=*/false);
   return target_lsn;
 }
 

@@ -1,6 +1,7 @@
 #include "server/session/deferred_advances.h"
 
 #include <algorithm>
+#include <set>
 
 #include "node/node.h"
 #include "server/session/session.h"
@@ -14,6 +15,7 @@ DeferredAdvances::~DeferredAdvances() {
 }
 
 DeferredAdvances::AcquisitionPtr DeferredAdvances::acquire_slot(const std::string& name) {
+  undo_calls_of_closed_portals();
   // While an unfinished function call shares the acquisition, a new one fails with 55006.
   if (const auto entry = acquisitions_.find(name);
       entry != acquisitions_.end() && entry->second.use_count() == 1) {
@@ -23,14 +25,21 @@ DeferredAdvances::AcquisitionPtr DeferredAdvances::acquire_slot(const std::strin
                                                           session_.get_slot_user(), name);
 }
 
-void DeferredAdvances::advance_slot(const AcquisitionPtr& acquisition, bool has_rows) {
+void DeferredAdvances::advance_slot(const AcquisitionPtr& acquisition, slot::SlotPosition position,
+                                    bool is_caught_up, bool has_rows) {
   const std::string& name = acquisition->get_slot().name;
+  Call call{.previous_slot = acquisition->get_slot()};
+  acquisition->set_position(position.restart_lsn, position.lsn, is_caught_up);
   if (has_rows) {
     acquisitions_[name] = acquisition;
-    std::ranges::move(session_.get_statements().list_running_portals(),
-                      std::back_inserter(portals_));
-    initial_write_count_ =
-        std::min<uint64_t>(initial_write_count_, session_.get_transaction().get_view().write_count);
+    for (const PortalPtr& portal : session_.get_statements().list_running_portals()) {
+      // A statement with RETURNING stores all rows, however many its client fetches.
+      if (portal->get_statement().is_select() || portal->get_statement().get_plan() == nullptr) {
+        call.receivers.push_back({portal, portal->watch_end()});
+      }
+    }
+    call.initial_write_count = session_.get_transaction().get_view().write_count;
+    calls_.push_back(std::move(call));
     // A client that has vanished must not keep the slot.
     session_.get_connection().get_transport().set_output_timeout(
         session_.get_settings().get_duration(Setting::kWalSenderTimeout));
@@ -40,7 +49,13 @@ void DeferredAdvances::advance_slot(const AcquisitionPtr& acquisition, bool has_
   }
 }
 
-slot::Slot DeferredAdvances::preview_slot(slot::Slot slot) const {
+void DeferredAdvances::discard_advance(const std::string& name) {
+  std::erase_if(calls_, [&](const Call& call) { return call.previous_slot.name == name; });
+  acquisitions_.erase(name);
+}
+
+slot::Slot DeferredAdvances::preview_slot(slot::Slot slot) {
+  undo_calls_of_closed_portals();
   const auto entry = acquisitions_.find(slot.name);
   if (entry != acquisitions_.end() && slot.holder == entry->second->get_slot().holder) {
     slot.holder = {};
@@ -50,20 +65,85 @@ slot::Slot DeferredAdvances::preview_slot(slot::Slot slot) const {
   return slot;
 }
 
+bool DeferredAdvances::Call::has_unfetched_rows() const {
+  return std::ranges::any_of(receivers, [](const Receiver& each) { return !*each.is_at_end; });
+}
+
+void DeferredAdvances::update_write_counts() {
+  for (Call& call : calls_) {
+    if (call.is_in_current_request && call.initial_write_count) {
+      call.final_write_count = session_.get_transaction().create_savepoint().write_count;
+      if (call.final_write_count <= *call.initial_write_count) {
+        call.initial_write_count.reset();
+      }
+    }
+  }
+}
+
+// A slot has one position, so the later calls on the slot of a lost call are undone too.
+void DeferredAdvances::undo_calls(const auto& is_lost) {
+  std::set<std::string> restored_names;
+  for (Call& call : std::exchange(calls_, {})) {
+    const std::string& name = call.previous_slot.name;
+    if (is_lost(call) && restored_names.insert(name).second) {
+      acquisitions_.at(name)->restore_position(call.previous_slot);
+    } else if (!restored_names.contains(name)) {
+      calls_.push_back(std::move(call));
+    }
+  }
+}
+
+void DeferredAdvances::undo_calls_of_closed_portals() {
+  undo_calls([](const Call& call) {
+    return std::ranges::any_of(call.receivers, [](const Receiver& receiver) {
+      return receiver.portal.expired() && !*receiver.is_at_end;
+    });
+  });
+}
+
+void DeferredAdvances::on_error() {
+  undo_calls(
+      [](const Call& call) { return call.is_in_current_request || call.had_unfetched_rows; });
+}
+
+void DeferredAdvances::on_rollback(uint64_t write_count) {
+  update_write_counts();
+  undo_calls([&](const Call& call) {
+    return call.initial_write_count && call.final_write_count > write_count;
+  });
+}
+
+void DeferredAdvances::on_commit() {
+  for (Call& call : calls_) {
+    call.initial_write_count.reset();
+  }
+}
+
 // In an open transaction, rows can remain in a cursor or in uncommitted writes.
 bool DeferredAdvances::has_undelivered_rows() const {
-  const auto is_unfinished = [](const std::weak_ptr<Portal>& weak_portal) {
-    const PortalPtr portal = weak_portal.lock();
-    return portal != nullptr && !portal->is_at_end();
+  const auto is_unfinished = [](const Call& call) {
+    return call.initial_write_count || call.has_unfetched_rows();
   };
   const auto is_shared = [](const auto& entry) { return entry.second.use_count() > 1; };
   return session_.get_transaction_block().is_explicit() &&
-         (std::ranges::any_of(portals_, is_unfinished) ||
-          std::ranges::any_of(acquisitions_, is_shared) ||
-          session_.get_transaction().create_savepoint().write_count > initial_write_count_);
+         (std::ranges::any_of(calls_, is_unfinished) ||
+          std::ranges::any_of(acquisitions_, is_shared));
 }
 
 bool DeferredAdvances::prepare_advances() {
+  undo_calls_of_closed_portals();
+  update_write_counts();
+  std::set<std::string_view> consumed_names;
+  for (Call& call : calls_) {
+    call.is_in_current_request = false;
+    call.had_unfetched_rows = call.has_unfetched_rows();
+    consumed_names.insert(call.previous_slot.name);
+  }
+  if (std::erase_if(acquisitions_,
+                    [&](const auto& entry) { return !consumed_names.contains(entry.first); }) > 0 &&
+      acquisitions_.empty()) {
+    session_.get_connection().get_transport().set_output_timeout(0s);
+  }
   if (acquisitions_.empty() || has_undelivered_rows()) {
     return false;
   }

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <limits>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,14 +29,23 @@ class DeferredAdvances {
   // Acquires the slot `name`, or continues at its deferred position.
   AcquisitionPtr acquire_slot(const std::string& name);
 
-  // Advances the slot to the position of `acquisition`: at once, unless `has_rows` or the slot has
-  // a deferred advance.
-  void advance_slot(const AcquisitionPtr& acquisition, bool has_rows);
+  // Advances the slot to `position`: at once, unless `has_rows` or the slot has a deferred advance.
+  // For `is_caught_up`, see slot::Command.
+  void advance_slot(const AcquisitionPtr& acquisition, slot::SlotPosition position,
+                    bool is_caught_up, bool has_rows);
 
-  void discard_advance(const std::string& name) { acquisitions_.erase(name); }
+  void discard_advance(const std::string& name);
 
   // Returns `slot` as it will be after commit_advances.
-  slot::Slot preview_slot(slot::Slot slot) const;
+  slot::Slot preview_slot(slot::Slot slot);
+
+  // Undoes the calls whose rows can be in the current response, which its client will discard.
+  void on_error();
+
+  // Call it before the transaction is rolled back to `write_count` writes. Undoes the calls whose
+  // rows the other writes may have stored.
+  void on_rollback(uint64_t write_count);
+  void on_commit();
 
   // Call it before ReadyForQuery is written. Returns true if the response completes the rows; other
   // sessions then wait for the advances.
@@ -46,13 +55,34 @@ class DeferredAdvances {
   void commit_advances();
 
  private:
+  // A portal that has received the rows of a call.
+  struct Receiver {
+    std::weak_ptr<Portal> portal;
+    std::shared_ptr<const bool> is_at_end;
+  };
+
+  // A function call that has returned rows.
+  struct Call {
+    slot::Slot previous_slot;
+    std::vector<Receiver> receivers;
+    bool is_in_current_request = true;
+    bool had_unfetched_rows = false;  // At the start of the current request.
+    // While the transaction may have stored the rows: its write count before the call's statement,
+    // and after the call's request.
+    std::optional<uint64_t> initial_write_count;
+    uint64_t final_write_count = 0;
+
+    bool has_unfetched_rows() const;
+  };
+
+  void update_write_counts();
+  void undo_calls(const auto& is_lost);
+  void undo_calls_of_closed_portals();
   bool has_undelivered_rows() const;
 
   Session& session_;
   std::map<std::string, AcquisitionPtr> acquisitions_;
-  std::vector<std::weak_ptr<Portal>> portals_;  // Those that have received rows.
-  // The lowest write count that the transaction had at a deferral.
-  uint64_t initial_write_count_ = std::numeric_limits<uint64_t>::max();
+  std::vector<Call> calls_;  // Oldest first.
 };
 
 }  // namespace walshift::server

@@ -213,6 +213,13 @@ void Portal::write_description(std::string& output) const {
   write_result_description(output, statement_->find_result_columns(), result_formats_);
 }
 
+void Portal::run_step(const auto& step) {
+  has_failed_ = is_running_ = true;
+  const absl::Cleanup end_step = [this] { is_running_ = false; };
+  step();
+  has_failed_ = false;
+}
+
 void Portal::start(Session& session) {
   if (has_failed_) {
     throw abort_error_
@@ -220,18 +227,33 @@ void Portal::start(Session& session) {
         : Error(sql_state::kObjectNotInPrerequisiteState, "portal cannot be run after it failed");
   }
   if (!cursor_) {
-    has_failed_ = true;
-    cursor_ = statement_->open_cursor(session, std::move(parameters_));
-    has_failed_ = false;
+    run_step([&] { cursor_ = statement_->open_cursor(session, std::move(parameters_)); });
   }
 }
 
 std::optional<std::span<const types::Value>> Portal::fetch_row() {
-  has_failed_ = true;
-  const bool has_row = cursor_->fetch_row();
-  has_failed_ = false;
-  is_at_end_ = !has_row;
+  bool has_row = std::exchange(has_prefetched_row_, false);
+  if (!has_row) {
+    run_step([&] { has_row = cursor_->fetch_row(); });
+  }
+  if (!has_row && is_at_end_ != nullptr) {
+    *is_at_end_ = true;
+  }
   return has_row ? std::optional(cursor_->get_row()) : std::nullopt;
+}
+
+std::shared_ptr<const bool> Portal::watch_end() {
+  if (is_at_end_ == nullptr) {
+    is_at_end_ = std::make_shared<bool>(false);
+  }
+  return is_at_end_;
+}
+
+void Portal::detect_end(Session& session) {
+  if (is_at_end_ != nullptr) {
+    has_prefetched_row_ = fetch_row().has_value();
+    session.get_row_memory().reset();  // Other consumers must not wait for an idle client.
+  }
 }
 
 std::optional<std::string> Portal::execute(Session& session, uint64_t max_row_count) {
@@ -266,6 +288,7 @@ std::optional<std::string> Portal::send_rows(Session& session, uint64_t max_row_
       write_row_fields(writer, *row, *columns, result_formats_, session.get_format_options());
     });
     if (++row_count == max_row_count) {
+      detect_end(session);
       return std::nullopt;
     }
   }

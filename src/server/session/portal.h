@@ -138,9 +138,14 @@ class Portal {
   void start(Session& session);
   bool is_started() const { return cursor_ != nullptr || has_failed_; }
 
-  // True during start and fetch_row, and after one of them has thrown.
-  bool is_running() const { return has_failed_; }
-  bool is_at_end() const { return is_at_end_; }
+  // True during start and fetch_row.
+  bool is_running() const { return is_running_; }
+
+  // Returns a flag that outlives the portal, and is set once every row has been fetched.
+  std::shared_ptr<const bool> watch_end();
+
+  // Call it when a row limit is reached. After watch_end, it finds out whether a row remains.
+  void detect_end(Session& session);
 
   // Returns nullopt after the last row. Requires start.
   std::optional<std::span<const types::Value>> fetch_row();
@@ -159,6 +164,7 @@ class Portal {
   void abort(Error error);
 
  private:
+  void run_step(const auto& step);
   void release_statement();
   std::optional<std::string> send_rows(Session& session, uint64_t max_row_count, bool is_resumed);
 
@@ -169,7 +175,9 @@ class Portal {
   CursorPtr cursor_;
   std::unique_ptr<Error> abort_error_;
   bool has_failed_ = false;
-  bool is_at_end_ = false;
+  bool is_running_ = false;
+  bool has_prefetched_row_ = false;
+  std::shared_ptr<bool> is_at_end_;  // Null before watch_end.
 };
 
 }  // namespace walshift::server

@@ -54,8 +54,6 @@ DeferredAdvances& Session::get_deferred_advances() {
   return *deferred_advances_;
 }
 
-void Session::discard_deferred_advances() { deferred_advances_.reset(); }
-
 SettingValue Session::resolve_role(const catalog::Catalog& catalog, const std::string& name) const {
   if (name == "none") {
     return {name};

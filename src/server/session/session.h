@@ -89,9 +89,7 @@ class Session final : public sql::SessionContext {
 
   node::SlotUser get_slot_user() const;
   DeferredAdvances& get_deferred_advances();
-
-  // Call it for each error response, because clients discard the rows that precede one.
-  void discard_deferred_advances();
+  DeferredAdvances* find_deferred_advances() { return deferred_advances_.get(); }
 
   // Null for a direct session. `relay` must outlive the session's last message.
   SessionRelay* get_relay() const { return relay_; }

@@ -262,8 +262,8 @@ const PortalPtr& StatementRegistry::get_portal(std::string_view name) const {
   return entry->second.portal;
 }
 
-std::vector<std::weak_ptr<Portal>> StatementRegistry::list_running_portals() const {
-  std::vector<std::weak_ptr<Portal>> portals;
+std::vector<PortalPtr> StatementRegistry::list_running_portals() const {
+  std::vector<PortalPtr> portals;
   for (const auto& [name, entry] : portals_) {
     if (entry.portal->is_running()) {
       portals.push_back(entry.portal);

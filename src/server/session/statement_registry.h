@@ -44,7 +44,7 @@ class StatementRegistry {
   void add_portal(std::string_view name, PortalPtr portal);
   Portal* find_portal(std::string_view name) const;  // Returns nullptr instead of throwing.
   const PortalPtr& get_portal(std::string_view name) const;
-  std::vector<std::weak_ptr<Portal>> list_running_portals() const;
+  std::vector<PortalPtr> list_running_portals() const;
   void close_portal(std::string_view name) { portals_.erase(std::string(name)); }
 
   // Closes the portals that were added after get_added_portal_count returned `portal_count`.

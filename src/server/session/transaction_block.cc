@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "node/node.h"
+#include "server/session/deferred_advances.h"
 #include "server/session/session.h"
 #include "sql/executor/foreign_keys.h"
 #include "sql/executor/index_evaluator.h"
@@ -22,6 +23,12 @@ IsolationLevel parse_isolation_level(std::string_view level) {
 void check_serializable_mode(bool is_serializable, bool is_read_only) {
   if (is_serializable && !is_read_only) {
     throw_unsupported("isolation level SERIALIZABLE without READ ONLY");
+  }
+}
+
+void undo_slot_advances(Session& session, uint64_t remaining_write_count) {
+  if (DeferredAdvances* advances = session.find_deferred_advances()) {
+    advances->on_rollback(remaining_write_count);
   }
 }
 
@@ -169,6 +176,11 @@ void TransactionBlock::rollback() {
 }
 
 void TransactionBlock::end_transaction(bool is_committed) {
+  if (!is_committed) {
+    undo_slot_advances(session_, 0);
+  } else if (DeferredAdvances* advances = session_.find_deferred_advances()) {
+    advances->on_commit();
+  }
   transaction_.reset();
   session_.get_status().task->set_urgent(false);
   session_.get_request_memory().end_transaction();
@@ -201,6 +213,7 @@ void TransactionBlock::fail() {
   // As in PostgreSQL, the failed work releases its locks before the client sends ROLLBACK.
   if (savepoints_.empty()) {
     session_.get_statements().close_all_portals();
+    undo_slot_advances(session_, 0);
     transaction_->rollback();
   } else {
     rollback_to_savepoint(savepoints_.back().name);
@@ -253,6 +266,7 @@ void TransactionBlock::rollback_to_savepoint(std::string_view name) {
   savepoints_.resize(find_savepoint_index(name) + 1);
   const NamedSavepoint& target = savepoints_.back();
   session_.get_statements().close_portals_after(target.portal_count);
+  undo_slot_advances(session_, target.savepoint.write_count);
   transaction_->rollback_to_savepoint(target.savepoint);
   transaction_->restore_read_only(target.is_read_only);
   session_.get_deferred_checks().modes = target.constraint_modes;

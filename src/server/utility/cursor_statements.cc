@@ -13,11 +13,15 @@ constexpr std::pair<int64_t, std::string_view> kUnsupportedOptions[] = {
 // Yields the next rows of another portal.
 class FetchCursor final : public sql::Cursor {
  public:
-  FetchCursor(PortalPtr portal, int64_t max_row_count)
-      : portal_(std::move(portal)), max_row_count_(max_row_count) {}
+  FetchCursor(Session& session, PortalPtr portal, int64_t max_row_count)
+      : session_(session), portal_(std::move(portal)), max_row_count_(max_row_count) {}
 
   bool fetch_row() override {
-    row_ = row_count_ < max_row_count_ ? portal_->fetch_row() : std::nullopt;
+    if (row_count_ == max_row_count_) {
+      portal_->detect_end(session_);
+      return false;
+    }
+    row_ = portal_->fetch_row();
     row_count_ += row_ ? 1 : 0;
     return row_.has_value();
   }
@@ -25,6 +29,7 @@ class FetchCursor final : public sql::Cursor {
   std::string get_command_tag() const override { return fmt::format("FETCH {}", row_count_); }
 
  private:
+  Session& session_;
   PortalPtr portal_;
   int64_t max_row_count_;
   int64_t row_count_ = 0;
@@ -66,12 +71,13 @@ CursorPtr execute_fetch(Session& session, const NodePtr& statement) {
   session.wait_for_lease();
   portal->start(session);
   if (!(*statement)["ismove"]) {
-    return std::make_unique<FetchCursor>(std::move(portal), max_row_count);
+    return std::make_unique<FetchCursor>(session, std::move(portal), max_row_count);
   }
   int64_t row_count = 0;
   while (row_count < max_row_count && portal->fetch_row()) {
     ++row_count;
   }
+  portal->detect_end(session);
   return make_result(fmt::format("MOVE {}", row_count));
 }
 
