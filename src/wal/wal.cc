@@ -226,6 +226,7 @@ void Wal::truncate(Lsn end_lsn) {
     WALSHIFT_CHECK(open_term_ == 0 && end_lsn <= tail_->get_end_lsn());
     ++truncation_count_;
     tail_->truncate(end_lsn);
+    closed_term_end_lsn_ = std::min(closed_term_end_lsn_, end_lsn);
     history_.truncate(end_lsn);
     cluster_version_ = history_.get_cluster_version();
     insert_watermark_.rewind_to(end_lsn);

@@ -102,6 +102,20 @@ TEST_F(WalTest, RejectsAppendsOutsideTheOpenTerm) {
   EXPECT_EQ(append_durably("x", 0).status, AppendStatus::kWrongTerm);
 }
 
+TEST_F(WalTest, PermitsNoEarlyReplayOfAReplacedTail) {
+  const Lsn committed_lsn = append_durably("first").end_lsn;
+  append_durably("uncommitted");
+  wal->end_term();
+  wal->truncate(committed_lsn);
+  // The end of the removed record is inside its replacement.
+  const std::string payload(1000, 'x');
+  const RecordEncoder encoder(RecordType::kRichTransaction, payload);
+  std::string record(encoder.get_size(), '\0');
+  encoder.write_to(record.data(), committed_lsn);
+  ASSERT_TRUE(wal->append_replicated(wal->get_insert_position(), record));
+  EXPECT_EQ(wal->permit_early_replay(committed_lsn + record.size()), committed_lsn);
+}
+
 TEST_F(WalTest, TruncatesATornTail) {
   append_durably("first");
   const Path marker_path = get_wal_directory() / "synced";
