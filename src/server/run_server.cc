@@ -126,6 +126,10 @@ int serve_until_signal(SettingService& settings, const Path& configuration_path,
   configure_cluster_creation(configuration_path, creates_cluster, node_options);
   node_options.on_writable_term_changed = [&] { relay->handle_writable_term_change(); };
   node_options.replication.prepare_transfer = [&] { return relay->prepare_switchover(); };
+  node_options.on_session_signal = [&](int32_t process_id, slot::Operation signal) {
+    sessions.visit_session(
+        process_id, signal == slot::Operation::kTerminate ? terminate_session : cancel_statement);
+  };
   node_options.on_reopen_required = [] { kill(getpid(), kReopenSignal); };
   node = node::open_node(node_options);
   relay.emplace(configuration, *node, sessions, timer_loop);
