@@ -15,8 +15,8 @@ from typing import Any
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from bench.server import BaseCluster, Server
-from bench.system import (CommandError, create_directory, is_process_running, reserve_ports,
-                          run_command, send_signal, wait_until)
+from bench.system import (CommandError, create_directory, is_process_running, pause_process,
+                          reserve_ports, run_command, send_signal, wait_until)
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 RELEASE_BINARY = REPOSITORY / "build/release/walshift"
@@ -89,10 +89,10 @@ class Node(Server):
         remove_witnesses(self.system_identifier, node_id)
 
     def pause(self) -> None:
-        self._send_signal(signal.SIGSTOP)
+        pause_process(self._get_running_pid())
 
     def resume(self) -> None:
-        self._send_signal(signal.SIGCONT)
+        send_signal(self._get_running_pid(), signal.SIGCONT)
 
     def wait_for_exit(self) -> None:
         """Waits for an exit that the caller has caused, which then does not count as an abort."""
@@ -101,10 +101,10 @@ class Node(Server):
             wait_until(lambda: not is_process_running(pid), f"{self.name} to exit")
             self.pid = None
 
-    def _send_signal(self, signal_number: int) -> None:
+    def _get_running_pid(self) -> int:
         if self.pid is None:
             raise ProcessLookupError(f"{self.name} is not running")
-        send_signal(self.pid, signal_number)
+        return self.pid
 
 
 class Cluster(BaseCluster):

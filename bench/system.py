@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -61,6 +62,17 @@ def is_process_running(pid: int) -> bool:
     fields = read_process_fields(pid)
     # The files of a zombie stay open until its last thread has exited.
     return bool(fields) and (fields[0] not in "ZX" or int(fields[17]) > 1)
+
+
+def pause_process(pid: int) -> None:
+    """Returns once no thread runs. SIGSTOP takes effect only when one of them is scheduled."""
+    def is_stopped() -> bool:
+        threads = (read_process_fields(int(path.name))
+                   for path in Path(f"/proc/{pid}/task").glob("*"))
+        return all(fields[0] in "TtZX" for fields in threads if fields)
+
+    send_signal(pid, signal.SIGSTOP)
+    wait_until(is_stopped, f"all threads of process {pid} to stop")
 
 
 def read_cpu_seconds(pid: int) -> float:
