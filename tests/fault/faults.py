@@ -17,7 +17,7 @@ import psycopg
 
 from bench.checker import Violation
 from bench.program import print_progress
-from bench.system import wait_until
+from bench.system import pause_process, wait_until
 from tests.fault import membership, network
 from tests.fault.table_clients import compute_digests, format_padding_update
 from tests.fault.testbed import MIB, kill_nodes, wait_for_roles
@@ -51,7 +51,7 @@ def stop_processes(trial, targets):
 @contextlib.contextmanager
 def pause_processes(trial, targets):
     for node in targets:
-        node.process.send_signal(signal.SIGSTOP)
+        pause_process(node.process.pid)
     yield
     for node in targets:
         node.process.send_signal(signal.SIGCONT)
@@ -182,7 +182,6 @@ def wipe_directory(trial, targets):
 def copy_directory(trial, node):
     """Copies the directory during a short pause, in which the node can keep its role."""
     with pause_processes(trial, [node]):
-        os.waitid(os.P_PID, node.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
         return shutil.copytree(node.directory, node.disk.with_suffix(".copy"))
 
 
@@ -288,7 +287,18 @@ def flip_bits(trial, targets, patterns):
             path.write_bytes(contents)
         node.may_be_corrupt = True
         yield
-    # Undetected corruption would accumulate until no node has an intact copy.
+
+
+@contextlib.contextmanager
+def scan_after_fault(trial, targets, inject):
+    """Undetected corruption would accumulate until no node has an intact copy.
+
+    The scan can need a reseed, and so an election in which the target cannot vote. It therefore
+    follows the whole fault, including any outage of another node.
+    """
+    [node] = targets
+    with inject(trial, targets):
+        yield
     trial.wait_until(lambda: trial.workload.try_on_node(node.index, compute_digests),
                      f"a scan of all tables on {node.name}", 120)
 
@@ -411,6 +421,8 @@ FAULTS = {
 OVERLAPPED_KINDS = ["flip_wal", "missing_file", "full_disk_checkpoint", "full_disk_wal"]
 FAULTS |= {f"{kind}_and_outage": (bind(overlap_outage, inject=FAULTS[kind][0]), ROLES[:2])
            for kind in OVERLAPPED_KINDS}
+FAULTS |= {kind: (bind(scan_after_fault, inject=inject), targets)
+           for kind, (inject, targets) in FAULTS.items() if kind.startswith("flip_")}
 FAULT_NAMES = [f"{kind}:{target}" for kind, (_, targets) in FAULTS.items() for target in targets]
 # Not drawn at random, so that each seed keeps its sequence of faults.
 EXPLICIT_FAULT_NAMES = [f"hung_disk:{role}" for role in ROLES]
