@@ -4,6 +4,7 @@ import itertools
 import random
 import re
 
+import psycopg
 import pytest
 
 from tests.integration.sql_outcome import capture_outcome
@@ -220,3 +221,22 @@ def test_regproc(sessions):
             *(f"SELECT '{name}'::regproc"
               for name in ["now", "pg_catalog.array_in", "abs", "none", "public.now", "-", "1"])]:
         assert capture_outcome(sessions[0], query) == capture_outcome(sessions[1], query), query
+
+
+@pytest.mark.parametrize("change, is_outdated", [
+    ("ALTER TABLE pairs RENAME unused TO other; ALTER TABLE pairs ADD extra int", False),
+    ("ALTER TABLE pairs RENAME TO couples", True),
+    ("ALTER TABLE pairs RENAME TO couples; CREATE TABLE pairs (a int, b int)", True),
+    ("ALTER TABLE pairs RENAME a TO c; ALTER TABLE pairs RENAME b TO a;"
+     "ALTER TABLE pairs RENAME c TO b", True)])
+def test_outdated_text_of_a_view_is_never_shown(connection, change, is_outdated):
+    query = "SELECT a FROM pairs WHERE (a, b) < (1, 2)"
+    connection.execute("BEGIN; CREATE TABLE pairs (a int, b int, unused int);"
+                       f"CREATE VIEW small_pairs AS {query}; {change}")
+    [(definition,)] = connection.execute(
+        "SELECT definition FROM pg_views WHERE viewname = 'small_pairs'")
+    assert definition == (None if is_outdated else query + ";")
+    if is_outdated:
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            connection.execute("SELECT pg_get_viewdef('small_pairs'::regclass)")
+    connection.execute("ROLLBACK")

@@ -10,6 +10,13 @@
 namespace walshift::sql {
 namespace {
 
+void rethrow_unless_caused_by_definition(const Error& error) {
+  const std::string_view error_class = error.get_state().substr(0, 2);
+  if (!std::set<std::string_view>{"0A", "22", "3F", "42", "54"}.contains(error_class)) {
+    throw error;
+  }
+}
+
 // Returns `print(printer, scope)`, or `stored_text` if that meets a construct without a rule or a
 // constant that has become invalid, such as the name of a dropped table.
 std::string print_definition(std::string_view stored_text, const catalog::Table* table,
@@ -23,11 +30,34 @@ std::string print_definition(std::string_view stored_text, const catalog::Table*
   try {
     return Printer::finish_text(print(printer, scope));
   } catch (const Error& error) {
-    const std::string_view error_class = error.get_state().substr(0, 2);
-    if (!std::set<std::string_view>{"0A", "22", "3F", "42", "54"}.contains(error_class)) {
-      throw;
-    }
+    rethrow_unless_caused_by_definition(error);
     return std::string(stored_text);
+  }
+}
+
+std::map<catalog::AttributeNumber, std::string> list_used_columns(
+    const catalog::ViewSource& source) {
+  std::map<catalog::AttributeNumber, std::string> names;
+  for (size_t index = 0; index < source.columns.size(); ++index) {
+    if (std::ranges::count(source.used_columns, source.columns[index]) > 0) {
+      names[source.columns[index]] = source.column_names[index];
+    }
+  }
+  return names;
+}
+
+// Returns whether a new view with the text of `view` would read the same relations and columns.
+bool is_stored_query_current(const catalog::Table& view, const BindEnvironment& environment) {
+  try {
+    return std::ranges::equal(
+        bind_view_query(*parse_sql(view.view_query).front().root, environment).sources,
+        view.view_sources, [](const catalog::ViewSource& left, const catalog::ViewSource& right) {
+          return left.relation_oid == right.relation_oid &&
+                 list_used_columns(left) == list_used_columns(right);
+        });
+  } catch (const Error& error) {
+    rethrow_unless_caused_by_definition(error);
+    return false;
   }
 }
 
@@ -88,14 +118,18 @@ std::optional<std::string> display_default(const catalog::Column& column,
   return text ? std::optional(display_expressions(*text, nullptr, options)) : std::nullopt;
 }
 
-std::string display_view(const catalog::Table& view, const DisplayOptions& options) {
+std::optional<std::string> display_view(const catalog::Table& view, const DisplayOptions& options) {
   const auto print_view = [&](Printer& printer, Scope& scope) {
     scope.state.expanding_views.push_back(&view);
     std::vector<std::string> names;
     std::ranges::transform(view.columns, std::back_inserter(names), &catalog::Column::name);
     return printer.print_query(*parse_sql(view.view_query).front().root, {.names = names});
   };
-  return print_definition(view.view_query, nullptr, options, print_view) + ';';
+  if (const std::string text = print_definition("", nullptr, options, print_view); !text.empty()) {
+    return text + ';';
+  }
+  return is_stored_query_current(view, options.environment) ? std::optional(view.view_query + ';')
+                                                            : std::nullopt;
 }
 
 }  // namespace walshift::sql

@@ -30,6 +30,8 @@ std::optional<std::string> find_visible_default(const catalog::Column& column,
 std::optional<std::string> display_default(const catalog::Column& column,
                                            const DisplayOptions& options);
 
-std::string display_view(const catalog::Table& view, const DisplayOptions& options);
+// Returns nullopt if the stored text would have to be shown, but no longer means what the view
+// does.
+std::optional<std::string> display_view(const catalog::Table& view, const DisplayOptions& options);
 
 }  // namespace walshift::sql

@@ -120,9 +120,15 @@ Value get_constraint_definition(const FunctionCall& call) {
 
 Value get_view_definition(const FunctionCall& call) {
   const catalog::Table* table = find_relation_argument(call).table;
-  return table != nullptr && table->is_view()
-             ? Value::from_text(display_view(*table, read_display_options(call)))
-             : Value();
+  if (table == nullptr || !table->is_view()) {
+    return {};
+  }
+  const std::optional<std::string> text = display_view(*table, read_display_options(call));
+  if (!text) {
+    throw_unsupported(
+        fmt::format("showing view \"{}\" after the names in its query have changed", table->name));
+  }
+  return Value::from_text(*text);
 }
 
 Value get_replica_identity_index(const FunctionCall& call) {

@@ -222,11 +222,13 @@ void add_dependency_rows(const Catalog& catalog, RowBuilder& rows) {
 void add_view_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const auto& [oid, table] : catalog.list_tables()) {
     if (table->is_view()) {
-      rows.add_row({{"schemaname", catalog.find_schema(table->schema_oid)->name},
-                    {"viewname", table->name},
-                    {"viewowner", get_owner_name(catalog, oid)},
-                    {"definition",
-                     display_view(*table, make_display_options(catalog, rows.get_session()))}});
+      const auto definition =
+          display_view(*table, make_display_options(catalog, rows.get_session()));
+      rows.add_row(
+          {{"schemaname", catalog.find_schema(table->schema_oid)->name},
+           {"viewname", table->name},
+           {"viewowner", get_owner_name(catalog, oid)},
+           {"definition", definition ? types::Value::from_text(*definition) : types::Value()}});
     }
   }
 }
