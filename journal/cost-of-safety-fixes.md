@@ -2,7 +2,7 @@
 
 ## Problem
 
-Since `release-1` (ea2ed8c), a transaction also passes memory accounting, session admission and
+Since 0.1.0 (ea2ed8c), a transaction also passes memory accounting, session admission and
 publication tracking, and standbys warm their caches. The order workload must not be slower, and no
 measurement covered these changes together.
 
