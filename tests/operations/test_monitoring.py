@@ -181,6 +181,8 @@ def test_standby_without_a_primary_is_no_replica(start_cluster):
     assert [send_request(standby.http_address, path)[0]
             for path in ("/read-only", "/health", "/liveness")] == [503, 200, 200]
     cluster.start()
+    if cluster.get_primary() is standby:  # Any node can win the election.
+        cluster.switch_primary(cluster.get_standbys()[0])
     wait_until(lambda: send_request(standby.http_address, "/replica")[0] == 200)
 
 

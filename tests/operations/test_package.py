@@ -92,7 +92,11 @@ def test_example_configuration_runs_and_shows_defaults(prefix, base_port):
         assert process.returncode == 0
 
 
-def test_order_workload_as_unprivileged_user(prefix):
+def test_order_workload_as_unprivileged_user(prefix, walshift_binary, request):
+    # The demonstration expects its client beside the server. The package does not have it.
+    client_path = prefix / "bin/load_generator"
+    shutil.copy(walshift_binary.with_name(client_path.name), client_path)
+    request.addfinalizer(client_path.unlink)
     # The user may have no access to the checkout.
     shutil.copytree(REPOSITORY / "bench", prefix.parent / "bench")
     run_command(sys.executable, "-m", "bench.demo", "--binary", prefix / "bin/walshift",
