@@ -2,10 +2,11 @@
 
 #include <set>
 
+#include "common/mutex.h"
 #include "gateway/relay.h"
 #include "server/relay/demotion_policy.h"
 #include "server/relay/token_authority.h"
-#include "server/settings/configuration.h"
+#include "server/settings/setting_service.h"
 
 namespace walshift::server {
 
@@ -23,8 +24,8 @@ class RelayService {
       std::function<void(std::shared_ptr<gateway::LinkStream>, std::shared_ptr<LinkState>)>;
 
   // The arguments must outlive it, and `loop` must be stopped first.
-  RelayService(const Configuration& configuration, node::Node& node,
-               const SessionRegistry& sessions, runtime::EventLoop& loop);
+  RelayService(const SettingService& settings, node::Node& node, const SessionRegistry& sessions,
+               runtime::EventLoop& loop);
 
   // For NodeOptions.
   bool prepare_switchover();
@@ -67,8 +68,8 @@ class RelayService {
   gateway::Router router_;
   gateway::RelayContext relay_context_;
 
-  std::mutex mutex_;
-  std::set<gateway::Link*> links_;
+  Mutex mutex_;
+  std::set<gateway::Link*> links_ GUARDED_BY(mutex_);
 };
 
 // Returns the address at which other machines reach the node's client port.
