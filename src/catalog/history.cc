@@ -5,14 +5,14 @@ namespace walshift::catalog {
 History::History() : catalogs_{{kInvalidLsn, Catalog::create_initial()}} {}
 
 void History::add_catalog(Lsn end_lsn, CatalogPtr catalog) {
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   catalogs_[end_lsn] = std::move(catalog);
 }
 
 CatalogPtr History::get_catalog_at(Lsn lsn) const { return get_entry_at(lsn).second; }
 
 std::pair<Lsn, CatalogPtr> History::get_entry_at(Lsn lsn) const {
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   const auto successor = catalogs_.upper_bound(lsn);
   if (successor == catalogs_.begin()) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
@@ -23,7 +23,7 @@ std::pair<Lsn, CatalogPtr> History::get_entry_at(Lsn lsn) const {
 }
 
 void History::discard_before(Lsn lsn) {
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   const auto successor = catalogs_.upper_bound(lsn);
   if (successor != catalogs_.begin()) {
     catalogs_.erase(catalogs_.begin(), std::prev(successor));
@@ -43,7 +43,7 @@ void History::restore(std::string_view encoded) {
   ByteReader reader(encoded);
   const Lsn end_lsn = reader.read_varint();
   const CatalogPtr catalog = Catalog::decode_objects(reader);
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   catalogs_ = {{end_lsn, catalog}};
 }
 

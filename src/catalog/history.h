@@ -1,11 +1,11 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 #include <string>
 #include <string_view>
 
 #include "catalog/catalog.h"
-#include "common/mutex.h"
 
 namespace walshift::catalog {
 
@@ -34,8 +34,8 @@ class History {
  private:
   std::pair<Lsn, CatalogPtr> get_entry_at(Lsn lsn) const;
 
-  mutable Mutex mutex_;
-  std::map<Lsn, CatalogPtr> catalogs_ GUARDED_BY(mutex_);
+  mutable std::mutex mutex_;
+  std::map<Lsn, CatalogPtr> catalogs_;
 };
 
 }  // namespace walshift::catalog

@@ -7,7 +7,6 @@
 
 #include "cli/cluster_commands.h"
 #include "cli/cluster_status.h"
-#include "cli/credential_commands.h"
 #include "cli/directory_guards.h"
 #include "cli/node_launcher.h"
 #include "cli/node_process.h"
@@ -75,34 +74,12 @@ void demote_primary(const Path& data_directory, const Nodes& cluster, const Node
 }
 
 // Returns when the node answers queries. Does not start a node that is running.
-bool has_caught_up(const NodeLayout& node) {
-  return !select_by_role({node}, {"primary", "standby"}).empty();
-}
-
 void start_node(const NodeLayout& node) {
   NodeLauncher launcher;
   wait_until(
       [&] {
         launcher.start_stopped_nodes({node});
-        return has_caught_up(node);
-      },
-      node.get_qualified_name() + " to catch up");
-}
-
-void restart_node(const NodeLayout& node) {
-  if (!try_restart_service(node)) {
-    stop_node_processes({node});
-    return start_node(node);
-  }
-  const std::optional<pid_t> pid = find_node_process(node);
-  wait_until(
-      [&] {
-        if (!pid || find_node_process(node) != pid) {
-          throw Error(sql_state::kCannotConnectNow, "{} exited during startup",
-                      node.get_qualified_name())
-              .with_hint("See the unit's journal.");
-        }
-        return has_caught_up(node);
+        return !select_by_role({node}, {"primary", "standby"}).empty();
       },
       node.get_qualified_name() + " to catch up");
 }
@@ -282,7 +259,6 @@ void add_node(const Path& data_directory, const NodeAddition& addition) {
   if (!std::filesystem::exists(node.configuration_path)) {
     cluster.push_back(node);
   }
-  add_host_to_certificates(node);
   node::write_initialization_marker(node::get_initialization_marker_path(node.configuration_path));
   save_members(cluster, fetch_members(primary));
   lock.reset();
@@ -336,7 +312,8 @@ void restart_cluster(const Path& data_directory, std::string_view node_name,
     const SqlConnection lock_holder = reserve_standby(
         data_directory, cluster, node,
         [&](SqlConnection& primary) { check_redundancy(cluster, node, fetch_members(primary)); });
-    restart_node(node);
+    stop_node_processes({node});
+    start_node(node);
     fmt::print("{} has restarted.\n", node.get_qualified_name());
     std::fflush(stdout);
   }

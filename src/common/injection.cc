@@ -2,10 +2,10 @@
 
 #include <csignal>
 #include <map>
+#include <mutex>
 #include <string>
 
 #include "common/log.h"
-#include "common/mutex.h"
 
 namespace walshift::injection {
 namespace {
@@ -15,29 +15,29 @@ struct Point {
   uint64_t hit_count = 0;
 };
 
-Mutex points_mutex;
-std::map<std::string, Point, std::less<>> points GUARDED_BY(points_mutex);
+std::mutex points_mutex;
+std::map<std::string, Point, std::less<>> points;
 
 }  // namespace
 
 void attach_point(std::string_view name, Action action) {
-  const LockGuard lock(points_mutex);
+  const std::lock_guard lock(points_mutex);
   points[std::string(name)] = {.action = action};
 }
 
 void detach_point(std::string_view name) {
-  const LockGuard lock(points_mutex);
+  const std::lock_guard lock(points_mutex);
   points[std::string(name)].action = Action::kCount;
 }
 
 uint64_t get_hit_count(std::string_view name) {
-  const LockGuard lock(points_mutex);
+  const std::lock_guard lock(points_mutex);
   const auto entry = points.find(name);
   return entry == points.end() ? 0 : entry->second.hit_count;
 }
 
 bool internal::evaluate_point(std::string_view name, bool is_new_hit) {
-  const LockGuard lock(points_mutex);
+  const std::lock_guard lock(points_mutex);
   const auto entry = points.find(name);
   if (entry == points.end()) {
     return false;

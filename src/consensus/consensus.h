@@ -6,7 +6,6 @@
 #include <random>
 #include <vector>
 
-#include "consensus/link_quality.h"
 #include "consensus/messages.h"
 #include "consensus/replay_progress.h"
 #include "consensus/witness.h"
@@ -70,9 +69,6 @@ class Environment {
   // The same for the oldest unfinished read of the row store.
   virtual TimePoint get_read_wait_start() const { return kNoDeadline; }
   virtual ReplayProgress get_replay_progress() const = 0;
-  virtual LinkQuality get_link_quality(NodeId peer_id) const = 0;
-  // Returns whether the caches lack much of the last primary's working set.
-  virtual bool has_cold_caches() const = 0;
 
   // Returns whether the writers are ready for a requested transfer. Is called until they are.
   virtual bool prepare_transfer() { return true; }
@@ -198,10 +194,6 @@ class Consensus {
   // Returns the node to stream WAL from, or kNoNode.
   NodeId get_upstream_id() const;
 
-  // Returns how many of the nodes that stream WAL from this one a commit needs, or SIZE_MAX if it
-  // may need all of them.
-  size_t count_required_receivers() const;
-
   // Returns whether the log may be extended to `end` with records from an upstream.
   bool can_replicate(wal::LogPosition end) const;
 
@@ -223,8 +215,8 @@ class Consensus {
   bool is_removed() const { return is_removed_; }
   std::string_view get_election_cause() const { return election_cause_; }
 
-  // Returns the fault that this node's latest check as a primary found, or an empty string.
-  std::string_view get_stall_cause() const;
+  // Returns the stall that this node's latest check as a primary found, or an empty string.
+  std::string_view get_stall_cause() const { return stall_cause_; }
 
   // Returns the primary's membership, or the newest one that this node has heard of.
   const Membership& get_membership() const { return announced_membership_; }
@@ -249,18 +241,6 @@ class Consensus {
     TimePoint deadline = kNever;
     bool is_log_closed = false;
     bool is_requested = false;  // There is time for prepare_transfer.
-  };
-
-  // Why the primary seeks a successor, in order of precedence.
-  enum class Degradation {
-    kNone,
-    kReplayStall,
-    kResignation,  // The node is being removed, or needs a seed.
-    kReadStall,
-    kWriteStall,
-    kSlowSyncs,
-    kLossyLinks,
-    kColdCaches,
   };
 
   // The primary's log at a heartbeat.
@@ -316,7 +296,7 @@ class Consensus {
   // history_loss.cc
   void continue_forced_start(TimePoint now);
   void become_forced_primary(TimePoint now);
-  void clamp_durable_lsns(Lsn primary_end_lsn);
+  void forget_lost_commits(Lsn primary_end_lsn);
   std::optional<HistoryConflict> find_conflict(const wal::TermHistory& history,
                                                Lsn common_end_lsn) const;
   void enter_conflict(const HistoryConflict& conflict);
@@ -350,12 +330,7 @@ class Consensus {
   void update_replay_stall(bool is_disk_stalled, TimePoint now);
   void update_read_stall(TimePoint now);
   void compare_syncs(TimePoint now);
-  bool are_standby_links_lossless() const;
-  bool are_own_links_lossy() const;
   bool can_standbys_elect(TimePoint now) const;
-  void update_degradation(TimePoint now);
-  bool is_better_primary(const MemberState::Progress& progress, TimePoint now) const;
-  NodeId choose_successor(TimePoint now) const;
   void begin_transfer_if_needed(TimePoint now);
   void defer_saving_if_degraded(TimePoint now);
   void expire_save_deferral(TimePoint now);
@@ -423,12 +398,7 @@ class Consensus {
   TimePoint slow_read_at_ = kNever;
   bool has_slow_reads_ = false;
   bool is_disk_degraded_ = false;
-  Degradation degradation_ = Degradation::kNone;
-  Duration lossy_link_duration_{};
-  bool has_lossless_links_ = false;
-  bool has_lossy_primary_link_ = false;
-  bool has_cold_caches_ = false;               // At the latest heartbeat from a primary.
-  TimePoint cold_transfer_deadline_ = kNever;  // By then, clients have warmed a cold primary.
+  std::string_view stall_cause_;
   bool is_forced_primary_ = false;
   bool declines_leadership_ = false;
 

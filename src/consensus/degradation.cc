@@ -1,4 +1,4 @@
-// Detects that the primary's disk, replay or network is degraded, and chooses a better successor.
+// Detects that the primary's disk or replay is degraded, and chooses a successor whose own is not.
 
 #include <algorithm>
 
@@ -74,120 +74,50 @@ bool Consensus::can_standbys_elect(TimePoint now) const {
   });
 }
 
-bool Consensus::are_standby_links_lossless() const {
-  size_t lossless_count = 0;
-  for (const auto& [id, member] : members_) {
-    if (id != configuration_.node_id && id != primary_id_ && member.is_connected) {
-      if (environment_.get_link_quality(id) != LinkQuality::kLossless) {
-        return false;
-      }
-      ++lossless_count;
-    }
-  }
-  return lossless_count > 0;
-}
-
-// Returns whether every commit needs a link that loses packets, in either direction.
-bool Consensus::are_own_links_lossy() const {
-  return has_quorum(membership_, get_commit_quorum, &MemberState::is_connected) &&
-         !has_quorum(membership_, get_commit_quorum, [&](const MemberState& peer) {
-           const Acknowledgment& report = peer.progress.acknowledgment;
-           return peer.is_connected && !report.has_lossy_primary_link &&
-                  environment_.get_link_quality(peer.id) != LinkQuality::kLossy;
-         });
-}
-
-void Consensus::update_degradation(TimePoint now) {
-  using enum Degradation;
+void Consensus::begin_transfer_if_needed(TimePoint now) {
   const bool is_disk_stalled = environment_.get_disk_wait_start() < now - get_stall_timeout();
   update_replay_stall(is_disk_stalled, now);
   update_read_stall(now);
   compare_syncs(now);
-  lossy_link_duration_ =
-      are_own_links_lossy() ? lossy_link_duration_ + configuration_.heartbeat_interval : 0s;
   const bool is_read_stalled = read_stall_duration_ >= configuration_.election_timeout;
   // Commits continue on the standbys' disks, but an election that needs this node's vote would wait
   // for its disk.
   const bool has_sync_fault = (is_disk_stalled || are_syncs_slow_) && can_standbys_elect(now);
-  const bool must_resign = declines_leadership_ || !membership_.has_voter(configuration_.node_id);
-  const bool are_links_lossy = lossy_link_duration_ >= configuration_.election_timeout;
   is_disk_degraded_ = is_read_stalled || has_sync_fault;
-  degradation_ = is_replay_stalled_              ? kReplayStall
-                 : must_resign                   ? kResignation
-                 : is_read_stalled               ? kReadStall
-                 : has_sync_fault                ? (is_disk_stalled ? kWriteStall : kSlowSyncs)
-                 : are_links_lossy               ? kLossyLinks
-                 : now < cold_transfer_deadline_ ? kColdCaches
-                                                 : kNone;
-}
-
-std::string_view Consensus::get_stall_cause() const {
-  switch (degradation_) {
-    case Degradation::kNone:
-    case Degradation::kResignation:
-      return "";
-    case Degradation::kReplayStall:
-      return "WAL replay has stalled";
-    case Degradation::kReadStall:
-      return "a read of the row store has stalled";
-    case Degradation::kWriteStall:
-      return "a write to the WAL has stalled";
-    case Degradation::kSlowSyncs:
-      return "syncs of the WAL are slower than on the standbys";
-    case Degradation::kLossyLinks:
-      return "the links to the standbys lose packets";
-    case Degradation::kColdCaches:
-      return "the caches lack the working set";
+  stall_cause_ = is_read_stalled      ? "a read of the row store has stalled"
+                 : is_replay_stalled_ ? "WAL replay has stalled"
+                 : !has_sync_fault    ? ""
+                 : is_disk_stalled    ? "a write to the WAL has stalled"
+                                      : "syncs of the WAL are slower than on the standbys";
+  if (stall_cause_.empty() && !declines_leadership_ &&
+      membership_.has_voter(configuration_.node_id)) {
+    return;
   }
-}
-
-bool Consensus::is_better_primary(const MemberState::Progress& progress, TimePoint now) const {
-  const Acknowledgment& report = progress.acknowledgment;
-  switch (degradation_) {
-    case Degradation::kNone:
-      return false;
-    case Degradation::kReplayStall:
-      return report.applied_lsn > replay_progress_.applied_lsn;
-    case Degradation::kResignation:
-      return true;
-    case Degradation::kReadStall:
-      return !report.has_slow_reads && progress.late_sync_at < now - get_stall_timeout();
-    case Degradation::kWriteStall:
-      return !report.has_slow_reads && report.flush_position.lsn > sync_sample_.flush_lsn;
-    case Degradation::kSlowSyncs:
-      return !report.has_slow_reads && progress.sync_advantage == get_stall_timeout();
-    case Degradation::kLossyLinks:
-      return !report.has_slow_reads && report.has_lossless_links && !report.has_cold_caches;
-    case Degradation::kColdCaches:
-      return !report.has_slow_reads && !report.has_cold_caches;
-  }
-}
-
-NodeId Consensus::choose_successor(TimePoint now) const {
-  // A standby's replay may have stalled a little later, so the one that has applied the most wins.
-  const auto get_rank = [&](const MemberState& peer) {
-    const Acknowledgment& report = peer.progress.acknowledgment;
-    return std::pair(is_replay_stalled_ ? report.applied_lsn : kInvalidLsn,
-                     !report.has_cold_caches);
+  // Such a primary cannot serve at all, so any successor that is ahead is better.
+  const bool must_resign =
+      is_replay_stalled_ || declines_leadership_ || !membership_.has_voter(configuration_.node_id);
+  const auto has_better_disk = [&](const MemberState::Progress& progress) {
+    return !progress.acknowledgment.has_slow_reads &&
+           (is_read_stalled   ? progress.late_sync_at < now - get_stall_timeout()
+            : is_disk_stalled ? progress.acknowledgment.flush_position.lsn > sync_sample_.flush_lsn
+                              : progress.sync_advantage == get_stall_timeout());
   };
-  const MemberState* successor = nullptr;
+  // A standby's replay may have stalled a little later, so after a replay stall the one that has
+  // applied the most is chosen.
+  Lsn required_applied_lsn = is_replay_stalled_ ? replay_progress_.applied_lsn + 1 : kInvalidLsn;
+  NodeId successor_id = kNoNode;
   for (const Member& member : membership_.members) {
-    const MemberState& peer = members_.at(member.id);
+    const MemberState& peer = get_member(member.id);
+    const Acknowledgment& report = peer.progress.acknowledgment;
     if (membership_.has_voter(peer.id) && peer.is_responsive_voter(now - get_lease_duration()) &&
-        !peer.progress.is_lagging && is_better_primary(peer.progress, now) &&
-        (successor == nullptr || get_rank(peer) > get_rank(*successor))) {
-      successor = &peer;
+        !peer.progress.is_lagging && (must_resign || has_better_disk(peer.progress)) &&
+        report.applied_lsn >= required_applied_lsn) {
+      successor_id = peer.id;
+      required_applied_lsn = is_replay_stalled_ ? report.applied_lsn + 1 : kMaxLsn;
     }
   }
-  return successor == nullptr ? kNoNode : successor->id;
-}
-
-void Consensus::begin_transfer_if_needed(TimePoint now) {
-  if (const NodeId successor_id = choose_successor(now); successor_id != kNoNode) {
-    // With cold caches, transactions queue for the disk for longer than prepare_transfer holds
-    // them.
-    const bool can_transactions_finish =
-        degradation_ > Degradation::kReadStall && degradation_ != Degradation::kColdCaches;
+  if (successor_id != kNoNode) {
+    const bool can_transactions_finish = has_sync_fault && !is_read_stalled && !must_resign;
     begin_transfer(successor_id, now, can_transactions_finish);
   }
 }

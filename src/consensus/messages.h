@@ -92,14 +92,10 @@ struct Acknowledgment {
   bool is_voter = false;  // If false, it counts toward neither commit nor lease.
   Lsn applied_lsn = kInvalidLsn;
   bool has_slow_reads = false;  // A read of the sender's row store has recently been slow.
-  bool has_cold_caches = false;
-  bool has_lossy_primary_link = false;
-  bool has_lossless_links = false;  // To the other standbys.
 
   auto get_fields() {
     return std::tie(term, heartbeat_sent_at, flush_position, upstream_id, is_voter, applied_lsn,
-                    codec::kSinceVersion2, has_slow_reads, has_cold_caches, has_lossy_primary_link,
-                    has_lossless_links);
+                    codec::kSinceVersion2, has_slow_reads);
   }
 };
 

@@ -22,9 +22,6 @@ void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat,
   if (now + get_lease_duration() - configuration_.heartbeat_interval / 2 > granted_lease_expiry_) {
     update_read_stall(now);
   }
-  has_cold_caches_ = environment_.has_cold_caches();
-  has_lossy_primary_link_ = environment_.get_link_quality(sender.id) == LinkQuality::kLossy;
-  has_lossless_links_ = are_standby_links_lossless();
   heartbeat_sent_at_ = std::max(heartbeat_sent_at_, heartbeat.sent_at);
   granted_lease_expiry_ = now + get_lease_duration();
   // A delayed heartbeat must not undo the effect of a closed connection.
@@ -54,7 +51,7 @@ bool Consensus::try_follow_primary(NodeId primary_id, const Heartbeat& heartbeat
   if (!saving_deferred_until_) {
     save_state();
   }
-  clamp_durable_lsns(heartbeat.end_lsn);
+  forget_lost_commits(heartbeat.end_lsn);
   const Lsn end_lsn = environment_.get_insert_position().lsn;
   // The heartbeat was sent after this node started, and a primary's log never shrinks.
   if (initial_log_end_.term == heartbeat.term && initial_log_end_.lsn > heartbeat.end_lsn) {
@@ -105,8 +102,7 @@ void Consensus::send_acknowledgment() {
   send_message(
       primary_id_,
       Acknowledgment{state_.term, heartbeat_sent_at_, witness_.flush_position, get_upstream_id(),
-                     is_voter_, environment_.get_replay_progress().applied_lsn, has_slow_reads_,
-                     has_cold_caches_, has_lossy_primary_link_, has_lossless_links_});
+                     is_voter_, environment_.get_replay_progress().applied_lsn, has_slow_reads_});
 }
 
 void Consensus::request_leadership() {
@@ -124,27 +120,6 @@ NodeId Consensus::get_upstream_id() const {
   const bool can_cascade = announced_membership_.find_member(configured_id) != nullptr &&
                            !is_upstream_lagging_ && members_.at(configured_id).is_connected;
   return can_cascade ? configured_id : primary_id_;
-}
-
-size_t Consensus::count_required_receivers() const {
-  const Membership& membership = announced_membership_;
-  if (transfer_ || membership.is_joint() || !membership.has_voter(primary_id_)) {
-    return SIZE_MAX;
-  }
-  size_t voter_count = 0;
-  size_t direct_count = 0;  // The primary and the standbys that stream from it.
-  for (const Member& member : membership.members) {
-    if (member.state == VotingState::kVoter) {
-      const bool is_direct =
-          member.id == primary_id_ || member.upstream == kNoNode || member.upstream == primary_id_;
-      const bool is_connected =
-          member.id == configuration_.node_id || members_.at(member.id).is_connected;
-      ++voter_count;
-      direct_count += is_direct && is_connected ? 1 : 0;
-    }
-  }
-  const size_t quorum = get_commit_quorum(voter_count);
-  return direct_count < quorum ? SIZE_MAX : is_primary() ? quorum - 1 : 0;
 }
 
 bool Consensus::can_replicate(wal::LogPosition end) const {

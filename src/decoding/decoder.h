@@ -13,10 +13,6 @@
 #include "types/format.h"
 #include "wal/record.h"
 
-namespace walshift::storage {
-class Store;
-}
-
 namespace walshift::wal {
 class ReadLimiter;
 class Wal;
@@ -55,11 +51,10 @@ struct DecoderEnvironment {
   // Required if a publication has a row filter; see sql/executor/row_filter.h.
   std::function<RowFilter(const catalog::Catalog&, const catalog::Table&, std::string_view)>
       compile_row_filter;
-  const wal::Wal* wal = nullptr;          // Required for chunked transactions.
-  const storage::Store* store = nullptr;  // Required for external values.
-  // These select the publications for a transaction that was open while they changed.
+  const wal::Wal* wal = nullptr;  // Required for chunked transactions.
+  // Otherwise the publications of each commit apply to its whole transaction: writers do not learn
+  // of the slot's creation, so what they record could omit rows that the slot's snapshot lacks.
   bool is_cluster_slot = true;
-  Lsn slot_creation_lsn = kInvalidLsn;
   // These bound the decoder's memory.
   wal::ReadLimiter* read_limiter = nullptr;
   transaction::SpillDirectory* spill_directory = nullptr;
@@ -91,9 +86,8 @@ class Decoder {
   // applied records, in log order. Throws XX000 for a lean transaction. After any exception the
   // decoder must be discarded.
   //
-  // The call only begins a transaction that is chunked or has many external values. The caller then
-  // retains those, and calls continue_transaction, which does a bounded amount of work, until the
-  // transaction has ended.
+  // The commit record of a chunked transaction only begins it. The caller then retains its chunks,
+  // and calls continue_transaction, which does a bounded amount of work, until it has ended.
   void decode_record(const wal::Record& record);
   void continue_transaction();
   bool is_inside_transaction() const;

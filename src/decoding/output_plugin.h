@@ -28,11 +28,8 @@ struct RowChange {
 struct StreamState {
   MessageSink& sink;
   DecoderEnvironment environment;
-  bool is_dry_run = false;     // Only the errors of publication filters matter.
-  bool is_local_only = false;  // Omits the changes that subscriptions have applied.
+  bool is_dry_run = false;  // Only the errors of publication filters matter.
   catalog::CatalogPtr catalog;
-  // If not null, its publications apply in addition to those of `catalog`.
-  catalog::CatalogPtr commit_catalog;
   transaction::CommitHeader commit;
   Lsn change_lsn = kInvalidLsn;  // Distinct for each change.
   Lsn end_lsn = kInvalidLsn;

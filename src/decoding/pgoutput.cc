@@ -20,7 +20,6 @@ struct Settings {
   std::vector<std::string> publication_names;
   bool is_binary = false;
   bool includes_messages = false;
-  bool is_local_only = false;
 };
 
 void check_protocol_version(int version, int required_version) {
@@ -69,8 +68,8 @@ Settings parse_settings(const PluginOptions& options) {
         throw_unsupported("two-phase decoding");
       }
     } else if (option.name == "origin") {
-      settings.is_local_only = absl::EqualsIgnoreCase(value, "none");
-      if (!settings.is_local_only && !absl::EqualsIgnoreCase(value, "any")) {
+      // No transaction has a replication origin, so both values select everything.
+      if (!absl::EqualsIgnoreCase(value, "any") && !absl::EqualsIgnoreCase(value, "none")) {
         throw_invalid_option(option);
       }
     } else {
@@ -89,26 +88,18 @@ Settings parse_settings(const PluginOptions& options) {
 class PgoutputPlugin final : public OutputPlugin {
  public:
   PgoutputPlugin(StreamState& state, const PluginOptions& options)
-      : OutputPlugin(state), settings_(parse_settings(options)) {
-    state.is_local_only = settings_.is_local_only;
-  }
+      : OutputPlugin(state), settings_(parse_settings(options)) {}
 
   bool has_binary_output() const override { return true; }
 
   void invalidate_caches() override {
     tables_.clear();
     publications_.clear();
-    commit_publications_.clear();
     for (const std::string& name : settings_.publication_names) {
-      const catalog::Publication* commit_publication =
-          state_.commit_catalog ? state_.commit_catalog->find_publication(name) : nullptr;
-      if (commit_publication != nullptr) {
-        commit_publications_.push_back(commit_publication);
-      }
       if (const catalog::Publication* publication = state_.catalog->find_publication(name)) {
         publications_.push_back(publication);
         missing_publications_.erase(name);
-      } else if (commit_publication == nullptr && missing_publications_.insert(name).second) {
+      } else if (missing_publications_.insert(name).second) {
         // An error would make a slot that is older than its publication unusable.
         report_warning(Error(sql_state::kObjectNotInPrerequisiteState,
                              "skipped loading publication \"{}\"", name)
@@ -116,8 +107,7 @@ class PgoutputPlugin final : public OutputPlugin {
                            .with_hint("Create the publication if it does not exist."));
       }
     }
-    can_filter_fail_ = can_publications_fail(publications_, *state_.catalog) ||
-                       can_publications_fail(commit_publications_, *state_.catalog);
+    can_filter_fail_ = can_publications_fail(publications_, *state_.catalog);
   }
 
   bool is_table_described(Oid table_oid) const override {
@@ -229,9 +219,6 @@ class PgoutputPlugin final : public OutputPlugin {
                            TableState{{table, publications_, state_},
                                       table.replica_identity == catalog::ReplicaIdentity::kFull})
                   .first;
-      if (!commit_publications_.empty()) {
-        entry->second.filter.merge({table, commit_publications_, state_});
-      }
     }
     return entry->second;
   }
@@ -333,7 +320,6 @@ class PgoutputPlugin final : public OutputPlugin {
   bool is_begin_sent_ = false;
   bool can_filter_fail_ = false;
   std::vector<const catalog::Publication*> publications_;
-  std::vector<const catalog::Publication*> commit_publications_;  // Of state_.commit_catalog.
   std::set<std::string> missing_publications_;
   absl::flat_hash_map<Oid, TableState> tables_;
   absl::flat_hash_map<Oid, std::string> sent_relations_;

@@ -18,9 +18,8 @@ std::optional<Columns> find_published_columns(
     const catalog::PublicationTable* entry = publication->find_table(table.oid);
     Columns columns;
     for (const catalog::Column& column : table.columns) {
-      if (entry == nullptr || entry->columns.empty()
-              ? publication->includes_by_default(column)
-              : std::ranges::binary_search(entry->columns, column.number)) {
+      if (!column.is_dropped && (entry == nullptr || entry->columns.empty() ||
+                                 std::ranges::binary_search(entry->columns, column.number))) {
         columns.push_back(&column);
       }
     }
@@ -37,9 +36,6 @@ std::optional<Columns> find_published_columns(
 bool can_publications_fail(std::span<const catalog::Publication* const> publications,
                            const catalog::Catalog& catalog) {
   return std::ranges::any_of(publications, [&](const catalog::Publication* publication) {
-    if (publication->has_generated_columns != publications[0]->has_generated_columns) {
-      return true;
-    }
     return std::ranges::any_of(publication->tables, [&](const catalog::PublicationTable& entry) {
       const catalog::Table* table = catalog.find_table(entry.table_oid);
       return !entry.row_filter.empty() || (!entry.columns.empty() && table != nullptr &&
@@ -75,14 +71,6 @@ PublicationFilter::PublicationFilter(const catalog::Table& table,
       }
     }
   }
-}
-
-void PublicationFilter::merge(PublicationFilter other) {
-  std::ranges::move(other.rules_, std::back_inserter(rules_));
-  Columns columns;
-  std::ranges::set_union(columns_, other.columns_, std::back_inserter(columns));
-  columns_ = std::move(columns);
-  covers_identity_ |= other.covers_identity_;
 }
 
 bool PublicationFilter::publishes_truncation() const {

@@ -17,9 +17,6 @@ class PublicationFilter {
                     std::span<const catalog::Publication* const> publications,
                     const StreamState& state);
 
-  // Also publishes the rows and columns of `other`, a filter of the same table.
-  void merge(PublicationFilter other);
-
   const std::vector<const catalog::Column*>& get_columns() const { return columns_; }
   bool publishes_truncation() const;
 

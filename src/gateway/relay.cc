@@ -27,19 +27,6 @@ std::string_view read_client_input(protocol::Connection& client) {
   }
 }
 
-// Returns the detail of the ErrorResponse at the start of `input`, or else its message.
-std::string read_error_cause(std::string_view input) {
-  protocol::MessageReader reader(input);
-  reader.read_bytes(1 + sizeof(uint32_t));
-  std::string cause;
-  while (const char code = reader.read_fixed<char>()) {
-    if (const std::string_view value = reader.read_c_string(); code == 'M' || code == 'D') {
-      cause = value;
-    }
-  }
-  return cause;
-}
-
 }  // namespace
 
 Relay::Relay(RelayContext& context, protocol::Connection& client,
@@ -99,20 +86,9 @@ bool Relay::receive_output() {
     return true;
   }
   const auto [state, delivery_request] = stream_->take_input(filter_.get_input());
-  // The client would take a refused resumption for the failure of a request that may have
-  // committed.
-  const bool hides_error =
-      is_resuming_ && point_.lsn != kInvalidLsn &&
-      filter_.get_input().starts_with(static_cast<char>(protocol::BackendType::kErrorResponse));
-  if (!hides_error) {
-    filter_.filter_input(
-        client_.get_output(),
-        [this](protocol::BackendType type, std::string_view body) { handle_message(type, body); });
-  } else if (state == LinkStream::State::kClosed) {
-    end_session(Error(sql_state::kTransactionResolutionUnknown,
-                      "the session cannot resume, and the outcome of its last request is unknown")
-                    .with_detail(read_error_cause(filter_.get_input())));
-  }
+  filter_.filter_input(
+      client_.get_output(),
+      [this](protocol::BackendType type, std::string_view body) { handle_message(type, body); });
   if (!stream_) {
     return true;
   }

@@ -25,7 +25,7 @@ void Router::maintain_links() {
     const uint64_t change_count = change_count_.get_lsn();
     const std::vector<std::string> configured_addresses = options_.list_addresses();
     {
-      const LockGuard guard(mutex_);
+      const std::lock_guard guard(mutex_);
       addresses_ = {configured_addresses.begin(), configured_addresses.end()};
       addresses_.insert(learned_addresses_.begin(), learned_addresses_.end());
       for (const std::string& address : addresses_) {
@@ -48,7 +48,7 @@ void Router::maintain_link(const std::string& address) {
         log_warning("no link to the node at {}: {}", address, error.what());
       }
     }
-    const LockGuard guard(mutex_);
+    const std::lock_guard guard(mutex_);
     if (!addresses_.contains(address)) {
       connector_addresses_.erase(address);
       return;
@@ -70,7 +70,7 @@ void Router::run_link(const std::string& address) {
   const auto route = std::make_shared<Route>();
   route->link = std::make_shared<Link>(peer);
   const absl::Cleanup remove_route = [&] {
-    const LockGuard guard(mutex_);
+    const std::lock_guard guard(mutex_);
     routes_.erase(address);
     select_primary_unlocked();
   };
@@ -82,7 +82,7 @@ void Router::run_link(const std::string& address) {
 void Router::handle_status(const std::string& address, const std::shared_ptr<Route>& route,
                            const NodeStatus& status) {
   route->applied_lsn = status.applied_lsn;
-  const LockGuard guard(mutex_);
+  const std::lock_guard guard(mutex_);
   if (status.system_identifier != system_identifier_) {
     if (system_identifier_ != 0) {
       throw Error(sql_state::kInvalidAuthorizationSpecification,
@@ -109,7 +109,7 @@ void Router::handle_status(const std::string& address, const std::shared_ptr<Rou
 
 void Router::select_primary_unlocked() {
   // Two addresses can lead to the same node.
-  const auto is_primary = [this](const Route& route) REQUIRES(mutex_) {
+  const auto is_primary = [this](const Route& route) {
     return primary_term_ != 0 && route.writable_term == primary_term_;
   };
   primary_ = nullptr;
@@ -121,11 +121,11 @@ void Router::select_primary_unlocked() {
   for (const auto& [address, route] : routes_) {
     if (!primary_ || is_primary(*route)) {
       route->superseded_time = kNoDeadline;
-      route->link->set_idle_timeout(Link::kSilenceTimeout);
+      route->link->set_silence_timeout(Link::kSilenceTimeout);
     } else if (route->superseded_time.load() == kNoDeadline) {
       route->superseded_time = get_monotonic_time();
       // A session with a partial result stays until its link fails.
-      route->link->set_idle_timeout(8 * Link::kStatusInterval);
+      route->link->set_silence_timeout(8 * Link::kStatusInterval);
       route->link->wake_streams();
     }
   }
@@ -133,25 +133,25 @@ void Router::select_primary_unlocked() {
 }
 
 std::shared_ptr<Route> Router::find_primary() const {
-  const LockGuard guard(mutex_);
+  const std::lock_guard guard(mutex_);
   return primary_;
 }
 
 std::shared_ptr<Route> Router::find_login_route() const {
-  const LockGuard guard(mutex_);
+  const std::lock_guard guard(mutex_);
   return primary_ || routes_.empty() || !learned_addresses_.empty() ? primary_
                                                                     : routes_.begin()->second;
 }
 
 size_t Router::get_link_count() const {
-  const LockGuard guard(mutex_);
+  const std::lock_guard guard(mutex_);
   return routes_.size();
 }
 
 void Router::send_cancel_request(const protocol::CancelRequest& request) const {
   std::string packet;
   write_request(packet, request);
-  const LockGuard guard(mutex_);
+  const std::lock_guard guard(mutex_);
   for (const auto& [address, route] : routes_) {
     route->link->open_stream()->try_write(packet);
   }

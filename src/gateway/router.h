@@ -3,7 +3,6 @@
 #include <map>
 #include <set>
 
-#include "common/mutex.h"
 #include "gateway/link.h"
 #include "gateway/messages.h"
 #include "protocol/handshake.h"
@@ -56,22 +55,21 @@ class Router {
   [[noreturn]] void run_link(const std::string& address);
   void handle_status(const std::string& address, const std::shared_ptr<Route>& route,
                      const NodeStatus& status);
-  void select_primary_unlocked() REQUIRES(mutex_);
+  void select_primary_unlocked();
 
   runtime::EventLoop& loop_;
   const RouterOptions options_;
   std::atomic<bool> is_started_ = false;
   runtime::Watermark change_count_;
 
-  mutable Mutex mutex_;
-  std::vector<std::string> learned_addresses_ GUARDED_BY(mutex_);
-  std::set<std::string> addresses_ GUARDED_BY(mutex_);
-  // Those for which maintain_link is running.
-  std::set<std::string> connector_addresses_ GUARDED_BY(mutex_);
-  std::map<std::string, std::shared_ptr<Route>> routes_ GUARDED_BY(mutex_);
-  uint64_t system_identifier_ GUARDED_BY(mutex_) = 0;
-  Term primary_term_ GUARDED_BY(mutex_) = 0;  // The highest writable term that a node has reported.
-  std::shared_ptr<Route> primary_ GUARDED_BY(mutex_);
+  mutable std::mutex mutex_;
+  std::vector<std::string> learned_addresses_;
+  std::set<std::string> addresses_;
+  std::set<std::string> connector_addresses_;  // Those for which maintain_link is running.
+  std::map<std::string, std::shared_ptr<Route>> routes_;
+  uint64_t system_identifier_ = 0;
+  Term primary_term_ = 0;  // The highest writable term that a node has reported.
+  std::shared_ptr<Route> primary_;
 };
 
 }  // namespace walshift::gateway

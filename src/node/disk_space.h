@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/arithmetic.h"
 #include "common/file.h"
 #include "common/injection.h"
 
@@ -15,19 +14,6 @@ struct DiskSpace {
 
   // A flush that runs out of space waits for it, and cannot be cancelled.
   bool can_take_checkpoint() const { return available_size > reserve_size / 8; }
-
-  // A large transaction fails well before the node would invalidate slots to free space.
-  uint64_t get_usable_size() const {
-    return subtract_saturating(available_size, reserve_size * 3 / 2);
-  }
-
-  // Returns how much WAL the node may retain for members and archives that lag, if its WAL now has
-  // `wal_size` bytes. The remaining quarter is for compactions and large transactions.
-  uint64_t get_wal_keep_size(uint64_t wal_size) const {
-    return available_size < reserve_size
-               ? 0
-               : subtract_saturating(wal_size + available_size, 2 * reserve_size) / 4 * 3;
-  }
 };
 
 inline DiskSpace get_disk_space(const Path& directory) {

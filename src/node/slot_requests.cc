@@ -56,14 +56,14 @@ struct SlotService::PendingResult {
 std::shared_ptr<SlotService::PendingResult> SlotService::submit_command(Scope scope,
                                                                         slot::Command command) {
   auto pending = std::make_shared<PendingResult>();
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   if (command.is_release_pending) {
     release_announcement_time_ = get_monotonic_time();
   }
   event_snapshot_ = database_.get_snapshot();
   state_machine_.submit_command(
       scope, std::move(command),
-      [this, weak_pending = std::weak_ptr(pending)](const slot::Result& result) REQUIRES(mutex_) {
+      [this, weak_pending = std::weak_ptr(pending)](const slot::Result& result) {
         if (const auto waiter = weak_pending.lock()) {
           waiter->result = result;
           waiter->snapshot = event_snapshot_;
@@ -139,7 +139,7 @@ void SlotService::release_slot(Scope scope, slot::SessionId session, const std::
 // Other nodes do not know this node's local slots, and can give a cluster slot the same name.
 // Guessing which one a consumer means could skip transactions.
 Scope SlotService::resolve_scope(const std::string& name) const {
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   if (state_machine_.get_slot_set(Scope::kLocal).find_slot(name) == nullptr) {
     return Scope::kCluster;
   }
@@ -157,7 +157,7 @@ slot::Slot SlotService::create_slot(SlotUser user, const SlotCreation& creation)
       creation.source_name.empty() ? creation.scope : resolve_scope(creation.source_name);
   const slot::SessionId session{options_.node_id, user.process_id};
   if (creation.is_temporary) {
-    const LockGuard lock(mutex_);
+    const std::lock_guard lock(mutex_);
     temporary_slot_owners_.insert(user.process_id);
   }
   try {
@@ -189,7 +189,7 @@ slot::Slot SlotService::create_slot(SlotUser user, const SlotCreation& creation)
 void SlotService::drop_slot(int32_t process_id, const std::string& name, bool wait_if_active) {
   const slot::SessionId session{options_.node_id, process_id};
   while (true) {
-    UniqueLock lock(mutex_);
+    std::unique_lock lock(mutex_);
     const Scope scope = state_machine_.get_slot_set(Scope::kLocal).find_slot(name) != nullptr
                             ? Scope::kLocal
                             : Scope::kCluster;
@@ -222,19 +222,19 @@ bool SlotService::wait_for_release(const slot::Result& result, bool is_unlimited
     }
     timeout = kUnannouncedReleaseTimeout;
   }
-  const auto is_released = [&]() REQUIRES(mutex_) {
+  const auto is_released = [&] {
     const slot::Slot* slot =
         state_machine_.get_slot_set(result.slot.scope).find_slot(result.slot.name);
     return slot == nullptr || !slot->is_active();
   };
-  UniqueLock lock(mutex_);
+  std::unique_lock lock(mutex_);
   return state_changed_.wait_until(lock, is_released,
                                    is_unlimited ? kNoDeadline : make_deadline(timeout));
 }
 
 // A consumer can have its response before its advance is applied.
 void SlotService::wait_for_pending_releases() {
-  UniqueLock lock(mutex_);
+  std::unique_lock lock(mutex_);
   const TimePoint deadline = release_announcement_time_ + kPendingReleaseTimeout;
   for (const Scope scope : {Scope::kLocal, Scope::kCluster}) {
     const slot::SlotSet& slots = state_machine_.get_slot_set(scope);
@@ -258,7 +258,8 @@ void SlotService::wait_for_pending_releases() {
 bool SlotService::signal_active_session(int32_t process_id, const slot::Slot& slot,
                                         Operation signal) {
   const slot::SessionId target = slot.get_active_session();
-  if (const LockGuard lock(mutex_); !is_defined(signal, state_machine_.get_cluster_version())) {
+  if (const std::lock_guard lock(mutex_);
+      !is_defined(signal, state_machine_.get_cluster_version())) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "cannot signal PID {} on node {} until all members are upgraded", target.process_id,
                 target.node_id)
@@ -281,7 +282,7 @@ void SlotService::synchronize_slots() {
 }
 
 void SlotService::end_session(int32_t process_id) {
-  UniqueLock lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (temporary_slot_owners_.erase(process_id) == 0) {
     return;
   }
@@ -300,7 +301,7 @@ std::vector<slot::Slot> SlotService::list_slots() {
 
 std::vector<slot::Slot> SlotService::list_applied_slots() const {
   std::vector<slot::Slot> slots;
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   for (const Scope scope : {Scope::kLocal, Scope::kCluster}) {
     for (const auto& [name, slot] : state_machine_.get_slot_set(scope).get_slots()) {
       if (slot.state == slot::State::kReady) {
@@ -312,18 +313,18 @@ std::vector<slot::Slot> SlotService::list_applied_slots() const {
 }
 
 slot::SlotPosition SlotService::get_applied_position() {
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   const Lsn applied_lsn = get_applied_lsn();
   return {applied_lsn, state_machine_.get_restart_lsn(applied_lsn)};
 }
 
 Lsn SlotService::get_lag_end_lsn() {
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   return state_machine_.exclude_slot_records(get_applied_lsn());
 }
 
 SlotStatistics SlotService::get_statistics(const std::string& name) const {
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   const auto entry = counters_.find(name);
   return entry == counters_.end()
              ? SlotStatistics()
@@ -336,7 +337,7 @@ slot::Slot SlotService::get_slot(const std::string& name) {
     synchronize_slots();
   }
   wait_for_pending_releases();
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   const slot::Slot* slot = state_machine_.get_slot_set(scope).find_slot(name);
   return slot != nullptr && slot->state == slot::State::kReady
              ? *slot
@@ -360,16 +361,12 @@ SlotService::Acquisition::Acquisition(SlotService& service, SlotUser user, const
     }
   } while (service_.wait_for_release(result, false));
   slot_ = slot::unwrap_result(std::move(result));
-  const LockGuard lock(service_.mutex_);
+  const std::lock_guard lock(service_.mutex_);
   counters_ = service_.counters_.try_emplace(name, std::make_shared<Counters>()).first->second;
-  service_.reader_holds_.try_emplace(this);
 }
 
 SlotService::Acquisition::~Acquisition() {
-  {
-    const LockGuard lock(service_.mutex_);
-    service_.reader_holds_.erase(this);
-  }
+  release_wal();
   service_.release_slot(slot_.scope, session_, slot_.name, kReleaseTimeout);
 }
 
@@ -389,9 +386,9 @@ const slot::Slot* SlotService::Acquisition::find_held_slot_unlocked() const {
 
 void SlotService::Acquisition::retain_wal(Lsn lsn) {
   {
-    const LockGuard lock(service_.mutex_);
-    service_.reader_holds_.at(this).hold =
-        service_.wal_.get_retention().acquire_hold("the consumer of " + slot_.name, lsn);
+    const std::lock_guard lock(service_.mutex_);
+    service_.reader_holds_[this] = {
+        service_.wal_.get_retention().acquire_hold("the consumer of " + slot_.name, lsn)};
   }
   // If the slot is still valid, it had the WAL when the hold was requested.
   checked_version_ = 0;
@@ -399,13 +396,12 @@ void SlotService::Acquisition::retain_wal(Lsn lsn) {
 }
 
 void SlotService::Acquisition::release_wal() {
-  const LockGuard lock(service_.mutex_);
-  service_.reader_holds_.at(this).hold.reset();
+  const std::lock_guard lock(service_.mutex_);
+  service_.reader_holds_.erase(this);
 }
 
 void SlotService::expire_reader_holds_unlocked() {
   for (auto& [acquisition, reader_hold] : reader_holds_) {
-    assume_held(acquisition->service_.mutex_);  // It is mutex_.
     if (const slot::Slot* slot = acquisition->find_held_slot_unlocked();
         slot == nullptr || !slot->is_valid()) {
       reader_hold.expiry_time =
@@ -421,7 +417,7 @@ void SlotService::Acquisition::check_validity() {
   if (checked_version_ == service_.version_) {
     return;
   }
-  const LockGuard lock(service_.mutex_);
+  const std::lock_guard lock(service_.mutex_);
   const slot::Slot* slot = find_held_slot_unlocked();
   if (slot == nullptr) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
@@ -457,7 +453,7 @@ void SlotService::Acquisition::set_position(Lsn restart_lsn, Lsn confirmed_lsn, 
 
 void SlotService::Acquisition::request_advance() {
   {
-    const LockGuard lock(service_.mutex_);
+    const std::lock_guard lock(service_.mutex_);
     if (const slot::Slot* slot = find_held_slot_unlocked();
         slot != nullptr && slot->confirmed_lsn >= slot_.confirmed_lsn &&
         slot->restart_lsn >= slot_.restart_lsn) {

@@ -5,7 +5,6 @@
 #include "common/arithmetic.h"
 #include "common/log.h"
 #include "node/disk_space.h"
-#include "transaction/apply/value_reclaimer.h"
 #include "transaction/database.h"
 #include "wal/wal.h"
 
@@ -30,9 +29,6 @@ constexpr Duration kReseedDelay = 1s;
 // Invalidating a slot that lags less than this would free next to nothing.
 constexpr uint64_t kMinimumReclaimableSize = uint64_t{32} << 20;
 
-// Exceeds the 10 s between the confirmations of a working consumer.
-constexpr Duration kValueConfirmationTimeout = 15s;
-
 std::optional<Lsn> get_end_lsn(const wal::AppendResult& result) {
   return result.status == wal::AppendStatus::kAppended ? std::optional(result.end_lsn)
                                                        : std::nullopt;
@@ -52,8 +48,7 @@ SlotService::SlotService(SlotServiceOptions options, wal::Wal& wal, transaction:
     state_machine_.restore_replicated_state(options_.checkpoint_state);
   }
   if (const auto bytes = local_file_.load_slots()) {
-    state_machine_.restore_local_slots(*bytes, retention_hold_->get_lsn(),
-                                       database.get_value_reclaimer().get_reclaimed_lsn());
+    state_machine_.restore_local_slots(*bytes, retention_hold_->get_lsn());
   }
   is_rich_ = state_machine_.is_rich();
 }
@@ -76,7 +71,7 @@ void SlotService::start() {
 void SlotService::stop() { maintenance_worker_.reset(); }
 
 void SlotService::apply_record(const wal::Record& record) {
-  UniqueLock lock(mutex_);
+  std::unique_lock lock(mutex_);
   applying_lsn_ = record.end_lsn;
   lock.unlock();
   // A slot that starts at this record takes the snapshot at exactly its end.
@@ -127,12 +122,12 @@ void SlotService::apply_slot_record_unlocked(const wal::Record& record) {
 }
 
 void SlotService::begin_chunked_transaction(Lsn begin_lsn) {
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   state_machine_.begin_chunked_transaction(begin_lsn);
 }
 
 void SlotService::end_chunked_transaction(Lsn begin_lsn) {
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   state_machine_.end_chunked_transaction(begin_lsn);
 }
 
@@ -142,25 +137,25 @@ void SlotService::wait_for_current_state() {
     applied_watermark.wait_for(replicator_.get_commit_watermark().get_lsn());
   }
   const Lsn applied_lsn = applied_watermark.get_lsn();
-  UniqueLock lock(mutex_);
-  state_changed_.wait_until(lock, [&]() REQUIRES(mutex_) { return applying_lsn_ > applied_lsn; });
+  std::unique_lock lock(mutex_);
+  state_changed_.wait_until(lock, [&] { return applying_lsn_ > applied_lsn; });
 }
 
 void SlotService::remove_unused_counters_unlocked() {
-  std::erase_if(counters_, [this](const auto& entry) REQUIRES(mutex_) {
+  std::erase_if(counters_, [this](const auto& entry) {
     return state_machine_.get_slot_set(slot::Scope::kCluster).find_slot(entry.first) == nullptr &&
            state_machine_.get_slot_set(slot::Scope::kLocal).find_slot(entry.first) == nullptr;
   });
 }
 
 void SlotService::on_leadership_changed(const replication::Leadership& leadership) {
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   state_machine_.change_leadership(leadership.is_primary ? leadership.term : 0);
 }
 
 void SlotService::on_message_received(std::string_view payload) {
   try {
-    const LockGuard lock(mutex_);
+    const std::lock_guard lock(mutex_);
     state_machine_.receive_message(payload);
   } catch (const Error& error) {
     log_warning("ignoring a malformed slot command from a peer: {}", error.what());
@@ -177,19 +172,16 @@ void SlotService::prepare_checkpoint() {
 }
 
 std::string SlotService::capture_state() const {
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   return state_machine_.encode_replicated_state();
 }
 
-void SlotService::on_checkpoint_durable() {
-  save_local_slots();
-  database_.get_value_reclaimer().request_compaction();
-}
+void SlotService::on_checkpoint_durable() { save_local_slots(); }
 
 void SlotService::run_maintenance() {
   const slot::Limits limits = compute_limits();
   {
-    const LockGuard lock(mutex_);
+    const std::lock_guard lock(mutex_);
     state_machine_.run_maintenance(limits);
     expire_reader_holds_unlocked();
     event_log_.log_invalidations();
@@ -199,13 +191,13 @@ void SlotService::run_maintenance() {
 }
 
 void SlotService::set_limits(const SlotLimits& limits) {
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   limits_ = limits;
 }
 
 slot::Limits SlotService::compute_limits() {
   const SlotLimits configured = [this] {
-    const LockGuard lock(mutex_);
+    const std::lock_guard lock(mutex_);
     return limits_;
   }();
   const Lsn applied_lsn = database_.get_applied_watermark().get_lsn();
@@ -222,7 +214,6 @@ slot::Limits SlotService::compute_limits() {
   if (configured.max_wal_keep_size) {
     limits.minimum_restart_lsn = subtract_saturating(applied_lsn, *configured.max_wal_keep_size);
   }
-  const Lsn overdue_value_lsn = find_overdue_value_lsn();
   if (const DiskSpace space = get_disk_space(options_.directory);
       space.available_size < space.reserve_size) {
     const Lsn required_lsn =
@@ -230,8 +221,6 @@ slot::Limits SlotService::compute_limits() {
     limits.minimum_restart_lsn =
         std::max(limits.minimum_restart_lsn,
                  std::min(required_lsn, subtract_saturating(applied_lsn, kMinimumReclaimableSize)));
-    limits.minimum_confirmed_lsn = overdue_value_lsn;
-    database_.get_value_reclaimer().request_compaction();
   }
   if (!lacks_slot_wal()) {
     is_slot_wal_verified_ = true;
@@ -242,7 +231,7 @@ slot::Limits SlotService::compute_limits() {
 
   limits.lost_node_ids = status.membership.removed_ids;
   const TimePoint now = get_monotonic_time();
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   for (const replication::PeerStatus& peer : status.peers) {
     if (peer.is_reachable || peer.id == options_.node_id) {
       unreachable_since_.erase(peer.id);
@@ -254,41 +243,12 @@ slot::Limits SlotService::compute_limits() {
   return limits;
 }
 
-// A DELETE or a DROP TABLE can make a slot retain many external values with hardly any WAL. Returns
-// the commit that retired the oldest of them if a slot has not confirmed it for long, or
-// kInvalidLsn.
-Lsn SlotService::find_overdue_value_lsn() {
-  const transaction::ValueReclaimer& reclaimer = database_.get_value_reclaimer();
-  const Lsn lsn = reclaimer.get_oldest_retired_lsn();
-  const TimePoint now = get_monotonic_time();
-  const LockGuard lock(mutex_);
-  if (std::exchange(oldest_retired_lsn_, lsn) != lsn) {
-    oldest_retired_since_ = now;
-  }
-  return lsn != kMaxLsn && reclaimer.get_retired_size() >= kMinimumReclaimableSize &&
-                 now - oldest_retired_since_ >= kValueConfirmationTimeout
-             ? lsn
-             : kInvalidLsn;
-}
-
-// A new slot starts at or after the applied LSN, or where an existing slot is.
-void SlotService::release_values_unlocked() {
-  Lsn lsn = std::min(state_machine_.get_minimum_confirmed_lsn(), get_applied_lsn());
-  const TimePoint now = get_monotonic_time();
-  for (const auto& [acquisition, reader_hold] : reader_holds_) {
-    if (now < reader_hold.expiry_time) {
-      lsn = std::min<Lsn>(lsn, acquisition->value_hold_lsn_);
-    }
-  }
-  database_.get_value_reclaimer().release_values(lsn);
-}
-
 // Returns for how long consumers have been able to use the slots.
 Duration SlotService::update_available_duration(const replication::Leadership& leadership) {
   if (leadership.is_primary ? !replicator_.has_lease() : leadership.primary_id == kNoNode) {
     return 0s;
   }
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   const TimePoint now = get_monotonic_time();
   if (now - std::exchange(last_available_time_, now) > kMinimumOutageDuration) {
     available_since_ = now;
@@ -300,7 +260,7 @@ bool SlotService::lacks_slot_wal() const {
   if (is_slot_wal_verified_) {
     return false;
   }
-  const LockGuard lock(mutex_);
+  const std::lock_guard lock(mutex_);
   return state_machine_.get_slot_set(slot::Scope::kCluster).get_minimum_restart_lsn() <
          wal_.get_retention().get_oldest_lsn();
 }
@@ -322,11 +282,10 @@ bool SlotService::try_restore_slot_wal(const replication::Leadership& leadership
 
 void SlotService::save_local_slots() {
   runtime::run_blocking([this] {
-    const LockGuard file_lock(file_mutex_);
-    UniqueLock lock(mutex_);
-    const auto update_retention = [this]() REQUIRES(mutex_) {
+    const std::lock_guard file_lock(file_mutex_);
+    std::unique_lock lock(mutex_);
+    const auto update_retention = [this] {
       retention_hold_->advance_to(std::min(state_machine_.get_retained_lsn(), get_applied_lsn()));
-      release_values_unlocked();
     };
     // Also before the write, which fails on a full disk.
     update_retention();

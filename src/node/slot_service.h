@@ -4,11 +4,11 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <set>
 #include <vector>
 
 #include "common/file.h"
-#include "common/mutex.h"
 #include "node/local_slot_file.h"
 #include "node/slot_event_log.h"
 #include "replication/replicator.h"
@@ -111,10 +111,6 @@ class SlotService final : private slot::Environment {
     void retain_wal(Lsn lsn);
     void release_wal();
 
-    // Retains the external values of the transactions that end after `lsn`, with the same time
-    // limit. It takes effect if a later check_validity succeeds.
-    void retain_values(Lsn lsn) { value_hold_lsn_ = lsn; }
-
     // Invalidates the slot if `error`, from a read of its WAL, means that no peer will restore it.
     void report_read_error(const Error& error);
 
@@ -146,14 +142,13 @@ class SlotService final : private slot::Environment {
     friend class SlotService;
 
     slot::Command make_advance_command() const;
-    const slot::Slot* find_held_slot_unlocked() const REQUIRES(service_.mutex_);
+    const slot::Slot* find_held_slot_unlocked() const;
 
     SlotService& service_;
     const slot::SessionId session_;
     slot::Slot slot_;
     bool is_caught_up_ = false;
     uint64_t checked_version_ = 0;
-    std::atomic<Lsn> value_hold_lsn_ = kMaxLsn;
     std::shared_ptr<Counters> counters_;
   };
 
@@ -206,15 +201,12 @@ class SlotService final : private slot::Environment {
 
   // Returns the applied LSN, and the restart_lsn of a slot that is confirmed up to it.
   slot::SlotPosition get_applied_position();
-  // Returns the start of the WAL that the slots need.
-  Lsn get_retained_lsn() const { return retention_hold_->get_lsn(); }
   // Returns the applied LSN without the slot records that end there.
   Lsn get_lag_end_lsn();
   // Like list_slots, without wait_for_current_state.
   std::vector<slot::Slot> list_applied_slots() const;
 
-  // Needs no mutex, because the histograms of event_log_ are thread-safe.
-  const DurationHistogram& get_switch_durations(bool is_rich) const NO_THREAD_SAFETY_ANALYSIS {
+  const DurationHistogram& get_switch_durations(bool is_rich) const {
     return event_log_.get_switch_durations(is_rich);
   }
 
@@ -241,16 +233,16 @@ class SlotService final : private slot::Environment {
  private:
   struct PendingResult;
 
-  std::optional<Lsn> append_status_record(Term term, bool is_on) override REQUIRES(mutex_);
+  std::optional<Lsn> append_status_record(Term term, bool is_on) override;
   std::optional<Lsn> append_slot_record(Term term, std::string_view payload) override;
-  void set_log_logical_info(bool is_set) override REQUIRES(mutex_);
+  void set_log_logical_info(bool is_set) override;
   void set_barrier(bool is_set) override;
   bool is_barrier_complete() override;
   void enable_writes(Term term) override;
   void send_to_primary(std::string payload) override;
-  Lsn get_applied_lsn() override REQUIRES(mutex_);
+  Lsn get_applied_lsn() override;
   WallTime get_current_time() override;
-  bool is_held(std::string_view injection_point) override REQUIRES(mutex_);
+  bool is_held(std::string_view injection_point) override;
 
   std::shared_ptr<PendingResult> submit_command(slot::Scope scope, slot::Command command);
   slot::Result execute_command(slot::Scope scope, const slot::Command& command,
@@ -265,14 +257,12 @@ class SlotService final : private slot::Environment {
   bool wait_for_release(const slot::Result& result, bool is_unlimited);
   bool wait_for_primary(TimePoint deadline);
   void run_maintenance();
-  void apply_slot_record_unlocked(const wal::Record& record) REQUIRES(mutex_);
+  void apply_slot_record_unlocked(const wal::Record& record);
   slot::Limits compute_limits();
   Duration update_available_duration(const replication::Leadership& leadership);
   bool try_restore_slot_wal(const replication::Leadership& leadership, Duration available_duration);
-  void remove_unused_counters_unlocked() REQUIRES(mutex_);
-  void expire_reader_holds_unlocked() REQUIRES(mutex_);
-  void release_values_unlocked() REQUIRES(mutex_);
-  Lsn find_overdue_value_lsn();
+  void remove_unused_counters_unlocked();
+  void expire_reader_holds_unlocked();
   void save_local_slots();
 
   const SlotServiceOptions options_;
@@ -287,30 +277,25 @@ class SlotService final : private slot::Environment {
   std::atomic<bool> has_timed_out_ = false;  // A command has, and no record was applied since.
   std::atomic<uint64_t> version_ = 1;        // Changes with each event that can end an acquisition.
 
-  Mutex file_mutex_;  // Taken before mutex_.
-  LocalSlotFile local_file_ GUARDED_BY(file_mutex_){options_.directory};
-  // The state machine calls the WAL, the database and the replicator under it, so it precedes their
-  // mutexes.
-  mutable Mutex mutex_;
-  SlotLimits limits_ GUARDED_BY(mutex_) = options_.limits;
-  slot::StateMachine state_machine_ GUARDED_BY(mutex_);
-  SlotEventLog event_log_ GUARDED_BY(mutex_){state_machine_};
-  // Where a slot that starts in this event starts.
-  transaction::SnapshotPtr event_snapshot_ GUARDED_BY(mutex_);
-  // The end of a record that may be published but is not applied.
-  Lsn applying_lsn_ GUARDED_BY(mutex_) = kMaxLsn;
-  std::map<std::string, std::shared_ptr<Counters>> counters_ GUARDED_BY(mutex_);
-  // Of all acquisitions.
-  std::map<const Acquisition*, ReaderHold> reader_holds_ GUARDED_BY(mutex_);
-  Lsn oldest_retired_lsn_ GUARDED_BY(mutex_) = kMaxLsn;  // Of the retained external values.
-  TimePoint oldest_retired_since_ GUARDED_BY(mutex_);
-  runtime::WaitQueue state_changed_ GUARDED_BY(mutex_);
-  std::set<int32_t> temporary_slot_owners_ GUARDED_BY(mutex_);
-  std::map<NodeId, TimePoint> unreachable_since_ GUARDED_BY(mutex_);
-  TimePoint available_since_ GUARDED_BY(mutex_);  // The end of the last outage.
-  TimePoint last_available_time_ GUARDED_BY(mutex_);
-  TimePoint release_announcement_time_ GUARDED_BY(mutex_);  // The latest one, for any slot.
-  std::string_view held_injection_point_ GUARDED_BY(mutex_);
+  std::mutex file_mutex_;  // Guards local_file_. Taken before mutex_.
+  LocalSlotFile local_file_{options_.directory};
+  // Guards the members up to held_injection_point_. The state machine calls the WAL, the database
+  // and the replicator under it, so it precedes their mutexes.
+  mutable std::mutex mutex_;
+  SlotLimits limits_ = options_.limits;
+  slot::StateMachine state_machine_;
+  SlotEventLog event_log_{state_machine_};
+  transaction::SnapshotPtr event_snapshot_;  // Where a slot that starts in this event starts.
+  Lsn applying_lsn_ = kMaxLsn;  // The end of a record that may be published but is not applied.
+  std::map<std::string, std::shared_ptr<Counters>> counters_;
+  std::map<const Acquisition*, ReaderHold> reader_holds_;
+  runtime::WaitQueue state_changed_;
+  std::set<int32_t> temporary_slot_owners_;
+  std::map<NodeId, TimePoint> unreachable_since_;
+  TimePoint available_since_;  // The end of the last outage.
+  TimePoint last_available_time_;
+  TimePoint release_announcement_time_;  // The latest one, for any slot.
+  std::string_view held_injection_point_;
 
   std::optional<runtime::Worker> maintenance_worker_;
 };

@@ -20,9 +20,9 @@ constexpr size_t kMaxReadSize = size_t{1} << 20;
 constexpr size_t kWriteChunkSize = size_t{64} << 10;
 
 // `role` keeps one side's proof from being reflected as the other's.
-std::string compute_proof(std::string_view secret, std::string_view role,
+std::string compute_proof(const Options& options, std::string_view role,
                           const std::string& transcript) {
-  return compute_hmac_sha256(secret, std::string(role) + transcript);
+  return compute_hmac_sha256(options.peer_secret, std::string(role) + transcript);
 }
 
 }  // namespace
@@ -44,9 +44,8 @@ Channel Channel::connect(runtime::EventLoop& loop, const Options& options, Incar
   std::string transcript = channel.write_hello(options, incarnation);
   transcript += channel.read_hello(options);
   channel.check_version();
-  const std::string secret = options.peer_secret.list_values().front();
-  channel.write_frame(compute_proof(secret, "client", transcript), {}, options.election_timeout);
-  channel.verify_proof(options, "server", transcript);
+  channel.write_frame(compute_proof(options, "client", transcript), {}, options.election_timeout);
+  channel.verify_proof(options, compute_proof(options, "server", transcript));
   return channel;
 }
 
@@ -56,8 +55,8 @@ Channel Channel::accept(runtime::Socket socket, const Options& options, Incarnat
   std::string transcript = channel.read_hello(options);
   transcript += channel.write_hello(options, incarnation);
   channel.check_version();  // After the reply, from which the peer can report the cause too.
-  const std::string secret = channel.verify_proof(options, "client", transcript);
-  channel.write_frame(compute_proof(secret, "server", transcript), {}, options.election_timeout);
+  channel.verify_proof(options, compute_proof(options, "client", transcript));
+  channel.write_frame(compute_proof(options, "server", transcript), {}, options.election_timeout);
   return channel;
 }
 
@@ -135,17 +134,12 @@ void Channel::check_version() const {
   }
 }
 
-std::string Channel::verify_proof(const Options& options, std::string_view role,
-                                  const std::string& transcript) {
-  const std::string_view proof = read_frame(options.election_timeout);
-  for (const std::string& secret : options.peer_secret.list_values()) {
-    if (are_secrets_equal(proof, compute_proof(secret, role, transcript))) {
-      is_authenticated_ = true;
-      return secret;
-    }
+void Channel::verify_proof(const Options& options, std::string_view expected_proof) {
+  if (!are_secrets_equal(read_frame(options.election_timeout), expected_proof)) {
+    throw Error(sql_state::kInvalidAuthorizationSpecification,
+                "peer authentication failed for node id {}: the peer secrets differ", peer_id_);
   }
-  throw Error(sql_state::kInvalidAuthorizationSpecification,
-              "peer authentication failed for node id {}: the peer secrets differ", peer_id_);
+  is_authenticated_ = true;
 }
 
 std::string_view Channel::read_frame(Duration idle_timeout) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "replication/failure_log.h"
-#include "replication/loss_estimator.h"
 
 namespace walshift::replication {
 namespace {
@@ -18,7 +17,6 @@ struct PeerNetwork::Connection {
   std::weak_ptr<runtime::Task> writer;
   bool is_closed = false;
   bool is_idle = true;  // No frame was queued since the last round of keepalives.
-  LossEstimator loss_estimator{get_monotonic_time()};
 
   void wake_writer() const {
     if (const auto task = writer.lock()) {
@@ -32,7 +30,7 @@ PeerNetwork::PeerNetwork(runtime::EventLoop& loop, const Options& options, Incar
     : loop_(loop), options_(options), incarnation_(incarnation), callbacks_(std::move(callbacks)) {}
 
 void PeerNetwork::start() {
-  loop_.spawn([this] { run_timer(); });
+  loop_.spawn([this] { send_keepalives(); });
 }
 
 void PeerNetwork::update_connectors() {
@@ -100,12 +98,10 @@ void PeerNetwork::run_writer(Connection& connection) const {
 }
 
 // One timer for all connections, because each wakeup is a large part of an idle node's CPU time.
-void PeerNetwork::run_timer() {
+void PeerNetwork::send_keepalives() {
   while (true) {
     runtime::sleep_for(options_.election_timeout / 4);
     for (const auto& [peer_id, connection] : connections_) {
-      connection->loss_estimator.add_sample(connection->channel.get_segment_counts(),
-                                            get_monotonic_time());
       if (std::exchange(connection->is_idle, true)) {
         append_frame(connection->queued_frames, {});
         connection->wake_writer();
@@ -132,12 +128,6 @@ void PeerNetwork::send_frame(NodeId peer_id, std::string_view payload) {
     entry->second->is_idle = false;
     entry->second->wake_writer();
   }
-}
-
-consensus::LinkQuality PeerNetwork::get_link_quality(NodeId peer_id) const {
-  const auto entry = connections_.find(peer_id);
-  return entry == connections_.end() ? consensus::LinkQuality::kUnknown
-                                     : entry->second->loss_estimator.get_quality();
 }
 
 FormatVersion PeerNetwork::get_peer_version(NodeId peer_id) const {

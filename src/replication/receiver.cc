@@ -65,7 +65,7 @@ void Receiver::receive_from(NodeId source_id) {
   runtime::check_interrupts();  // If this task has been replaced, `source_id` may be kNoNode.
   Channel channel =
       Channel::connect(loop_, options_, incarnation_, source_id, ChannelPurpose::kWalStream);
-  receive_wal_stream(channel, wal_, consensus_, options_.election_timeout, progress_);
+  receive_wal_stream(channel, wal_, consensus_, options_.election_timeout);
 }
 
 // The node may have been elected during the download, and must not forget a record that it has.

@@ -20,8 +20,6 @@ class Receiver {
   // Reseeds as soon as the node is a standby.
   void request_reseed();
 
-  const StreamProgress& get_progress() const { return progress_; }
-
  private:
   void run_stream();
   void receive_from(NodeId source_id);
@@ -37,7 +35,6 @@ class Receiver {
   NodeId upstream_id_ = kNoNode;
   NodeId primary_id_ = kNoNode;
   std::shared_ptr<runtime::Task> stream_task_;
-  StreamProgress progress_;
   bool is_reseed_requested_ = false;
   bool is_reseeding_ = false;
 };

@@ -4,10 +4,8 @@
 
 #include "common/arithmetic.h"
 #include "common/check.h"
-#include "common/codec.h"
 #include "common/crypto.h"
 #include "common/log.h"
-#include "common/mutex.h"
 #include "replication/address_verifier.h"
 #include "replication/commit_file.h"
 #include "replication/failure_log.h"
@@ -24,15 +22,14 @@ namespace {
 constexpr size_t kMaxHandshakeCount = 64;
 constexpr Duration kMembershipChangeTimeout = 10s;
 constexpr Duration kCommitSaveInterval = 1s;
+constexpr uint64_t kMinPeerWalKeepSize = uint64_t{16} << 20;
 
 // The first byte of a frame on a control channel.
 enum class ControlTag : char {
   kConsensus = 'c',
   kApplication = 'a',
   kClientAddress = 'd',
-  kHotSet = 'h',
-  kStorageReport = 's',
-  kLowLagRequest = 'l'
+  kHotSet = 'h'
 };
 
 consensus::Configuration make_configuration(const Options& options, uint64_t random_seed) {
@@ -83,8 +80,6 @@ class Replicator::Implementation final : private consensus::Environment {
  private:
   friend class Replicator;
 
-  const Status& get_status_on_loop() const { return read_as_only_writer(status_); }
-
   void start() {
     loop_.spawn([this] { run_timer(); });
     loop_.spawn([this] { run_acceptor(); });
@@ -99,7 +94,7 @@ class Replicator::Implementation final : private consensus::Environment {
     if (const auto lsn = find_unsaved_commit_lsn()) {
       commit_file_.save_lsn(*lsn);
     }
-    const LockGuard lock(mutex_);
+    const std::lock_guard lock(mutex_);
     lease_expiry_ = consensus::kNever;
     status_.leadership = {.term = status_.leadership.term};
     is_stopped_ = true;
@@ -114,10 +109,6 @@ class Replicator::Implementation final : private consensus::Environment {
   bool is_inside_record(Lsn lsn) const override { return wal_.is_inside_record(lsn); }
   TimePoint get_disk_wait_start() const override { return wal_.get_disk_wait_start(); }
   TimePoint get_read_wait_start() const override { return options_.get_read_wait_start(); }
-  consensus::LinkQuality get_link_quality(NodeId peer_id) const override {
-    return network_.get_link_quality(peer_id);
-  }
-  bool has_cold_caches() const override { return options_.has_cold_caches(); }
   consensus::ReplayProgress get_replay_progress() const override {
     return listener_.get_replay_progress();
   }
@@ -172,7 +163,7 @@ class Replicator::Implementation final : private consensus::Environment {
   }
 
   void publish_lease_expiry(TimePoint lease_expiry) override {
-    const LockGuard lock(mutex_);
+    const std::lock_guard lock(mutex_);
     lease_expiry_ = lease_expiry;
     status_changed_.notify_all();
   }
@@ -265,10 +256,8 @@ class Replicator::Implementation final : private consensus::Environment {
         case ChannelPurpose::kControl:
           return network_.serve_channel(std::move(*channel));
         case ChannelPurpose::kWalStream:
-          return send_wal_stream(*channel, wal_, commit_watermark_, stream_pacer_,
-                                 options_.election_timeout, sent_streams_[channel->get_peer_id()]);
+          return send_wal_stream(*channel, wal_, commit_watermark_, options_.election_timeout);
         case ChannelPurpose::kSeed:
-          runtime::pause_at_injection_point("seed_before_sending");
           check_caught_up();
           return send_seed(make_seed_transport(*channel), channel->get_peer_id(), options_, wal_,
                            commit_watermark_, listener_);
@@ -279,10 +268,8 @@ class Replicator::Implementation final : private consensus::Environment {
     }
   }
 
-  // A forced or restored primary commits nothing until it has seeded another member.
   void check_caught_up() const {
-    if (!consensus_.is_primary() &&
-        (catch_up_lsn_ == kInvalidLsn || commit_watermark_.get_lsn() < catch_up_lsn_)) {
+    if (catch_up_lsn_ == kInvalidLsn || commit_watermark_.get_lsn() < catch_up_lsn_) {
       throw Error(sql_state::kCannotConnectNow,
                   "cannot send a seed before this node has caught up");
     }
@@ -290,6 +277,7 @@ class Replicator::Implementation final : private consensus::Environment {
 
   void handle_connection_change(const Channel& channel, bool is_connected) {
     const NodeId peer_id = channel.get_peer_id();
+    peer_incarnations_[peer_id] = channel.get_peer_incarnation();
     consensus_.set_peer_version(peer_id, channel.get_version());
     if (is_connected && channel.get_version() >= kFormatVersion2) {
       network_.send_frame(peer_id,
@@ -313,49 +301,17 @@ class Replicator::Implementation final : private consensus::Environment {
       return;
     }
     if (static_cast<ControlTag>(frame.front()) == ControlTag::kClientAddress) {
-      const LockGuard lock(mutex_);
+      const std::lock_guard lock(mutex_);
       client_addresses_[peer_id] = frame.substr(1);
       return;
-    }
-    if (static_cast<ControlTag>(frame.front()) == ControlTag::kStorageReport) {
-      const auto report = codec::decode<StorageReport>(frame.substr(1), "a storage report",
-                                                       sql_state::kProtocolViolation);
-      const LockGuard lock(mutex_);
-      storage_reports_[peer_id] = report;
-      return;
-    }
-    if (static_cast<ControlTag>(frame.front()) == ControlTag::kLowLagRequest) {
-      stream_pacer_.record_low_lag_request(peer_id, get_monotonic_time());
-      return request_low_lag();
     }
     if (static_cast<ControlTag>(frame.front()) != ControlTag::kConsensus) {
       throw Error(sql_state::kProtocolViolation, "control frame has unknown tag {}",
                   static_cast<uint8_t>(frame.front()));
     }
-    const TimePoint now = get_monotonic_time();
-    consensus_.handle_message(peer_id, consensus::decode_message(frame.substr(1)), now);
-    if (consensus_.is_primary() && consensus_.get_membership().find_member(peer_id) != nullptr) {
-      const auto& report = consensus_.get_member_state(peer_id).progress.acknowledgment;
-      stream_pacer_.record_acknowledgment(
-          peer_id, report.flush_position.lsn,
-          report.is_voter && consensus_.get_membership().has_voter(peer_id), now);
-    }
+    consensus_.handle_message(peer_id, consensus::decode_message(frame.substr(1)),
+                              get_monotonic_time());
     publish_changes();
-  }
-
-  // Thread-safe.
-  void request_low_lag() {
-    const TimePoint now = get_monotonic_time();
-    if (now < next_low_lag_request_time_.load()) {
-      return;
-    }
-    next_low_lag_request_time_ = now + StreamPacer::kLowLagDuration / 4;
-    loop_.post([this] {
-      if (network_.get_peer_version(get_status_on_loop().upstream_id) >= kFormatVersion2) {
-        network_.send_frame(get_status_on_loop().upstream_id,
-                            std::string(1, static_cast<char>(ControlTag::kLowLagRequest)));
-      }
-    });
   }
 
   void send_application_message(NodeId recipient_id, const std::string& payload) {
@@ -376,11 +332,11 @@ class Replicator::Implementation final : private consensus::Environment {
       } catch (const Error&) {
         exception = std::current_exception();
       }
-      const LockGuard lock(mutex_);
+      const std::lock_guard lock(mutex_);
       *result = exception;
       status_changed_.notify_all();
     });
-    UniqueLock lock(mutex_);
+    std::unique_lock lock(mutex_);
     status_changed_.wait_until(lock, [&] { return result->has_value(); });
     if (**result) {
       std::rethrow_exception(**result);
@@ -393,7 +349,7 @@ class Replicator::Implementation final : private consensus::Environment {
   }
 
   void run_membership_change(const std::function<void(TimePoint now)>& change) {
-    const Leadership leadership = get_status_on_loop().leadership;
+    const Leadership leadership = status_.leadership;
     if (!leadership.is_primary) {
       throw Error(sql_state::kReadOnlySqlTransaction, "only the primary can change the membership");
     }
@@ -401,7 +357,7 @@ class Replicator::Implementation final : private consensus::Environment {
       const TimePoint deadline = make_deadline(kMembershipChangeTimeout);
       while (!consensus_.can_change_membership(get_monotonic_time())) {
         runtime::sleep_for(options_.heartbeat_interval / 20);
-        if (get_status_on_loop().leadership != leadership || get_monotonic_time() > deadline) {
+        if (status_.leadership != leadership || get_monotonic_time() > deadline) {
           throw Error(state, "{}: the primary has no quorum or has stepped down", message);
         }
       }
@@ -421,10 +377,10 @@ class Replicator::Implementation final : private consensus::Environment {
     if (const auto duration = std::exchange(unreported_sync_duration_, std::nullopt)) {
       consensus_.handle_state_saved(*duration, get_monotonic_time());
     }
-    if (consensus_.get_membership() != get_status_on_loop().membership) {
+    if (consensus_.get_membership() != status_.membership) {
       publish_membership();
       update_contacts();
-      log_info("members are {}", format_membership(get_status_on_loop().membership));
+      log_info("members are {}", format_membership(status_.membership));
     }
     if (consensus_.is_removed() && !std::exchange(is_removed_, true)) {
       log_warning("this node has been removed from the cluster");
@@ -438,11 +394,11 @@ class Replicator::Implementation final : private consensus::Environment {
     const Leadership leadership{consensus_.get_term(), consensus_.get_primary_id(),
                                 consensus_.is_primary()};
     const NodeId upstream_id = consensus_.get_upstream_id();
-    const bool has_leadership_changed = leadership != get_status_on_loop().leadership;
+    const bool has_leadership_changed = leadership != status_.leadership;
     if (has_leadership_changed) {
       update_contacts();
     }
-    if (has_leadership_changed || upstream_id != get_status_on_loop().upstream_id) {
+    if (has_leadership_changed || upstream_id != status_.upstream_id) {
       if (upstream_id != kNoNode) {
         log_info("upstream is {}", get_member(options_, upstream_id).name);
       }
@@ -455,7 +411,6 @@ class Replicator::Implementation final : private consensus::Environment {
     }
     catch_up_lsn_.store(consensus_.get_catch_up_lsn(), std::memory_order_release);
     advance_peer_hold();
-    stream_pacer_.set_required_count(consensus_.count_required_receivers(), get_monotonic_time());
     const bool is_recovering = consensus_.is_recovering() && leadership.term > 0;
     if (std::exchange(is_recovering_, is_recovering) != is_recovering) {
       log_info("{}", is_recovering
@@ -482,32 +437,15 @@ class Replicator::Implementation final : private consensus::Environment {
   }
 
   void publish_status(const Leadership& leadership, NodeId upstream_id) {
-    const LockGuard lock(mutex_);
+    const std::lock_guard lock(mutex_);
     if (std::exchange(status_.leadership, leadership) != leadership) {
       status_changed_.notify_all();
     }
     status_.upstream_id = upstream_id;
     status_.is_voter = consensus_.is_voter();
     for (PeerStatus& peer : status_.peers) {
-      const StandbyProgress progress =
-          leadership.is_primary ? advance_progress(peer) : StandbyProgress();
       peer = make_peer_status(peer.id);
-      peer.progress = progress;
     }
-    status_.received_stream = receiver_.get_progress();
-  }
-
-  StandbyProgress advance_progress(const PeerStatus& peer) {
-    const auto& report = consensus_.get_member_state(peer.id).progress;
-    StandbyProgress progress = peer.progress;
-    progress.stream = sent_streams_[peer.id];
-    progress.replay_lsn = report.acknowledgment.applied_lsn;
-    progress.reply_time = report.acknowledged_at;
-    progress.flush_lag.add_report(report.acknowledgment.flush_position.lsn, progress.reply_time);
-    progress.replay_lag.add_report(progress.replay_lsn, progress.reply_time);
-    progress.flush_lag.add_sample(wal_.get_flush_watermark().get_lsn());
-    progress.replay_lag.add_sample(wal_.get_flush_watermark().get_lsn());
-    return progress;
   }
 
   void publish_problems() {
@@ -527,8 +465,8 @@ class Replicator::Implementation final : private consensus::Environment {
     } else {
       problems.push_back(describe_problem(*wait));
     }
-    if (problems != get_status_on_loop().problems) {
-      const LockGuard lock(mutex_);
+    if (problems != status_.problems) {
+      const std::lock_guard lock(mutex_);
       status_.problems = std::move(problems);
     }
   }
@@ -536,7 +474,12 @@ class Replicator::Implementation final : private consensus::Environment {
   PeerStatus make_peer_status(NodeId id) {
     const consensus::MemberState& member = consensus_.get_member_state(id);
     const consensus::Acknowledgment& report = member.progress.acknowledgment;
-    return {id, member.is_connected, report.flush_position.lsn, report.upstream_id, member.version};
+    return {id,
+            member.is_connected,
+            peer_incarnations_[id],
+            report.flush_position.lsn,
+            report.upstream_id,
+            member.version};
   }
 
   void update_contacts() {
@@ -547,7 +490,7 @@ class Replicator::Implementation final : private consensus::Environment {
   }
 
   void publish_membership() {
-    const LockGuard lock(mutex_);
+    const std::lock_guard lock(mutex_);
     status_.membership = consensus_.get_membership();
     status_.peers.clear();
     for (const Member& member : status_.membership.members) {
@@ -561,11 +504,11 @@ class Replicator::Implementation final : private consensus::Environment {
   void advance_peer_hold() {
     const Lsn commit_lsn = commit_watermark_.get_lsn();
     Lsn needed_lsn = commit_lsn;
-    for (const Member& member : get_status_on_loop().membership.members) {
+    for (const Member& member : status_.membership.members) {
       needed_lsn = std::min(needed_lsn, consensus_.get_member_state(member.id).durable_lsn);
     }
     peer_hold_->advance_to(commit_lsn -
-                           std::min(commit_lsn - needed_lsn, peer_wal_keep_size_.load()));
+                           std::min(commit_lsn - needed_lsn, options_.max_peer_wal_keep_size));
   }
 
   Options options_;  // Only the loop may use `members`, which it keeps current.
@@ -574,24 +517,19 @@ class Replicator::Implementation final : private consensus::Environment {
   Listener& listener_;
   const std::string configured_address_ = get_member(options_, options_.node_id).peer_address;
   CommitFile commit_file_;
-  std::atomic<uint64_t> peer_wal_keep_size_ = options_.max_peer_wal_keep_size;
 
-  // Published to other threads.
+  // Published to other threads. The loop writes status_ under mutex_ and reads it without.
   runtime::Watermark commit_watermark_;
   std::atomic<Lsn> catch_up_lsn_ = kInvalidLsn;
   std::atomic<TimePoint> lease_expiry_ = consensus::kNever;
-  std::atomic<TimePoint> next_low_lag_request_time_ = consensus::kNever;
-  Mutex mutex_;
-  runtime::WaitQueue status_changed_ GUARDED_BY(mutex_);
-  Status status_ GUARDED_BY(mutex_);
-  std::map<NodeId, std::string> client_addresses_ GUARDED_BY(mutex_);
-  std::map<NodeId, StorageReport> storage_reports_ GUARDED_BY(mutex_);
-  bool is_stopped_ GUARDED_BY(mutex_) = false;
+  std::mutex mutex_;
+  runtime::WaitQueue status_changed_;
+  Status status_;
+  std::map<NodeId, std::string> client_addresses_;
+  bool is_stopped_ = false;
 
   // Only for the loop's thread.
   const std::unique_ptr<wal::RetentionHold> peer_hold_;
-  std::map<NodeId, StreamProgress> sent_streams_;
-  StreamPacer stream_pacer_;
   runtime::EventLoop loop_{"replication"};
   runtime::Listener socket_listener_;
   WitnessFile witness_file_;
@@ -609,6 +547,7 @@ class Replicator::Implementation final : private consensus::Environment {
   bool is_own_address_verified_ = false;
   std::optional<Problem> address_problem_;
   TimePoint disk_wait_deadline_ = kNoDeadline;  // When the current DiskWait becomes a problem.
+  std::map<NodeId, Incarnation> peer_incarnations_;
   size_t handshake_count_ = 0;
   FailureLog accept_failure_log_;
   std::string frame_buffer_;
@@ -640,7 +579,7 @@ bool Replicator::wait_for_lease() const {
   if (has_lease()) [[likely]] {
     return true;
   }
-  UniqueLock lock(implementation_->mutex_);
+  std::unique_lock lock(implementation_->mutex_);
   const Leadership& leadership = implementation_->status_.leadership;
   const Term term = leadership.term;
   const auto is_deposed = [&] { return !leadership.is_primary || leadership.term != term; };
@@ -663,32 +602,16 @@ void Replicator::continue_transfer() {
   });
 }
 
-void Replicator::set_peer_wal_keep_size(uint64_t size) {
-  implementation_->peer_wal_keep_size_ = size;
+void Replicator::release_peer_wal() {
   const Lsn commit_lsn = get_commit_watermark().get_lsn();
-  implementation_->peer_hold_->advance_to(subtract_saturating(commit_lsn, size));
-}
-
-uint64_t Replicator::get_peer_wal_keep_size() const { return implementation_->peer_wal_keep_size_; }
-
-void Replicator::announce_storage(StorageReport report) {
-  Implementation& state = *implementation_;
-  state.loop_.post([&state, frame = static_cast<char>(ControlTag::kStorageReport) +
-                                    codec::encode(report, kFormatVersion2)] {
-    for (const PeerStatus& peer : state.get_status_on_loop().peers) {
-      if (state.network_.get_peer_version(peer.id) >= kFormatVersion2) {
-        state.network_.send_frame(peer.id, frame);
-      }
-    }
-  });
+  implementation_->peer_hold_->advance_to(subtract_saturating(commit_lsn, kMinPeerWalKeepSize));
 }
 
 Status Replicator::get_status() const {
-  const LockGuard lock(implementation_->mutex_);
+  const std::lock_guard lock(implementation_->mutex_);
   Status status = implementation_->status_;
   for (PeerStatus& peer : status.peers) {
     peer.client_address = implementation_->client_addresses_[peer.id];
-    peer.storage = implementation_->storage_reports_[peer.id];
   }
   return status;
 }
@@ -697,10 +620,8 @@ Incarnation Replicator::get_incarnation() const { return implementation_->incarn
 
 bool Replicator::promote(TimePoint deadline) {
   Implementation& state = *implementation_;
-  UniqueLock lock(state.mutex_);
-  const auto is_finished = [&]() REQUIRES(state.mutex_) {
-    return state.status_.leadership.is_primary || state.is_stopped_;
-  };
+  std::unique_lock lock(state.mutex_);
+  const auto is_finished = [&] { return state.status_.leadership.is_primary || state.is_stopped_; };
   do {
     state.loop_.post([&state] { state.consensus_.request_leadership(); });
     state.status_changed_.wait_until(
@@ -717,11 +638,10 @@ void Replicator::force_election() {
   });
 }
 
-void Replicator::send_backup(std::function<void(std::string_view frame)> write_frame,
-                             std::function<void(const Path& export_directory)> edit_export) {
+void Replicator::send_backup(std::function<void(std::string_view frame)> write_frame) {
   Implementation& state = *implementation_;
-  send_seed({.write_frame = std::move(write_frame), .edit_export = std::move(edit_export)}, kNoNode,
-            state.options_, state.wal_, state.commit_watermark_, state.listener_);
+  send_seed({.write_frame = std::move(write_frame)}, kNoNode, state.options_, state.wal_,
+            state.commit_watermark_, state.listener_);
 }
 
 void Replicator::add_member(Member member) {
@@ -738,6 +658,12 @@ void Replicator::remove_member(std::string name) {
   });
 }
 
+void Replicator::send_message(NodeId recipient_id, std::string payload) {
+  implementation_->loop_.post([this, recipient_id, payload = std::move(payload)] {
+    implementation_->send_application_message(recipient_id, payload);
+  });
+}
+
 void Replicator::send_hot_set_message(NodeId peer_id, const std::string& payload) {
   Implementation& state = *implementation_;
   state.loop_.post([&state, peer_id, frame = static_cast<char>(ControlTag::kHotSet) + payload] {
@@ -747,10 +673,7 @@ void Replicator::send_hot_set_message(NodeId peer_id, const std::string& payload
   });
 }
 
-void Replicator::request_low_lag() { implementation_->request_low_lag(); }
-
 void Replicator::send_to_primary(std::string payload) {
-  request_low_lag();  // The reply arrives in the WAL.
   implementation_->loop_.post([this, payload = std::move(payload)] {
     implementation_->send_application_message(implementation_->consensus_.get_primary_id(),
                                               payload);

@@ -2,8 +2,6 @@
 
 #include "consensus/consensus.h"
 #include "replication/channel.h"
-#include "replication/status.h"
-#include "replication/stream_pacer.h"
 #include "wal/wal.h"
 
 // The two ends of a WAL stream. The receiver names the end of its log once; the sender then sends
@@ -16,12 +14,11 @@ wal::LogPosition validate_records(wal::LogPosition previous, std::string_view re
 
 // Throws when the channel fails, and returns if it cannot read the WAL that the receiver needs.
 void send_wal_stream(Channel& channel, const wal::Wal& wal,
-                     const runtime::Watermark& commit_watermark, StreamPacer& pacer,
-                     Duration idle_timeout, StreamProgress& progress);
+                     const runtime::Watermark& commit_watermark, Duration idle_timeout);
 
 // Throws when the channel fails or a batch is refused, and returns if the sender cannot read the
 // WAL that follows the local log.
 void receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& consensus,
-                        Duration idle_timeout, StreamProgress& progress);
+                        Duration idle_timeout);
 
 }  // namespace walshift::replication

@@ -4,7 +4,6 @@
 
 #include "common/adaptive_mutex.h"
 #include "common/log.h"
-#include "common/mutex.h"
 #include "runtime/background_job.h"
 #include "runtime/crash_report.h"
 #include "runtime/task.h"
@@ -18,7 +17,7 @@ namespace {
 class IoPool {
  public:
   void submit(std::function<void()> job) {
-    UniqueLock lock(mutex_);
+    std::unique_lock lock(mutex_);
     jobs_.push_back(std::move(job));
     if (!idle_tasks_.empty()) {
       // The thread that ran last has warm caches, and the others can time out.
@@ -42,7 +41,7 @@ class IoPool {
     try {
       std::thread([this] { run_jobs(); }).detach();
     } catch (const std::system_error& error) {
-      const LockGuard lock(mutex_);
+      const std::lock_guard lock(mutex_);
       if (--thread_count_ == 0) {
         log_fatal("cannot start an I/O thread: {}", error.what());
       }
@@ -61,7 +60,7 @@ class IoPool {
   // Returns null if the thread must exit.
   std::function<void()> wait_for_job(const std::shared_ptr<Task>& task) {
     const TimePoint deadline = make_deadline(kIdleTimeout);
-    UniqueLock lock(mutex_);
+    std::unique_lock lock(mutex_);
     while (jobs_.empty()) {
       if (get_monotonic_time() >= deadline) {
         --thread_count_;
@@ -80,9 +79,9 @@ class IoPool {
 
   // No system call runs under it: one wakeup at a time would limit the rate of disk reads.
   AdaptiveMutex mutex_;
-  std::deque<std::function<void()>> jobs_ GUARDED_BY(mutex_);
-  std::vector<std::shared_ptr<Task>> idle_tasks_ GUARDED_BY(mutex_);
-  size_t thread_count_ GUARDED_BY(mutex_) = 0;
+  std::deque<std::function<void()>> jobs_;
+  std::vector<std::shared_ptr<Task>> idle_tasks_;
+  size_t thread_count_ = 0;
 };
 
 IoPool& get_pool() {
@@ -118,14 +117,13 @@ void run_blocking(const std::function<void()>& function) {
 
 struct BackgroundJob::State {
   void wait_until_done() {
-    UniqueLock lock(mutex);
-    done.wait_until(
-        lock, [this]() REQUIRES(mutex) { return is_done; }, kNoDeadline, Interrupts::kNone);
+    std::unique_lock lock(mutex);
+    done.wait_until(lock, [this] { return is_done; }, kNoDeadline, Interrupts::kNone);
   }
 
-  Mutex mutex;
-  WaitQueue done GUARDED_BY(mutex);
-  bool is_done GUARDED_BY(mutex) = false;
+  std::mutex mutex;
+  WaitQueue done;
+  bool is_done = false;
   std::exception_ptr exception;
 };
 
@@ -136,7 +134,7 @@ BackgroundJob::BackgroundJob(std::function<void()> function) : state_(std::make_
     } catch (...) {
       state->exception = std::current_exception();
     }
-    const LockGuard lock(state->mutex);
+    const std::lock_guard lock(state->mutex);
     state->is_done = true;
     state->done.notify_all();
   });

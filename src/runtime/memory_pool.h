@@ -2,8 +2,8 @@
 
 #include <deque>
 #include <memory>
+#include <mutex>
 
-#include "common/mutex.h"
 #include "runtime/task.h"
 
 namespace walshift::runtime {
@@ -55,15 +55,15 @@ class MemoryPool {
     TimePoint release_time;
   };
 
-  GrantPtr try_grant_unlocked(Lane& lane, size_t size, size_t work_memory_limit) REQUIRES(mutex_);
+  GrantPtr try_grant_unlocked(Lane& lane, size_t size, size_t work_memory_limit);
   [[noreturn]] void throw_out_of_memory(size_t size, size_t grant_count) const;
 
   const char* const purpose_;
   const size_t copy_count_;
   const Duration stall_timeout_;
-  mutable Mutex mutex_;
-  Lane small_lane_ GUARDED_BY(mutex_);
-  Lane large_lane_ GUARDED_BY(mutex_);
+  mutable std::mutex mutex_;
+  Lane small_lane_;
+  Lane large_lane_;
 };
 
 }  // namespace walshift::runtime

@@ -2,28 +2,26 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "common/mutex.h"
-
 namespace walshift::runtime {
 namespace {
 
-Mutex instances_mutex;
-absl::flat_hash_map<const Task*, RowAdmission*> instances GUARDED_BY(instances_mutex);
+std::mutex instances_mutex;
+absl::flat_hash_map<const Task*, RowAdmission*> instances;
 
 }  // namespace
 
 RowAdmission::RowAdmission() {
-  const LockGuard lock(instances_mutex);
+  const std::lock_guard lock(instances_mutex);
   instances[&Task::get_current()] = this;
 }
 
 RowAdmission::~RowAdmission() {
-  const LockGuard lock(instances_mutex);
+  const std::lock_guard lock(instances_mutex);
   instances.erase(&Task::get_current());
 }
 
 RowAdmission* RowAdmission::find_current() {
-  const LockGuard lock(instances_mutex);
+  const std::lock_guard lock(instances_mutex);
   const auto entry = instances.find(&Task::get_current());
   return entry == instances.end() ? nullptr : entry->second;
 }

@@ -3,11 +3,11 @@
 #include <sys/mman.h>
 
 #include <boost/context/protected_fixedsize_stack.hpp>
+#include <mutex>
 #include <set>
 #include <thread>
 #include <vector>
 
-#include "common/mutex.h"
 #include "runtime/event_loop.h"
 
 namespace walshift::runtime {
@@ -18,23 +18,23 @@ using Stack = boost::context::stack_context;
 class StackPool {
  public:
   Stack acquire_stack() {
-    if (const LockGuard lock(mutex_); !free_stacks_.empty()) {
+    if (const std::lock_guard lock(mutex_); !free_stacks_.empty()) {
       return pop_stack_unlocked();
     }
     const Stack stack = allocator_.allocate();
-    const LockGuard lock(mutex_);
+    const std::lock_guard lock(mutex_);
     stack_ends_.insert(static_cast<char*>(stack.sp));
     return stack;
   }
 
   // Returns the highest address, exclusive, of the stack that contains `address`.
   char* get_stack_end(char* address) {
-    const LockGuard lock(mutex_);
+    const std::lock_guard lock(mutex_);
     return *stack_ends_.upper_bound(address);
   }
 
   void release_stack(const Stack& stack) {
-    const LockGuard lock(mutex_);
+    const std::lock_guard lock(mutex_);
     free_stacks_.push_back(stack);
     try {
       if (!std::exchange(is_unmapping_, true)) {
@@ -50,7 +50,7 @@ class StackPool {
   static constexpr Duration kReuseTimeout = 1s;
   static constexpr Duration kUnmapInterval = 2ms;
 
-  Stack pop_stack_unlocked() REQUIRES(mutex_) {
+  Stack pop_stack_unlocked() {
     const Stack stack = free_stacks_.back();
     free_stacks_.pop_back();
     return stack;
@@ -59,7 +59,7 @@ class StackPool {
   void unmap_free_stacks() {
     set_thread_name("unmap-stacks");
     std::this_thread::sleep_for(kReuseTimeout);
-    UniqueLock lock(mutex_);
+    std::unique_lock lock(mutex_);
     while (!free_stacks_.empty()) {
       Stack stack = pop_stack_unlocked();
       stack_ends_.erase(static_cast<char*>(stack.sp));
@@ -72,10 +72,10 @@ class StackPool {
   }
 
   boost::context::protected_fixedsize_stack allocator_{EventLoop::kStackSize};
-  Mutex mutex_;
-  std::vector<Stack> free_stacks_ GUARDED_BY(mutex_);
-  std::set<char*> stack_ends_ GUARDED_BY(mutex_);
-  bool is_unmapping_ GUARDED_BY(mutex_) = false;
+  std::mutex mutex_;
+  std::vector<Stack> free_stacks_;
+  std::set<char*> stack_ends_;
+  bool is_unmapping_ = false;
 };
 
 StackPool& get_pool() {

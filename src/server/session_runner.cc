@@ -1,6 +1,5 @@
 #include "server/session_runner.h"
 
-#include "common/checksum.h"
 #include "common/crypto.h"
 #include "node/node.h"
 #include "server/query_processor.h"
@@ -14,12 +13,6 @@ namespace {
 
 using Attachment = TokenAuthority::Attachment;
 
-uint64_t compute_verifier_checksum(const ServerContext& server, Oid user_oid) {
-  const catalog::CatalogPtr catalog = server.node.get_database().get_catalog();
-  const catalog::Role* role = sql::find_role(*catalog, user_oid);
-  return role != nullptr ? compute_checksum(role->password_verifier) : 0;
-}
-
 Attachment attach_new_session(Session& session) {
   const SessionStatus& status = session.get_status();
   return {session.get_server().relay.get_token_authority(),
@@ -28,8 +21,7 @@ Attachment attach_new_session(Session& session) {
            .is_replication = status.is_replication,
            .client_address = status.client_address,
            .cancel_process_id = status.cancel_process_id,
-           .cancel_key = status.cancel_key,
-           .verifier_checksum = compute_verifier_checksum(session.get_server(), status.user_oid)},
+           .cancel_key = status.cancel_key},
           *status.transport};
 }
 
@@ -46,12 +38,6 @@ SessionOptions make_resumed_options(const ServerContext& server, const SessionId
       .client_address = identity.client_address};
   options.database_name = options.settings.get_text(Setting::kDatabaseName);
   authorize_connection(*catalog, options);
-  // The standby that accepted the login may not have replayed a change of the password.
-  if (identity.term == 0 &&
-      identity.verifier_checksum != compute_verifier_checksum(server, identity.user_oid)) {
-    throw Error(sql_state::kInvalidPassword, "the password of role \"{}\" has changed",
-                options.user_name);
-  }
   return options;
 }
 
@@ -67,17 +53,6 @@ std::unique_ptr<Session> restore_session(const ServerContext& server,
   } catch (const Error& error) {
     // The client would take `error` as the failure of its committed request.
     if (resumed.commit) {
-      throw make_unknown_outcome_error(error.get_message());
-    }
-    throw;
-  }
-}
-
-SessionIdentity verify_local_token(const TokenAuthority& authority, const gateway::Relay& relay) {
-  try {
-    return authority.verify_token(relay.get_token());
-  } catch (const Error& error) {
-    if (relay.make_resumption().point.lsn != kInvalidLsn) {
       throw make_unknown_outcome_error(error.get_message());
     }
     throw;
@@ -151,7 +126,7 @@ void run_direct_session(const ServerContext& server, protocol::Connection& conne
   }
   TokenAuthority& authority = server.relay.get_token_authority();
   while (relay && relay->run()) {
-    const SessionIdentity identity = verify_local_token(authority, *relay);
+    const SessionIdentity identity = authority.verify_token(relay->get_token());
     if (auto resumed = prepare_resumption(server.node, authority, identity,
                                           relay->make_resumption(), connection.get_transport())) {
       resumed->attachment->revoke_tokens();

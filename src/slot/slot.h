@@ -76,7 +76,6 @@ struct Slot {
   bool is_release_pending = false;
   // If set, the slot has advanced by itself over the slot records from here to confirmed_lsn.
   Lsn skip_start_lsn = kInvalidLsn;
-  Lsn creation_lsn = kInvalidLsn;  // The first confirmed_lsn; for a copy, that of its source.
 
   // Lower values have no effect.
   void raise_positions(Lsn new_restart_lsn, Lsn new_confirmed_lsn);
@@ -90,8 +89,7 @@ struct Slot {
   auto get_fields() {
     return std::tie(name, plugin, scope, state, is_temporary, owner, holder, activation_lsn,
                     restart_lsn, confirmed_lsn, invalidation, invalidation_lsn, inactive_since,
-                    codec::kSinceVersion2, role_oid, is_release_pending, skip_start_lsn,
-                    creation_lsn);
+                    codec::kSinceVersion2, role_oid, is_release_pending, skip_start_lsn);
   }
 };
 

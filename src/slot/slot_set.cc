@@ -19,7 +19,6 @@ void start_slot(Slot& slot, SlotPosition position) {
   slot.activation_lsn = position.activation_lsn;
   slot.restart_lsn = position.restart_lsn;
   slot.confirmed_lsn = position.lsn;
-  slot.creation_lsn = position.creation_lsn;
 }
 
 void invalidate_slot(Slot& slot, Invalidation invalidation, Lsn lsn) {
@@ -170,8 +169,7 @@ Result SlotSet::create_slot(const Command& command, SlotPosition position) {
     if (!source->is_valid()) {
       return {Outcome::kInvalidated, *source};
     }
-    start_slot(slot, {source->confirmed_lsn, source->restart_lsn, source->activation_lsn,
-                      source->creation_lsn});
+    start_slot(slot, {source->confirmed_lsn, source->restart_lsn, source->activation_lsn});
   } else if (position.activation_lsn != kInvalidLsn) {
     start_slot(slot, position);
   }
@@ -263,11 +261,11 @@ bool SlotSet::has_valid_slot() const {
   return std::ranges::any_of(slots_, [](const auto& entry) { return entry.second.is_valid(); });
 }
 
-Lsn SlotSet::get_minimum_lsn(Lsn Slot::* position) const {
+Lsn SlotSet::get_minimum_restart_lsn() const {
   Lsn minimum = kMaxLsn;
   for (const auto& [name, slot] : slots_) {
     if (slot.is_valid() && slot.state != State::kRequested) {
-      minimum = std::min(minimum, slot.*position);
+      minimum = std::min(minimum, slot.restart_lsn);
     }
   }
   return minimum;

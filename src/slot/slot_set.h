@@ -13,7 +13,6 @@ struct SlotPosition {
   Lsn lsn = kInvalidLsn;
   Lsn restart_lsn = kInvalidLsn;     // Of a slot that starts at `lsn`.
   Lsn activation_lsn = kInvalidLsn;  // kInvalidLsn while decoding is disabled.
-  Lsn creation_lsn = kInvalidLsn;    // kInvalidLsn in format 1, which cannot store it.
 };
 
 // The slots of one scope. Every transition is deterministic, so nodes that replay the same log
@@ -52,14 +51,12 @@ class SlotSet {
   // Unfinished slots count.
   bool has_valid_slot() const;
 
-  // These return kMaxLsn if no slot needs WAL.
-  Lsn get_minimum_restart_lsn() const { return get_minimum_lsn(&Slot::restart_lsn); }
-  Lsn get_minimum_confirmed_lsn() const { return get_minimum_lsn(&Slot::confirmed_lsn); }
+  // Returns kMaxLsn if no slot needs WAL.
+  Lsn get_minimum_restart_lsn() const;
 
   auto get_fields() { return std::tie(slots_); }
 
  private:
-  Lsn get_minimum_lsn(Lsn Slot::* position) const;
   Result create_slot(const Command& command, SlotPosition position);
   Result update_slot(const Command& command, SlotPosition position);
   void end_sessions(const Command& command);

@@ -24,17 +24,14 @@ std::vector<Command> make_maintenance_commands(const SlotSet& slots, const Limit
     if (!slot.is_valid() || slot.state == State::kRequested) {
       continue;
     }
-    const Lsn minimum_restart_lsn = slot.confirmed_lsn < limits.minimum_confirmed_lsn
-                                        ? std::max(limits.minimum_restart_lsn, slot.restart_lsn + 1)
-                                        : limits.minimum_restart_lsn;
-    const bool is_too_old = slot.restart_lsn < minimum_restart_lsn;
+    const bool is_too_old = slot.restart_lsn < limits.minimum_restart_lsn;
     const bool is_idle = limits.idle_timeout > 0s && !slot.is_active() &&
                          now - slot.inactive_since >= limits.idle_timeout / 1us;
     if (is_too_old || is_idle) {
       commands.push_back(
           {.operation = Operation::kInvalidate,
            .name = name,
-           .restart_lsn = minimum_restart_lsn,
+           .restart_lsn = limits.minimum_restart_lsn,
            .invalidation = is_too_old ? Invalidation::kWalRemoved : Invalidation::kIdleTimeout,
            .time = slot.inactive_since});
     }
@@ -101,8 +98,7 @@ Lsn StateMachine::get_restart_lsn(Lsn applied_lsn) const {
 }
 
 SlotPosition StateMachine::make_position(Lsn lsn, bool is_decoding_enabled) const {
-  return {lsn, get_restart_lsn(lsn), is_decoding_enabled ? status_lsn_ : kInvalidLsn,
-          cluster_version_ == kFormatVersion1 ? kInvalidLsn : lsn};
+  return {lsn, get_restart_lsn(lsn), is_decoding_enabled ? status_lsn_ : kInvalidLsn};
 }
 
 void StateMachine::complete_request(Request request, const Result& result) {
@@ -459,34 +455,27 @@ std::optional<std::string> StateMachine::begin_local_save() {
   saved_local_slots_.clear();
   saving_restart_lsn_ = local_slots_.get_minimum_restart_lsn();
   saved_restart_lsn_ = std::min(saved_restart_lsn_, saving_restart_lsn_);
-  saving_confirmed_lsn_ = local_slots_.get_minimum_confirmed_lsn();
-  saved_confirmed_lsn_ = std::min(saved_confirmed_lsn_, saving_confirmed_lsn_);
   return bytes;
 }
 
 void StateMachine::finish_local_save(std::string bytes) {
   saved_local_slots_ = std::move(bytes);
   saved_restart_lsn_ = saving_restart_lsn_;
-  saved_confirmed_lsn_ = saving_confirmed_lsn_;
 }
 
-void StateMachine::restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn,
-                                       Lsn reclaimed_lsn) {
+void StateMachine::restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn) {
   local_history_epoch_ = 0;  // Version 1 does not store it.
   restored_local_version_ =
       codec::decode_into(bytes, get_local_fields(*this, local_slots_), "the local slots");
   saved_local_slots_ = bytes;
   saved_restart_lsn_ = local_slots_.get_minimum_restart_lsn();
-  saved_confirmed_lsn_ = local_slots_.get_minimum_confirmed_lsn();
   apply_local_command({.operation = Operation::kRevokeNode,
                        .session = {node_id_},
                        .time = environment_.get_current_time()});
   // Redo does not repeat a term-start or off record that precedes the checkpoint.
   apply_local_history_epoch();
   local_slots_.apply_deactivation(status_lsn_);
-  const Limits limits{.minimum_restart_lsn = oldest_wal_lsn,
-                      .minimum_confirmed_lsn = reclaimed_lsn};
-  for (const Command& command : make_maintenance_commands(local_slots_, limits, 0)) {
+  for (const Command& command : make_maintenance_commands(local_slots_, {oldest_wal_lsn}, 0)) {
     apply_local_command(command);
   }
 }
@@ -504,11 +493,6 @@ bool StateMachine::has_joined() const {
 Lsn StateMachine::get_retained_lsn() const {
   return std::min({cluster_slots_.get_minimum_restart_lsn(), local_slots_.get_minimum_restart_lsn(),
                    saved_restart_lsn_, get_restart_lsn(kMaxLsn)});
-}
-
-Lsn StateMachine::get_minimum_confirmed_lsn() const {
-  return std::min({cluster_slots_.get_minimum_confirmed_lsn(),
-                   local_slots_.get_minimum_confirmed_lsn(), saved_confirmed_lsn_});
 }
 
 std::string StateMachine::encode_state_for_tests() const {

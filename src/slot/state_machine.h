@@ -52,8 +52,6 @@ struct Limits {
   Lsn minimum_restart_lsn = kInvalidLsn;  // Slots that need older WAL are invalidated.
   Duration idle_timeout{};                // Zero disables it.
   std::vector<NodeId> lost_node_ids;      // Nodes whose sessions count as ended.
-  Lsn minimum_confirmed_lsn =
-      kInvalidLsn;  // Slots that need older external values are invalidated.
 };
 
 // Owns one node's WAL level and slots. Cluster slots change only when a committed record is
@@ -103,10 +101,8 @@ class StateMachine {
   std::optional<std::string> begin_local_save();
   void finish_local_save(std::string bytes);
 
-  // Call after restore_replicated_state. Invalidates the slots that start before `oldest_wal_lsn`,
-  // or are confirmed before `reclaimed_lsn`, up to which retired external values have been erased.
-  void restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn,
-                           Lsn reclaimed_lsn = kInvalidLsn);
+  // Call after restore_replicated_state. Invalidates the slots that start before `oldest_wal_lsn`.
+  void restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn);
 
   // Returns what restore_local_slots needs if the stored local slots are lost: the same slots,
   // invalidated. The result changes only with a creation or a drop.
@@ -132,9 +128,6 @@ class StateMachine {
 
   // Returns the oldest LSN that an existing or new slot needs, now or after a crash, or kMaxLsn.
   Lsn get_retained_lsn() const;
-
-  // Returns the lowest confirmed_lsn of a valid slot, now or after a crash, or kMaxLsn.
-  Lsn get_minimum_confirmed_lsn() const;
 
   // Two state machines with the same result behave the same, apart from completions and
   // maintenance.
@@ -219,8 +212,6 @@ class StateMachine {
   std::string saved_local_slots_;
   Lsn saved_restart_lsn_ = kMaxLsn;
   Lsn saving_restart_lsn_ = kMaxLsn;
-  Lsn saved_confirmed_lsn_ = kMaxLsn;
-  Lsn saving_confirmed_lsn_ = kMaxLsn;
 
   std::deque<Request> unapplied_requests_;
   std::vector<Request> waiting_creations_;  // Their slots are in state kRequested.

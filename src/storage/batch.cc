@@ -43,7 +43,6 @@ void Batch::clear() {
     mutations_.shrink_to_fit();
   }
   erased_ranges_.clear();
-  compacted_ranges_.clear();
   size_ = 0;
   arena_.release();
 }

@@ -17,10 +17,8 @@ namespace {
 // continues with a Readahead.
 class ChunkedIterator final : public Iterator {
  public:
-  ChunkedIterator(rocksdb::DB& database, SnapshotPtr snapshot, KeyRange range, Direction direction,
-                  GapCache* gaps = nullptr)
+  ChunkedIterator(rocksdb::DB& database, SnapshotPtr snapshot, KeyRange range, Direction direction)
       : database_(database),
-        gaps_(gaps),
         snapshot_(std::move(snapshot)),
         range_(std::move(range)),
         direction_(direction),
@@ -70,7 +68,6 @@ class ChunkedIterator final : public Iterator {
       runtime::run_blocking([this] { copy_entries(); });
     }
     check_status(source_->get_status(), "scan");
-    source_->report_gaps();
     is_exhausted_ = source_->is_exhausted();
     if (is_exhausted_) {
       return;
@@ -96,13 +93,12 @@ class ChunkedIterator final : public Iterator {
       rocksdb::ReadOptions options;
       options.snapshot = snapshot_.get();
       options.max_skippable_internal_keys = uses_io_pool_ ? 0 : kMaxSkippedKeyCount;
-      source_.emplace(database_, options, range_, direction_, gaps_);
+      source_.emplace(database_, options, range_, direction_);
     }
     source_->read_chunk(chunk_entry_count_, kMaxChunkBytes, chunk_);
   }
 
   rocksdb::DB& database_;
-  GapCache* const gaps_;
   const SnapshotPtr snapshot_;
   KeyRange range_;  // What source_ has not returned yet.
   const Direction direction_;
@@ -137,12 +133,10 @@ std::unique_ptr<Iterator> Store::create_iterator(SnapshotPtr snapshot, KeyRange 
   const Sequence sequence = snapshot->GetSequenceNumber();
   auto read_range = [this, snapshot = std::move(snapshot), direction](KeyRange keys) {
     hot_set_->record_scan(keys, direction);
-    return std::make_unique<ChunkedIterator>(*database_, snapshot, std::move(keys), direction,
-                                             &range_cache_->get_gaps());
+    return create_stored_iterator(*database_, snapshot, std::move(keys), direction);
   };
   if (direction == Direction::kBackward) {
-    return create_backward_caching_iterator(*range_cache_, sequence, std::move(range),
-                                            std::move(read_range), fill_counter);
+    return read_range(std::move(range));
   }
   return create_caching_iterator(*range_cache_, sequence, std::move(range), std::move(read_range),
                                  fill_counter);

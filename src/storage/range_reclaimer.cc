@@ -11,7 +11,7 @@ constexpr uint64_t kMinReclaimedSize = uint64_t{16} << 20;
 constexpr Duration kSnapshotPollInterval = 200ms;
 
 void RangeReclaimer::add_range(const KeyRange& range, Sequence sequence) {
-  const LockGuard guard(mutex_);
+  const std::lock_guard guard(mutex_);
   erasures_.push_back({range, sequence});
   if (!std::exchange(is_worker_running_, true)) {
     worker_.emplace("reclaim", [this] {
@@ -24,7 +24,7 @@ void RangeReclaimer::add_range(const KeyRange& range, Sequence sequence) {
 
 std::optional<RangeReclaimer::Erasure> RangeReclaimer::take_erasure() {
   runtime::check_interrupts();
-  const LockGuard guard(mutex_);
+  const std::lock_guard guard(mutex_);
   if (erasures_.empty()) {
     is_worker_running_ = false;
     return std::nullopt;

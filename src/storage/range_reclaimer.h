@@ -2,9 +2,9 @@
 
 #include <atomic>
 #include <deque>
+#include <mutex>
 #include <optional>
 
-#include "common/mutex.h"
 #include "runtime/worker.h"
 #include "storage/batch.h"
 
@@ -32,9 +32,9 @@ class RangeReclaimer {
 
   rocksdb::DB& database_;
   std::atomic<bool> is_stopping_ = false;
-  Mutex mutex_;
-  std::deque<Erasure> erasures_ GUARDED_BY(mutex_);
-  bool is_worker_running_ GUARDED_BY(mutex_) = false;
+  std::mutex mutex_;
+  std::deque<Erasure> erasures_;
+  bool is_worker_running_ = false;
   std::optional<runtime::Worker> worker_;
 };
 

@@ -2,16 +2,15 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
 #include <vector>
-
-#include "common/mutex.h"
 
 namespace walshift::storage {
 namespace {
 
 struct Registry {
-  Mutex mutex;
-  std::vector<const std::atomic<TimePoint>*> start_times GUARDED_BY(mutex);
+  std::mutex mutex;
+  std::vector<const std::atomic<TimePoint>*> start_times;
 };
 
 Registry& get_registry() {
@@ -23,12 +22,12 @@ Registry& get_registry() {
 // One per thread, so that a read writes no shared memory.
 struct ThreadState {
   ThreadState() {
-    const LockGuard lock(get_registry().mutex);
+    const std::lock_guard lock(get_registry().mutex);
     get_registry().start_times.push_back(&start_time);
   }
 
   ~ThreadState() {
-    const LockGuard lock(get_registry().mutex);
+    const std::lock_guard lock(get_registry().mutex);
     std::erase(get_registry().start_times, &start_time);
   }
 
@@ -46,7 +45,7 @@ ReadTimer::ReadTimer() {
 ReadTimer::~ReadTimer() { thread_state.start_time.store(kNoDeadline, std::memory_order_relaxed); }
 
 TimePoint get_oldest_read_start() {
-  const LockGuard lock(get_registry().mutex);
+  const std::lock_guard lock(get_registry().mutex);
   TimePoint oldest_time = kNoDeadline;
   for (const std::atomic<TimePoint>* start_time : get_registry().start_times) {
     oldest_time = std::min(oldest_time, start_time->load(std::memory_order_relaxed));

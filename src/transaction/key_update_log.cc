@@ -4,7 +4,6 @@
 
 #include "common/bytes.h"
 #include "common/log.h"
-#include "common/mutex.h"
 #include "storage/temporary_store.h"
 #include "transaction/spill.h"
 
@@ -76,22 +75,21 @@ class KeyUpdateLog::Run {
 };
 
 void KeyUpdateLog::add_update(const KeyUpdate& update, Lsn commit_lsn) {
-  UniqueLock lock(mutex_);
+  std::unique_lock lock(mutex_);
   insertion_order_.push_back(
       updates_.emplace(RowLocation{std::string(update.old_key), commit_lsn}, update.new_key).first);
   memory_size_ += get_update_size(*insertion_order_.back());
   if (memory_size_ > get_memory_limit()) [[unlikely]] {
     move_finished_.wait_until(
-        lock, [this]() REQUIRES(mutex_) { return !is_moving_; }, kNoDeadline,
-        runtime::Interrupts::kNone);
+        lock, [this] { return !is_moving_; }, kNoDeadline, runtime::Interrupts::kNone);
     if (memory_size_ > get_memory_limit() && get_monotonic_time() >= retry_time_) {
-      move_oldest_updates_to_disk();
+      move_oldest_updates_to_disk(lock);
     }
   }
 }
 
 // The updates stay in memory until the run has them, so a reader misses none.
-void KeyUpdateLog::move_oldest_updates_to_disk() {
+void KeyUpdateLog::move_oldest_updates_to_disk(std::unique_lock<std::mutex>& lock) {
   std::vector<UpdateMap::iterator> updates;
   for (size_t size = 0; size < kMoveSize;) {
     size += get_update_size(*updates.emplace_back(insertion_order_[updates.size()]));
@@ -101,21 +99,20 @@ void KeyUpdateLog::move_oldest_updates_to_disk() {
       runs_.empty() || runs_.back()->first_lsn <= discard_lsn_ ? nullptr : runs_.back();
   const bool is_new_run = run == nullptr;
   is_moving_ = true;
-  {
-    const UnlockGuard unlock(mutex_);
-    try {
-      runtime::run_blocking([&] {
-        directory_.check_disk_space(kMoveSize);
-        if (is_new_run) {
-          run = std::make_shared<Run>(directory_);
-        }
-        run->add_updates(updates);
-      });
-    } catch (const Error& error) {
-      log_warning("keeping the log of key updates in memory: {}", error.what());
-      updates.clear();
-    }
+  lock.unlock();
+  try {
+    runtime::run_blocking([&] {
+      directory_.check_disk_space(kMoveSize);
+      if (is_new_run) {
+        run = std::make_shared<Run>(directory_);
+      }
+      run->add_updates(updates);
+    });
+  } catch (const Error& error) {
+    log_warning("keeping the log of key updates in memory: {}", error.what());
+    updates.clear();
   }
+  lock.lock();
   if (updates.empty()) {
     retry_time_ = make_deadline(kMoveRetryInterval);
   } else if (is_new_run) {
@@ -137,17 +134,17 @@ void KeyUpdateLog::erase_oldest_update() {
 }
 
 size_t KeyUpdateLog::get_memory_size() const {
-  const LockGuard guard(mutex_);
+  const std::lock_guard guard(mutex_);
   return memory_size_;
 }
 
 void KeyUpdateLog::add_spill(std::shared_ptr<const Spill> spill, Lsn commit_lsn) {
-  const LockGuard guard(mutex_);
+  const std::lock_guard guard(mutex_);
   spills_.emplace(commit_lsn, std::move(spill));
 }
 
 std::optional<RowLocation> KeyUpdateLog::find_next_location(const RowLocation& location) const {
-  UniqueLock guard(mutex_);
+  std::unique_lock guard(mutex_);
   std::optional<RowLocation> next_location;
   if (const auto found = updates_.upper_bound(location);
       found != updates_.end() && found->first.key == location.key) {
@@ -177,7 +174,7 @@ std::optional<RowLocation> KeyUpdateLog::find_next_location(const RowLocation& l
 }
 
 void KeyUpdateLog::discard_updates(Lsn oldest_snapshot_lsn) {
-  const LockGuard guard(mutex_);
+  const std::lock_guard guard(mutex_);
   spills_.erase(spills_.begin(), spills_.upper_bound(oldest_snapshot_lsn));
   if (is_moving_) {
     return;

@@ -1,25 +1,36 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
+#include <mutex>
 
-#include "common/mutex.h"
+#include "runtime/wait.h"
 #include "transaction/counters.h"
 #include "transaction/key_update_log.h"
 #include "transaction/publication_events.h"
-#include "transaction/term_log.h"
-#include "transaction/write_state.h"
+#include "transaction/workspace.h"
+#include "wal/wal.h"
 
 namespace walshift::transaction {
 
+// How long bulk work pauses while the store is backlogged.
+inline constexpr Duration kBacklogRetryInterval = 10ms;
+
 // What the transactions of one term share. Each term starts with a new one, so no lock, pending
 // version or reserved range can refer to WAL that a later primary replaced. Thread-safe.
-class PrimaryState : public TermLog {
+class PrimaryState {
  public:
   PrimaryState(Term term, wal::Wal& wal, const storage::Store& store,
                SpillDirectory& spill_directory)
-      : TermLog(term, wal, store), spill_directory_(spill_directory), counters_(*this, store) {}
+      : term_(term),
+        wal_(wal),
+        store_(store),
+        spill_directory_(spill_directory),
+        counters_(*this, store) {}
 
+  Term get_term() const { return term_; }
+  wal::Wal& get_wal() { return wal_; }
   SpillDirectory& get_spill_directory() { return spill_directory_; }
   SpilledLocks& get_spilled_locks() { return spilled_locks_; }
   LockTable& get_lock_table() { return lock_table_; }
@@ -27,23 +38,43 @@ class PrimaryState : public TermLog {
   KeyUpdateLog& get_key_update_log() { return key_update_log_; }
   PublicationEvents& get_publication_events() { return publication_events_; }
 
+  // Returns the end LSN, or nullopt if the barrier or `condition` rejects it. Throws 40001 if the
+  // term has ended.
+  std::optional<Lsn> append_record(wal::RecordType type, std::string_view payload,
+                                   wal::AppendCondition condition = {});
+
+  // Waits until the appended record is committed and published. Throws 40001 if it never will be.
+  void wait_until_visible(Lsn end_lsn,
+                          runtime::Interrupts interrupts = runtime::Interrupts::kAll) const;
+
+  // Bulk writers call this, so that the store never has to delay other commits.
+  void wait_while_backlogged() const;
+
   // Keeps the locks and pending versions of a commit whose session stopped waiting for it.
-  void retain_write_state(Lsn end_lsn, std::unique_ptr<WriteState> write_state);
+  void retain_workspace(Lsn end_lsn, std::unique_ptr<Workspace> workspace);
 
   // For the applier. `end_lsn` is the end of the term's last committed record.
   void publish_lsn(Lsn lsn);
   void end_term(Lsn end_lsn);
 
  private:
+  const Term term_;
+  wal::Wal& wal_;
+  const storage::Store& store_;
   SpillDirectory& spill_directory_;
   LockTable lock_table_;
   SpilledLocks spilled_locks_{lock_table_};
   Counters counters_;
   KeyUpdateLog key_update_log_{spill_directory_};
   PublicationEvents publication_events_;
+  runtime::Watermark resolved_watermark_;  // Records up to it are published or lost.
+  std::atomic<Lsn> term_end_lsn_ = kMaxLsn;
 
-  Mutex mutex_;  // Taken before the lock table's mutexes.
-  std::map<Lsn, std::unique_ptr<WriteState>> retained_write_states_ GUARDED_BY(mutex_);
+  std::mutex mutex_;  // Guards retained_workspaces_. Taken before the lock table's mutexes.
+  std::map<Lsn, std::unique_ptr<Workspace>> retained_workspaces_;
 };
+
+// Throws 40001.
+[[noreturn]] void throw_term_ended(Term term);
 
 }  // namespace walshift::transaction

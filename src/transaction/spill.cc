@@ -115,7 +115,7 @@ Spill::KeyState Spill::read_key_state(std::string_view key) const {
   }
   KeyState state = KeyState::decode(value);
   const std::string locks = std::exchange(state.locks, {});
-  const LockGuard guard(mutex_);
+  const std::lock_guard guard(mutex_);
   for (ByteReader reader(locks); !reader.is_at_end();) {
     const auto mode = reader.read_fixed<LockMode>();
     if (const size_t index = reader.read_varint(); !contains_index(cancelled_locks_, index)) {
@@ -126,8 +126,10 @@ Spill::KeyState Spill::read_key_state(std::string_view key) const {
 }
 
 uint64_t Spill::add_batch(std::span<const Write* const> writes, std::vector<SpilledLock> locks) {
-  for (const AppendedLock& lock : read_as_only_writer(appended_locks_)) {
-    locks.push_back({lock.key, LockMode::kExclusive, lock.index});
+  for (const auto& [storage_id, appended_locks] : appended_locks_) {
+    for (const AppendedLock& lock : appended_locks) {
+      locks.push_back({lock.key, LockMode::kExclusive, lock.index});
+    }
   }
   const uint64_t start_offset = file_.get_size();
   absl::Cleanup undo_appends = [&] { file_.truncate(start_offset); };
@@ -175,43 +177,37 @@ uint64_t Spill::add_batch(std::span<const Write* const> writes, std::vector<Spil
   }
   index_.put_items(items);
   std::move(undo_appends).Cancel();
-  const LockGuard guard(mutex_);
-  ascending_keys_.clear();
-  unordered_keys_ = absl::flat_hash_set<std::string_view>(unordered_keys_.capacity());
+  const std::lock_guard guard(mutex_);
   appended_locks_.clear();
   return added_size;
 }
 
 bool Spill::try_append_lock(std::string_view key, size_t index) {
-  const LockGuard guard(mutex_);
-  key = appended_locks_.emplace_back(std::string(key), index).key;
-  if (ascending_keys_.empty() || key > ascending_keys_.back()) {
-    ascending_keys_.push_back(key);
-  } else if (!unordered_keys_.insert(key).second) {
-    appended_locks_.pop_back();
+  const std::lock_guard guard(mutex_);
+  std::vector<AppendedLock>& locks = appended_locks_[get_storage_id(key)];
+  if (!locks.empty() && key <= locks.back().key) {
     return false;
   }
+  locks.push_back({std::string(key), index});
   return true;
 }
 
 bool Spill::remove_appended_locks(size_t begin_index) {
-  const LockGuard guard(mutex_);
-  const size_t initial_count = appended_locks_.size();
-  for (; !appended_locks_.empty() && appended_locks_.back().index >= begin_index;
-       appended_locks_.pop_back()) {
-    const std::string_view key = appended_locks_.back().key;
-    if (ascending_keys_.back().data() == key.data()) {
-      ascending_keys_.pop_back();
-    } else {
-      unordered_keys_.erase(key);
+  const std::lock_guard guard(mutex_);
+  bool has_removed = false;
+  for (auto& [storage_id, locks] : appended_locks_) {
+    for (; !locks.empty() && locks.back().index >= begin_index; locks.pop_back()) {
+      has_removed = true;
     }
   }
-  return appended_locks_.size() < initial_count;
+  return has_removed;
 }
 
 bool Spill::has_appended_lock(std::string_view key) const {
-  const LockGuard guard(mutex_);
-  return unordered_keys_.contains(key) || std::ranges::binary_search(ascending_keys_, key);
+  const std::lock_guard guard(mutex_);
+  const auto found = appended_locks_.find(get_storage_id(key));
+  return found != appended_locks_.end() &&
+         std::ranges::binary_search(found->second, key, {}, &AppendedLock::key);
 }
 
 void Spill::cancel_writes(size_t begin_index, size_t end_index) {
@@ -219,7 +215,7 @@ void Spill::cancel_writes(size_t begin_index, size_t end_index) {
 }
 
 void Spill::cancel_locks(size_t begin_index, size_t end_index) {
-  const LockGuard guard(mutex_);
+  const std::lock_guard guard(mutex_);
   add_last_range(cancelled_locks_, begin_index, end_index);
 }
 

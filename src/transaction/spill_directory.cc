@@ -74,7 +74,7 @@ void SpillDirectory::discard_file(File file) {
 }
 
 storage::TemporaryStore& SpillDirectory::acquire_index() {
-  const LockGuard guard(index_mutex_);
+  const std::lock_guard guard(index_mutex_);
   if (index_ == nullptr) {
     index_ = std::make_unique<storage::TemporaryStore>(options_.directory /
                                                        std::to_string(allocate_id()));
@@ -85,30 +85,29 @@ storage::TemporaryStore& SpillDirectory::acquire_index() {
 
 void SpillDirectory::release_index(storage::KeyRange range) {
   add_job([this, range = std::move(range)] {
-    const LockGuard guard(index_mutex_);
+    const std::lock_guard guard(index_mutex_);
     --index_user_count_;
     index_->erase_range(range);
   });
 }
 
 void SpillDirectory::add_job(std::function<void()> job) {
-  const LockGuard guard(job_mutex_);
+  const std::lock_guard guard(job_mutex_);
   jobs_.push_back(std::move(job));
   job_added_.notify_all();
   if (!worker_) {
-    worker_.emplace("spill", [this] { run_jobs(); });
+    worker_.emplace("spill-cleanup", [this] { run_jobs(); });
   }
 }
 
 void SpillDirectory::run_jobs() {
   TimePoint deadline = kNoDeadline;
   while (true) {
-    UniqueLock lock(job_mutex_);
-    if (!job_added_.wait_until(
-            lock, [this]() REQUIRES(job_mutex_) { return !jobs_.empty(); }, deadline)) {
+    std::unique_lock lock(job_mutex_);
+    if (!job_added_.wait_until(lock, [this] { return !jobs_.empty(); }, deadline)) {
       lock.unlock();
       deadline = kNoDeadline;
-      if (const LockGuard guard(index_mutex_); index_user_count_ == 0) {
+      if (const std::lock_guard guard(index_mutex_); index_user_count_ == 0) {
         index_.reset();
       }
       continue;
@@ -122,7 +121,7 @@ void SpillDirectory::run_jobs() {
       if (error.is_fatal()) {
         throw;
       }
-      log_warning("cannot write or remove spilled data: {}", error.what());
+      log_warning("cannot remove spilled data: {}", error.what());
     }
     deadline = make_deadline(kIndexIdleTimeout);
   }

@@ -39,11 +39,10 @@ int64_t parse_fraction(std::string_view digits) {
 }
 
 // Splits the input into tokens where PostgreSQL does, and assigns each to fields that are still
-// missing. `order` applies to an ambiguous date.
+// missing. An ambiguous date is month, day, year (DateStyle MDY).
 class DatetimeParser {
  public:
-  DatetimeParser(std::string_view text, Oid type, DateOrder order)
-      : text_(text), type_(type), order_(order), scanner_(text) {}
+  DatetimeParser(std::string_view text, Oid type) : text_(text), type_(type), scanner_(text) {}
 
   int64_t parse_value(const TimeZone& session_zone) {
     while (!scanner_.is_at_end()) {
@@ -258,16 +257,12 @@ class DatetimeParser {
     if (known == kYear && digits.size() == 3 && number >= 1 && number <= 366) {
       add_fields(kMonth | kDay);
       extra_days_ = number - 1;
-    } else if (known == (kMonth | kDay) || ((is_long || order_ == DateOrder::kYmd) &&
-                                            (known == 0 || (known == kMonth && has_month_name)))) {
+    } else if (known == (kMonth | kDay) ||
+               (is_long && (known == 0 || (known == kMonth && has_month_name)))) {
       add_fields(kYear);
       year_ = number;
       has_short_year_ = !is_long;
-    } else if (known == (kYear | kMonth) && has_month_name && is_long && has_short_year_) {
-      add_fields(kDay);  // The first number was not the year after all.
-      day_ = std::exchange(year_, number);
-      has_short_year_ = false;
-    } else if (has_fields(kMonth) || (known == 0 && order_ == DateOrder::kDmy)) {
+    } else if (has_fields(kMonth)) {
       add_fields(kDay);
       day_ = number;
     } else {
@@ -323,8 +318,7 @@ class DatetimeParser {
       const bool follows_day =
           has_fields(kMonth) && !has_month_name_ && month_ >= 1 && month_ <= 31;
       add_fields(follows_day ? kDay : kMonth);
-      day_ = follows_day ? month_ : day_;
-      month_ = month;
+      day_ = std::exchange(month_, month);
       has_month_name_ = true;
     } else if (word == "am" || word == "pm") {
       add_fields(kMeridiem);
@@ -371,7 +365,6 @@ class DatetimeParser {
 
   std::string_view text_;
   Oid type_;
-  DateOrder order_;
   Scanner scanner_;
   unsigned fields_ = 0;
   Prefix prefix_ = Prefix::kNone;
@@ -442,7 +435,7 @@ std::optional<int64_t> read_zone_offset(Scanner& scanner) {
   return sign * ((hours * 60 + minutes) * 60 + seconds);
 }
 
-int64_t parse_datetime(std::string_view text, Oid type, const TimeZone& zone, DateOrder order) {
+int64_t parse_datetime(std::string_view text, Oid type, const TimeZone& zone) {
   static const std::map<std::string, int64_t> special_values = {
       {"infinity", INT64_MAX},
       {"+infinity", INT64_MAX},
@@ -454,7 +447,7 @@ int64_t parse_datetime(std::string_view text, Oid type, const TimeZone& zone, Da
   if (special != special_values.end() && type != kTime) {
     return type == kDate ? convert_timestamp_to_date(special->second) : special->second;
   }
-  return DatetimeParser(text, type, order).parse_value(zone);
+  return DatetimeParser(text, type).parse_value(zone);
 }
 
 }  // namespace walshift::types

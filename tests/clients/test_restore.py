@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.system import run_command
+from bench.system import run_command
 from tests.clients.programs import DIRECTORY
 
 QUERIES = [

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.system import wait_until
+from bench.system import wait_until
 
 
 def read_tables(server):

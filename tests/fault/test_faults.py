@@ -8,7 +8,7 @@ import sys
 
 import pytest
 
-from harness.cluster import REPOSITORY
+from bench.cluster import REPOSITORY
 
 FAULT_GROUPS = {
     "processes": "kill:primary pause:primary kill:two kill:all interrupted_election:primary "

@@ -75,8 +75,8 @@ def test_correct_history_passes_after_a_round_trip(tmp_path):
     ("no phantom commit", "recorded None", [build_final_state([*IDS, 5])]),
     ("no phantom commit", "error",
      [build_final_state([*IDS, 5]), build_transfer(5, outcome=ERROR)]),
-    ("no phantom commit", "commit_time=0)",
-     [build_final_state([*IDS, 5]), build_transfer(5, outcome=UNKNOWN, commit_time=0)]),
+    ("no phantom commit", "commit_time=None",
+     [build_final_state([*IDS, 5]), build_transfer(5, outcome=UNKNOWN, commit_time=None)]),
     ("no lost update", "expected version", [build_final_state(accounts=build_accounts([1, 2, 4]))]),
     ("no lost update", "conflicts", [build_read([1, 2], 25), build_read([1, 3], 35)]),
     ("no dirty read", "transfer 2", [build_read([1, 2], 19.5)]),
@@ -120,5 +120,5 @@ def test_correct_history_passes_after_a_round_trip(tmp_path):
 ])
 def test_violation_is_detected(guarantee, description, operations):
     violations = find_violations(build_history(*operations))
-    assert any(violation.guarantee == guarantee and description in violation.description
-               for violation in violations), violations
+    assert any(each.guarantee == guarantee and description in each.description
+               for each in violations), violations

@@ -8,8 +8,8 @@ import json
 import tarfile
 from pathlib import Path
 
-from harness.cluster import Cluster
-from harness.system import create_directory, reserve_ports
+from bench.cluster import Cluster
+from bench.system import create_directory, reserve_ports
 
 SETTINGS = {"transaction_spill_threshold": "64kB"}  # The bulk insert commits in chunks.
 SAMPLE_VALUES = {

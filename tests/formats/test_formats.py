@@ -9,7 +9,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness.system import run_command, wait_until
+from bench.system import run_command, wait_until
 
 # Version 1 is named so that the tests fail, and are not skipped, if its archive is lost.
 ARCHIVE_NAMES = sorted({"version_1.tar.xz",
@@ -19,8 +19,6 @@ ARCHIVE_NAMES = sorted({"version_1.tar.xz",
 def check_results(node, results):
     """A migration may be running. Its copies of indexes are then listed, and must disappear."""
     for query, expected_rows in results.items():
-        # The archives' releases did not list NOT NULL constraints.
-        query = query.replace("FROM pg_constraint", "FROM pg_constraint WHERE contype <> 'n'")
         rows = [list(row) for row in node.execute(query)
                 if not re.fullmatch(r"pg_unicode_\d+", str(row[0]))]
         assert rows == expected_rows, query

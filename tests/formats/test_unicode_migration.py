@@ -6,7 +6,7 @@ Walshift 0.1.0 wrote ascii_rules.tar.xz, through generate_fixture.py --script as
 import psycopg
 import pytest
 
-from harness.system import wait_until
+from bench.system import wait_until
 from tests.formats.test_formats import restore_archive
 
 REPAIR = ("DELETE FROM names WHERE id = 2; UPDATE names SET code = 'Ö' WHERE id = 3;"
@@ -99,9 +99,3 @@ def test_changes_during_the_migration_are_not_missed(old_node, event):
     assert not old_node.execute("SELECT 1 FROM pg_class WHERE relname ~ '^pg_unicode'")
     if event == "ddl":
         assert find_by_index(old_node, "late_names", "initcap(name) = 'Łódź'") == [3]
-
-
-def test_generated_column_cannot_store_results_of_the_old_rules(old_node):
-    statement = "ALTER TABLE names ADD folded text GENERATED ALWAYS AS (lower(name)) STORED"
-    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="Unicode"):
-        old_node.execute(statement)

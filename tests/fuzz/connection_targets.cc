@@ -16,7 +16,6 @@
 #include "server/relay/session_state.h"
 #include "server/session/node_settings.h"
 #include "server/session/session.h"
-#include "server/subscription/service.h"
 #include "sql/access/privileges.h"
 #include "sql/system/system_catalog.h"
 #include "tests/fuzz/target.h"
@@ -125,16 +124,14 @@ class Server {
   sql::Engine engine_;
   DurationHistogram commit_durations_;
   runtime::EventLoop relay_loop_{"relay"};
-  server::RelayService relay_{settings_, node_, sessions_, relay_loop_};
-  server::SubscriptionService subscriptions_{node_, settings_};
+  server::RelayService relay_{settings_.get_configuration(), node_, sessions_, relay_loop_};
   const server::ServerContext context_{settings_.get_configuration(),
                                        node_,
                                        engine_,
                                        sessions_,
                                        settings_,
                                        commit_durations_,
-                                       relay_,
-                                       subscriptions_};
+                                       relay_};
   Oid user_oid_ = sql::kInitialRoleOid;
 };
 

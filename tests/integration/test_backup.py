@@ -1,6 +1,5 @@
 """`walshift backup create` and `walshift backup restore`."""
 
-import contextlib
 import itertools
 import shutil
 import subprocess
@@ -10,10 +9,9 @@ from concurrent import futures
 import psycopg
 import pytest
 
-from harness.cluster import Cluster
-from harness.system import run_command, wait_until
+from bench.cluster import Cluster
+from bench.system import run_command, wait_until
 from tests.integration.node_support import flip_bit
-from tests.integration.slot_support import hold_injection_point
 
 WRITER_COUNT = 4
 ROWS_PER_COMMIT = 5
@@ -169,21 +167,14 @@ def test_backup_needs_the_replication_attribute(shared_node, tmp_path):
 @pytest.mark.parametrize("pattern", ["*.sst", "MANIFEST-*"])
 def test_corrupt_source_yields_no_backup(cluster, tmp_path, pattern):
     standby = cluster.nodes[1]
-    # An analysis could cause a compaction of the damaged file.
-    cluster.nodes[0].execute("SELECT injection_points_attach('statistics_before_analysis', 'hold')")
     cluster.nodes[0].execute("CREATE TABLE items (id int PRIMARY KEY)")
     cluster.nodes[0].execute("INSERT INTO items SELECT generate_series(1, 10000)")
     cluster.wait_for_replay()
     standby.execute("CHECKPOINT")
-    with contextlib.ExitStack() as stack:
-        # The repair could close the backup's connection before that has received the cause.
-        for peer in cluster.nodes:
-            if peer is not standby:
-                stack.enter_context(hold_injection_point(peer, "seed_before_sending"))
-        flip_bit(max(standby.directory.rglob(pattern), key=lambda path: path.stat().st_size))
-        (tmp_path / "volume").mkdir()
-        (tmp_path / "link").symlink_to(tmp_path / "volume")
-        result = run_command(*format_create_command(standby, tmp_path / "link"), check=False)
-        assert result.returncode == 1 and "checksum mismatch" in result.stderr
-        assert not list((tmp_path / "link").iterdir())
+    flip_bit(max(standby.directory.rglob(pattern), key=lambda path: path.stat().st_size))
+    (tmp_path / "volume").mkdir()
+    (tmp_path / "link").symlink_to(tmp_path / "volume")
+    result = run_command(*format_create_command(standby, tmp_path / "link"), check=False)
+    assert result.returncode == 1 and "checksum mismatch" in result.stderr
+    assert not list((tmp_path / "link").iterdir())
     wait_until(lambda: "installed the seed" in standby.read_log(), "the repair")

@@ -9,8 +9,8 @@ import socket
 import psycopg
 import pytest
 
-from harness.cluster import REPOSITORY, Cluster
-from harness.system import run_command, wait_until
+from bench.cluster import REPOSITORY, Cluster
+from bench.system import run_command, wait_until
 from tests.integration.node_support import read_until_closed
 from tests.integration.sql_outcome import read_outcome
 

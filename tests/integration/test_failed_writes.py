@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from harness.system import wait_until
+from bench.system import wait_until
 from tests.fault.testbed import ProcessFaults
 
 

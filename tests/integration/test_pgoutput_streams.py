@@ -7,8 +7,8 @@ import psycopg2
 import psycopg2.extras
 import pytest
 
-from harness.server import format_lsn, parse_lsn
-from harness.system import wait_until
+from bench.server import format_lsn, parse_lsn
+from bench.system import wait_until
 
 
 @pytest.fixture

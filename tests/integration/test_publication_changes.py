@@ -7,7 +7,7 @@ import psycopg
 import psycopg2
 import pytest
 
-from harness.system import wait_until
+from bench.system import wait_until
 from tests.integration.slot_support import (both_scopes, connect_with_scope, hold_injection_point,
                                             open_cursor)
 from tests.integration.sql_outcome import capture_outcome
@@ -132,44 +132,6 @@ def test_new_slot_gets_the_rows_that_its_snapshot_lacks(publisher, scope):
             admin.execute("CREATE PUBLICATION p FOR ALL TABLES")
             admin.execute(CREATE_SLOT.format(scope))
         assert bytes(message[0] for message in peek_changes(admin, scope, OPTIONS)) == b"BRIRDC"
-
-
-@both_scopes
-@pytest.mark.parametrize("change, old_messages, new_messages", [
-    ("DROP TABLE shop.t", b"BRIC", b""),
-    ("SET TABLE shop.t (id, b) WHERE (id = 2)", b"BRIIC", b"BRIC"),
-    ("SET TABLE shop.keyless", b"BRIRIC", b"BRIC")])
-def test_slot_creation_takes_no_row_from_an_older_slot(publisher, scope, change, old_messages,
-                                                       new_messages):
-    publisher.execute(f"{SCHEMA}; CREATE PUBLICATION p FOR TABLE shop.t (id, a) WHERE (id = 1)")
-    with connect_with_scope(publisher, scope) as admin:
-        admin.execute(CREATE_SLOT.format("older"))
-        with publisher.connect(autocommit=False) as writer:
-            writer.execute("INSERT INTO shop.t VALUES (1, 0), (2, 0), (3, 0);"
-                           "INSERT INTO shop.keyless VALUES (1, 1)")
-            admin.execute(f"ALTER PUBLICATION p {change}")
-            admin.execute(CREATE_SLOT.format("newer"))
-            admin.execute("SELECT pg_copy_logical_replication_slot('older', 'duplicate')")
-        messages = []
-        for name in "older", "duplicate", "newer":
-            messages.append(bytes(message[0] for message in peek_changes(admin, name, OPTIONS)))
-            admin.execute("SELECT pg_drop_replication_slot(%s)", [name])
-    assert messages == [old_messages, old_messages, new_messages]
-
-
-def test_slot_of_a_standby_is_older_than_a_write_on_a_primary_that_lags(start_cluster):
-    cluster = start_cluster(2)
-    primary, [standby] = cluster.get_primary(), cluster.get_standbys()
-    primary.execute(f"{SCHEMA}; CREATE PUBLICATION p FOR TABLE shop.t")
-    with standby.connect() as consumer:
-        consumer.execute(CREATE_SLOT.format("activator"))
-        with primary.connect(autocommit=False) as writer:
-            with hold_injection_point(primary, "replay_before_slot"):
-                consumer.execute(CREATE_SLOT.format("older"))
-                writer.execute("INSERT INTO shop.t VALUES (1, 0)")
-            primary.execute("ALTER PUBLICATION p DROP TABLE shop.t")
-        cluster.wait_for_replay()
-        assert bytes(message[0] for message in peek_changes(consumer, "older", OPTIONS)) == b"BRIC"
 
 
 @pytest.mark.parametrize("scopes", itertools.permutations(["cluster", "local"]), ids="-".join)

@@ -11,7 +11,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness.system import wait_until
+from bench.system import wait_until
 from tests.integration.sql_outcome import capture_outcome, make_outcome
 
 MIB = 1 << 20
@@ -36,8 +36,8 @@ def format_list(length):
 
 
 def format_insert(row_count):
-    """Needs 3.2 KiB per row, because the differing E strings prevent a row template."""
-    return "INSERT INTO scans VALUES " + ", ".join(f"({i}, E'{i % 2}')" for i in range(row_count))
+    """Needs 3.2 KiB per row."""
+    return "INSERT INTO scans VALUES " + ", ".join(f"({i}, 'x')" for i in range(row_count))
 
 
 def count_spill_files(node):

@@ -8,7 +8,7 @@ import threading
 import psycopg
 import pytest
 
-from harness.system import CommandError, run_command, send_signal, wait_until
+from bench.system import CommandError, run_command, send_signal, wait_until
 from tests.integration.node_support import open_socket, read_until_closed
 
 SSL_REQUEST = struct.pack("!II", 8, 80877103)

@@ -49,7 +49,7 @@ void execute_create_slot(Session& session, const ReplicationCommand& command) {
     if (command.snapshot_action == SnapshotAction::kExport) {
       exported = session.get_node().get_database().export_snapshot(snapshot);
     } else if (command.snapshot_action == SnapshotAction::kUse) {
-      session.get_transaction().get_visibility().import_snapshot(snapshot);
+      session.get_transaction().import_snapshot(snapshot);
     }
   };
   const slot::Slot slot = create_slot(session,
@@ -111,7 +111,7 @@ std::string_view dispatch_command(Session& session, const ReplicationCommand& co
       protocol::write_command_complete(session.get_connection().get_output(), "COPY 0");
       return "START_REPLICATION";
     case Kind::kBackup:
-      send_backup(session, command.known_fingerprints);
+      send_backup(session);
       return "WALSHIFT_BACKUP";
     case Kind::kIdentifySystem:
       break;

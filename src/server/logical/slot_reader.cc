@@ -69,9 +69,7 @@ decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
   return {.format_options = session.get_format_options(),
           .compile_row_filter = sql::make_row_filter_compiler(session),
           .wal = &session.get_node().get_wal(),
-          .store = &session.get_node().get_database().get_store(),
           .is_cluster_slot = acquisition_.get_slot().scope == slot::Scope::kCluster,
-          .slot_creation_lsn = acquisition_.get_slot().creation_lsn,
           .read_limiter = &cursor_.get_memory(),
           .spill_directory = &session.get_node().get_database().get_spill_directory(),
           .search_path = session.get_search_path(),
@@ -99,7 +97,6 @@ void SlotReader::release_memory() {
 
 std::optional<wal::RecordType> SlotReader::decode_next_record(Lsn limit_lsn,
                                                               const DecodeFunction& decode_record) {
-  acquisition_.retain_values(std::max(position_.lsn, start_lsn_));
   const auto record = cursor_.read_record(limit_lsn);
   if (!record || record->end_lsn > end_lsn_) {
     return std::nullopt;
@@ -112,7 +109,7 @@ std::optional<wal::RecordType> SlotReader::decode_next_record(Lsn limit_lsn,
     } else if (record->type == wal::RecordType::kRichTransaction) {
       acquisition_.count_transaction(record->payload.size());
     }
-    read_slot_wal(acquisition_, [&] { decode_record(decoder_, *record); });
+    decode_record(decoder_, *record);
   }
   if (!is_inside_transaction()) {
     position_ = cursor_.get_position();

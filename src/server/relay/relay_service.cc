@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "node/node.h"
+#include "runtime/certificate.h"
 
 namespace walshift::server {
 namespace {
@@ -24,12 +25,13 @@ std::string get_client_address(const Configuration& configuration) {
   return format_address(address);
 }
 
-RelayService::RelayService(const SettingService& settings, node::Node& node,
+RelayService::RelayService(const Configuration& configuration, node::Node& node,
                            const SessionRegistry& sessions, runtime::EventLoop& loop)
-    : client_address_(get_client_address(settings.get_configuration())),
+    : client_address_(get_client_address(configuration)),
       node_(node),
-      member_tls_(settings.get_member_tls()),
-      token_authority_(settings.get_peer_secret(), settings.get_configuration().system_identifier),
+      member_tls_(runtime::load_certificate_directory(configuration.certificate_directory)),
+      token_authority_(read_secret_file(configuration.peer_secret_file),
+                       configuration.system_identifier),
       demotion_policy_(node, sessions, loop),
       router_(loop, {[this] { return list_member_addresses(); }, member_tls_,
                      protocol::LinkSecurity::kMemberCertificate}),
@@ -42,7 +44,7 @@ bool RelayService::prepare_switchover() {
 
 void RelayService::handle_writable_term_change() {
   demotion_policy_.handle_writable_term_change();
-  const LockGuard guard(mutex_);
+  const std::lock_guard guard(mutex_);
   std::ranges::for_each(links_, &gateway::Link::request_status);
 }
 
@@ -79,11 +81,11 @@ void RelayService::serve_link(protocol::Connection& connection,
   const auto state = std::make_shared<LinkState>(connection.is_encrypted());
   const auto link = std::make_shared<gateway::Link>(connection.get_transport().get_peer_address());
   {
-    const LockGuard guard(mutex_);
+    const std::lock_guard guard(mutex_);
     links_.insert(link.get());
   }
   const absl::Cleanup remove_link = [&] {
-    const LockGuard guard(mutex_);
+    const std::lock_guard guard(mutex_);
     links_.erase(link.get());
   };
   TimePoint address_time;
@@ -117,7 +119,7 @@ void RelayService::close_sessions_gradually() {
 }
 
 void RelayService::close_links() {
-  const LockGuard guard(mutex_);
+  const std::lock_guard guard(mutex_);
   std::ranges::for_each(links_, &gateway::Link::close);
 }
 

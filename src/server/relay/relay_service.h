@@ -2,11 +2,10 @@
 
 #include <set>
 
-#include "common/mutex.h"
 #include "gateway/relay.h"
 #include "server/relay/demotion_policy.h"
 #include "server/relay/token_authority.h"
-#include "server/settings/setting_service.h"
+#include "server/settings/configuration.h"
 
 namespace walshift::server {
 
@@ -24,8 +23,8 @@ class RelayService {
       std::function<void(std::shared_ptr<gateway::LinkStream>, std::shared_ptr<LinkState>)>;
 
   // The arguments must outlive it, and `loop` must be stopped first.
-  RelayService(const SettingService& settings, node::Node& node, const SessionRegistry& sessions,
-               runtime::EventLoop& loop);
+  RelayService(const Configuration& configuration, node::Node& node,
+               const SessionRegistry& sessions, runtime::EventLoop& loop);
 
   // For NodeOptions.
   bool prepare_switchover();
@@ -68,8 +67,8 @@ class RelayService {
   gateway::Router router_;
   gateway::RelayContext relay_context_;
 
-  Mutex mutex_;
-  std::set<gateway::Link*> links_ GUARDED_BY(mutex_);
+  std::mutex mutex_;
+  std::set<gateway::Link*> links_;
 };
 
 // Returns the address at which other machines reach the node's client port.

@@ -16,23 +16,13 @@ constexpr size_t kSignatureSize = 32;
 
 }  // namespace
 
-TokenAuthority::TokenAuthority(RotatingSecret peer_secret, uint64_t system_identifier)
-    : peer_secret_(std::move(peer_secret)),
-      key_label_(fmt::format("resumption {}", system_identifier)) {}
-
-std::string TokenAuthority::compute_signature(std::string_view secret,
-                                              std::string_view contents) const {
-  return compute_hmac_sha256(compute_hmac_sha256(secret, key_label_), contents);
-}
+TokenAuthority::TokenAuthority(std::string_view peer_secret, uint64_t system_identifier)
+    : key_(compute_hmac_sha256(peer_secret, fmt::format("resumption {}", system_identifier))) {}
 
 SessionIdentity TokenAuthority::verify_token(std::string_view token) const {
   const std::string_view signature = token.substr(0, kSignatureSize);
   token.remove_prefix(signature.size());
-  // Relays hold the tokens of a replaced secret until they renew them.
-  if (std::ranges::none_of(peer_secret_.list_values(kTokenLifetime),
-                           [&](const std::string& secret) {
-                             return are_secrets_equal(signature, compute_signature(secret, token));
-                           })) {
+  if (!are_secrets_equal(signature, compute_hmac_sha256(key_, token))) {
     throw_invalid_token("has an invalid signature");
   }
   auto identity = codec::decode<SessionIdentity>(token, "a token", sql_state::kProtocolViolation);
@@ -56,7 +46,7 @@ TokenAuthority::Attachment::Attachment(TokenAuthority& authority, SessionIdentit
                                        runtime::Transport& transport)
     : authority_(authority), identity_(std::move(identity)), transport_(transport) {
   for (;; runtime::sleep_for(1ms, runtime::Interrupts::kFatalOnly)) {
-    const LockGuard guard(authority_.mutex_);
+    const std::lock_guard guard(authority_.mutex_);
     authority_.remove_expired_entries_unlocked();
     Entry& entry = authority_.entries_[identity_.session_id];
     if (identity_.generation < entry.min_generation) {
@@ -75,7 +65,7 @@ TokenAuthority::Attachment::Attachment(TokenAuthority& authority, SessionIdentit
 }
 
 TokenAuthority::Attachment::~Attachment() {
-  const LockGuard guard(authority_.mutex_);
+  const std::lock_guard guard(authority_.mutex_);
   Entry& entry = authority_.entries_.at(identity_.session_id);
   entry.attachment = nullptr;
   // The margin allows for the clock of the node that issued the token.
@@ -87,18 +77,17 @@ TokenAuthority::Attachment::~Attachment() {
 
 std::string TokenAuthority::Attachment::issue_token(Term term, WallTime now) {
   {
-    const LockGuard guard(authority_.mutex_);
+    const std::lock_guard guard(authority_.mutex_);
     authority_.entries_.at(identity_.session_id).min_generation = identity_.generation;
   }
   identity_.term = std::max(identity_.term, term);
   identity_.expiry_time = now + kTokenLifetime / 1us;
   const std::string contents = codec::encode(identity_, kFormatVersion2);
-  return authority_.compute_signature(authority_.peer_secret_.list_values().front(), contents) +
-         contents;
+  return compute_hmac_sha256(authority_.key_, contents) + contents;
 }
 
 void TokenAuthority::Attachment::revoke_tokens() {
-  const LockGuard guard(authority_.mutex_);
+  const std::lock_guard guard(authority_.mutex_);
   authority_.entries_.at(identity_.session_id).min_generation = UINT64_MAX;
 }
 

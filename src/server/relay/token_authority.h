@@ -3,11 +3,10 @@
 #include <absl/container/node_hash_map.h>
 
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "common/identifiers.h"
-#include "common/mutex.h"
-#include "common/rotating_secret.h"
 #include "runtime/transport.h"
 
 namespace walshift::server {
@@ -23,12 +22,10 @@ struct SessionIdentity {
   runtime::Address client_address;
   int32_t cancel_process_id = 0;
   std::string cancel_key;
-  uint64_t verifier_checksum = 0;  // Of the role's password at the login.
 
   auto get_fields() {
     return std::tie(session_id, generation, term, expiry_time, user_oid, is_replication,
-                    client_address.host, client_address.port, cancel_process_id, cancel_key,
-                    verifier_checksum);
+                    client_address.host, client_address.port, cancel_process_id, cancel_key);
   }
 };
 
@@ -63,7 +60,7 @@ class TokenAuthority {
     const std::shared_ptr<runtime::Task> task_ = runtime::Task::get_current().shared_from_this();
   };
 
-  TokenAuthority(RotatingSecret peer_secret, uint64_t system_identifier);
+  TokenAuthority(std::string_view peer_secret, uint64_t system_identifier);
 
   // Throws a fatal 28000 unless a member of this cluster issued `token` and it has not expired.
   SessionIdentity verify_token(std::string_view token) const;
@@ -75,14 +72,12 @@ class TokenAuthority {
     TimePoint expiry_time;  // Every token that the entry rejects has expired by then.
   };
 
-  std::string compute_signature(std::string_view secret, std::string_view contents) const;
-  void remove_expired_entries_unlocked() REQUIRES(mutex_);
+  void remove_expired_entries_unlocked();
 
-  const RotatingSecret peer_secret_;
-  const std::string key_label_;
-  Mutex mutex_;
-  absl::node_hash_map<uint64_t, Entry> entries_ GUARDED_BY(mutex_);
-  TimePoint next_removal_time_ GUARDED_BY(mutex_);
+  const std::string key_;
+  std::mutex mutex_;
+  absl::node_hash_map<uint64_t, Entry> entries_;
+  TimePoint next_removal_time_;
 };
 
 }  // namespace walshift::server

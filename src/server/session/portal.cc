@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "server/session/session.h"
-#include "sql/executor/stored_cursor.h"
 #include "types/text.h"
 
 namespace walshift::server {
@@ -44,31 +43,7 @@ PreparedStatement::PreparedStatement(Session& session, sql::Statement statement,
 PreparedStatement::PreparedStatement(sql::PlanPtr plan, std::string_view text)
     : text_prefix_(types::get_byte_prefix(text, Session::kMaxPublishedQuerySize)),
       plan_(std::move(plan)) {
-  refresh_plan_properties();
-}
-
-PreparedStatement::PreparedStatement(sql::ParameterizedPlan prepared, std::string_view text,
-                                     types::TimeZone zone)
-    : PreparedStatement(std::move(prepared.plan), text) {
-  template_source_ =
-      std::make_unique<TemplateSource>(std::string(text), std::move(prepared.parameters), zone);
-}
-
-// Under another catalog, the literals can have other types and values.
-void PreparedStatement::replace_template(Session& session) {
-  sql::PlanPtr plan = session.get_engine().prepare(
-      session.parse_statements(template_source_->text).at(0), {}, session, template_source_->zone);
-  sql::check_same_columns(&plan->get_result_columns(), &plan_->get_result_columns());
-  plan_ = std::move(plan);
-  template_source_.reset();
-  refresh_plan_properties();
-  session.get_statements().record_new_plan(*this);
-}
-
-std::string PreparedStatement::describe_plan() const {
-  return template_source_ ? sql::SavedPlan::describe_source(*plan_, template_source_->text, {},
-                                                            template_source_->zone)
-                          : sql::SavedPlan::describe_plan(*plan_);
+  adopt_plan();
 }
 
 void PreparedStatement::prepare_plan(Session& session, const sql::Statement& statement,
@@ -81,10 +56,10 @@ void PreparedStatement::prepare_plan(Session& session, const sql::Statement& sta
     session.get_request_memory().reserve_for_plan(size);
     plan_ = session.get_engine().prepare(statement, parameter_oids, session);
   }
-  refresh_plan_properties();
+  adopt_plan();
 }
 
-void PreparedStatement::refresh_plan_properties() {
+void PreparedStatement::adopt_plan() {
   root_ = plan_->get_statement().root.get();
   is_select_ = plan_->returns_rows() && root_->has_type("SelectStmt");
 }
@@ -133,15 +108,11 @@ std::string_view PreparedStatement::get_public_text() const {
   if (!is_empty() && root_->has_type("AlterRoleStmt")) {
     return "ALTER ROLE <redacted>";
   }
-  if (utility_ != nullptr && (*root_)["conninfo"]) {
-    return root_->has_type("CreateSubscriptionStmt") ? "CREATE SUBSCRIPTION <redacted>"
-                                                     : "ALTER SUBSCRIPTION <redacted>";
-  }
   return !text_prefix_.empty() ? text_prefix_ : get_text();
 }
 
 const std::vector<types::Type>& PreparedStatement::get_parameter_types() const {
-  return plan_ && !template_source_ ? plan_->get_parameter_types() : utility_parameter_types_;
+  return plan_ ? plan_->get_parameter_types() : utility_parameter_types_;
 }
 
 const ResultColumns* PreparedStatement::find_result_columns() const {
@@ -160,7 +131,7 @@ void PreparedStatement::check_transaction_state(Session& session) const {
 }
 
 CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters) {
-  if (parameters.size() < get_parameter_types().size()) {
+  if (parameters.size() != get_parameter_types().size()) {
     throw Error(sql_state::kUndefinedParameter, "there is no parameter ${}",
                 get_parameter_types().size());
   }
@@ -176,18 +147,11 @@ CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters
       throw make_no_block_error("LOCK TABLE");
     }
     session.wait_for_lease();
-    if (template_source_) {
-      if (sql::Engine::is_plan_current(*plan_, session)) {
-        parameters = template_source_->literals;
-      } else {
-        replace_template(session);
-      }
-    }
     session.get_request_memory().begin_execution(*plan_);
     // The engine can replace the plan before it throws.
     const absl::Cleanup plan_update = [&, old_plan = plan_.get()] {
       if (plan_.get() != old_plan) [[unlikely]] {
-        refresh_plan_properties();
+        adopt_plan();
         session.get_statements().record_new_plan(*this);
       }
     };
@@ -262,17 +226,16 @@ void Portal::start(Session& session) {
         ? *abort_error_
         : Error(sql_state::kObjectNotInPrerequisiteState, "portal cannot be run after it failed");
   }
-  if (!is_started()) {
+  if (!cursor_) {
     run_step([&] { cursor_ = statement_->open_cursor(session, std::move(parameters_)); });
   }
 }
 
 std::optional<std::span<const types::Value>> Portal::fetch_row() {
   bool has_row = std::exchange(has_prefetched_row_, false);
-  if (!has_row && !final_tag_) {
+  if (!has_row) {
     run_step([&] { has_row = cursor_->fetch_row(); });
   }
-  is_on_row_ = has_row;
   if (!has_row && is_at_end_ != nullptr) {
     *is_at_end_ = true;
   }
@@ -288,29 +251,14 @@ std::shared_ptr<const bool> Portal::watch_end() {
 
 void Portal::detect_end(Session& session) {
   if (is_at_end_ != nullptr) {
-    const bool was_on_row = is_on_row_;
     has_prefetched_row_ = fetch_row().has_value();
-    is_on_row_ = was_on_row;
     session.get_row_memory().reset();  // Other consumers must not wait for an idle client.
   }
 }
 
-void Portal::store_rows(Session& session) {
-  if (cursor_ != nullptr && !has_failed_) {
-    run_step([&] {
-      cursor_ = std::make_unique<sql::StoredCursor>(
-          *cursor_, std::exchange(has_prefetched_row_, false), session);
-    });
-    session.get_row_memory().reset();
-  } else {
-    cursor_.reset();
-  }
-  release_statement();
-}
-
 std::optional<std::string> Portal::execute(Session& session, uint64_t max_row_count) {
   statement_->check_transaction_state(session);
-  const bool is_resumed = cursor_ != nullptr || final_tag_;
+  const bool is_resumed = cursor_ != nullptr;
   if (is_resumed && statement_->find_result_columns() == nullptr) {
     throw Error(sql_state::kObjectNotInPrerequisiteState, "portal has already run to completion");
   }
@@ -344,10 +292,7 @@ std::optional<std::string> Portal::send_rows(Session& session, uint64_t max_row_
       return std::nullopt;
     }
   }
-  if (!final_tag_) {
-    final_tag_ = cursor_->get_command_tag();
-  }
-  std::string tag = *final_tag_;
+  std::string tag = cursor_->get_command_tag();
   if (const size_t separator = tag.rfind(' '); is_resumed && separator != std::string::npos) {
     // The tag counts only the rows of the last Execute message.
     tag.replace(separator + 1, std::string::npos, std::to_string(row_count));
@@ -355,10 +300,10 @@ std::optional<std::string> Portal::send_rows(Session& session, uint64_t max_row_
   if (memory.has_grants() && statement_->get_plan()) [[unlikely]] {
     session.get_transaction().end_large_statement();
   }
-  cursor_.reset();
   // The caller still has to ask whether the statement needs its own transaction.
   if ((get_memory_size() > kMaxUnchargedStatementSize || memory.has_grants()) &&
       !statement_->needs_own_transaction()) {
+    cursor_ = std::make_unique<sql::MaterializedCursor>(tag);
     release_statement();
   }
   return tag;
@@ -373,7 +318,6 @@ void Portal::abort(Error error) {
   abort_error_ = std::make_unique<Error>(std::move(error));
   has_failed_ = true;
   cursor_.reset();
-  final_tag_.reset();
   parameters_ = types::Row();
   release_statement();
 }

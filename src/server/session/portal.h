@@ -45,9 +45,6 @@ class PreparedStatement {
   PreparedStatement(Session& session, sql::Statement statement,
                     std::span<const Oid> parameter_oids = {}, const Utility* utility = nullptr);
 
-  // For a Parse message without parameters. `prepared` is the template of `text`.
-  PreparedStatement(sql::ParameterizedPlan prepared, std::string_view text, types::TimeZone zone);
-
   // If `plan` has parameters instead of the literals of a simple query, `text` is that query.
   explicit PreparedStatement(sql::PlanPtr plan, std::string_view text = {});
 
@@ -74,9 +71,6 @@ class PreparedStatement {
   // Null for a utility statement. open_cursor replaces an outdated plan.
   const sql::PlanPtr& get_plan() const { return plan_; }
 
-  // Like SavedPlan::describe_plan. Requires a plan.
-  std::string describe_plan() const;
-
   // Omits a resident plan, which is charged elsewhere.
   size_t get_memory_size() const;
 
@@ -88,24 +82,15 @@ class PreparedStatement {
   void set_name(std::string_view name) { name_ = name; }
 
  private:
-  // The statement that the client sent, while plan_ is its template.
-  struct TemplateSource {
-    std::string text;
-    types::Row literals;
-    types::TimeZone zone;
-  };
-
-  void replace_template(Session& session);
   void prepare_plan(Session& session, const sql::Statement& statement,
                     std::span<const Oid> parameter_oids);
-  void refresh_plan_properties();
+  void adopt_plan();
 
   std::string name_;
   std::string text_prefix_;          // Replaces the text of plan_ or utility_statement_.
   const sql::Node* root_ = nullptr;  // Owned by plan_ or utility_statement_.
   bool is_select_ = false;
   sql::PlanPtr plan_;
-  std::unique_ptr<TemplateSource> template_source_;
   const Utility* utility_ = nullptr;
   sql::Statement utility_statement_;
   size_t utility_size_ = 0;
@@ -151,7 +136,7 @@ class Portal {
 
   // Starts the execution unless it has started. Throws 55000 after an earlier failure.
   void start(Session& session);
-  bool is_started() const { return cursor_ != nullptr || final_tag_ || has_failed_; }
+  bool is_started() const { return cursor_ != nullptr || has_failed_; }
 
   // True during start and fetch_row.
   bool is_running() const { return is_running_; }
@@ -161,12 +146,6 @@ class Portal {
 
   // Call it when a row limit is reached. After watch_end, it finds out whether a row remains.
   void detect_end(Session& session);
-
-  // Stores the remaining rows, so that the portal can outlive its transaction.
-  void store_rows(Session& session);
-
-  // False before the first row and after the last.
-  bool is_on_row() const { return is_on_row_; }
 
   // Returns nullopt after the last row. Requires start.
   std::optional<std::span<const types::Value>> fetch_row();
@@ -194,12 +173,9 @@ class Portal {
   Formats result_formats_;
   size_t parameter_size_;
   CursorPtr cursor_;
-  // Replaces the cursor after its last row, so that the cursor is freed while it is in the cache.
-  std::optional<std::string> final_tag_;
   std::unique_ptr<Error> abort_error_;
   bool has_failed_ = false;
   bool is_running_ = false;
-  bool is_on_row_ = false;
   bool has_prefetched_row_ = false;
   std::shared_ptr<bool> is_at_end_;  // Null before watch_end.
 };

@@ -4,11 +4,10 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "common/identifiers.h"
-#include "common/mutex.h"
-#include "replication/lag_meter.h"
 #include "runtime/socket.h"
 
 namespace walshift::server {
@@ -22,12 +21,6 @@ struct StreamStatus {
   std::atomic<Lsn> write_lsn = kInvalidLsn;
   std::atomic<Lsn> flush_lsn = kInvalidLsn;
   std::atomic<Lsn> replay_lsn = kInvalidLsn;
-
-  // Guarded by SessionStatus::mutex.
-  replication::LagMeter write_lag;
-  replication::LagMeter flush_lag;
-  replication::LagMeter replay_lag;
-  WallTime reply_time = 0;
 };
 
 // The part of a session that other threads see.
@@ -55,13 +48,12 @@ struct SessionStatus {
   std::atomic<SessionState> state = SessionState::kIdle;
   std::atomic<WallTime> transaction_start_time = 0;  // 0 outside a transaction.
   std::atomic<WallTime> statement_start_time = 0;
-  std::atomic<WallTime> statement_end_time = 0;
   StreamStatus stream;
 
-  mutable Mutex mutex;
-  std::string application_name GUARDED_BY(mutex);
-  std::string query GUARDED_BY(mutex);
-  bool is_cancellation_disabled GUARDED_BY(mutex) = false;
+  mutable std::mutex mutex;  // Guards the fields below.
+  std::string application_name;
+  std::string query;
+  bool is_cancellation_disabled = false;
 };
 
 // The authenticated sessions of a node. Thread-safe.
@@ -81,9 +73,9 @@ class SessionRegistry {
   void visit_sessions(const Visitor& visitor) const;
 
  private:
-  mutable Mutex mutex_;
-  std::map<int32_t, const SessionStatus*> sessions_ GUARDED_BY(mutex_);
-  int32_t last_session_number_ GUARDED_BY(mutex_) = 0;
+  mutable std::mutex mutex_;
+  std::map<int32_t, const SessionStatus*> sessions_;
+  int32_t last_session_number_ = 0;
 };
 
 // Cancels the statement that the session is running, if any.

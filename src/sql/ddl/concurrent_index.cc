@@ -12,7 +12,7 @@ catalog::TablePtr begin_step(Oid table_oid, Oid index_oid, LockMode mode,
   runtime::pause_at_injection_point("index_build_before_step");
   runtime::check_interrupts();
   transaction.begin_statement();
-  transaction.get_object_locker().lock_table(table_oid, mode);
+  transaction.lock_table(table_oid, mode);
   catalog::TablePtr table = transaction.get_catalog()->share_table(table_oid);
   if (table == nullptr || table->find_index(index_oid) == nullptr) {
     throw Error(sql_state::kUndefinedObject, "index {} was concurrently dropped", index_oid);
@@ -35,8 +35,7 @@ void backfill_index(Oid table_oid, Oid index_oid, transaction::Transaction& tran
   for (std::optional<std::string> key = ""; key;) {
     const catalog::TablePtr table =
         begin_step(table_oid, index_oid, LockMode::kRowExclusive, transaction);
-    key =
-        transaction.get_schema_writer().backfill_index(*table, *table->find_index(index_oid), *key);
+    key = transaction.backfill_index(*table, *table->find_index(index_oid), *key);
   }
 }
 

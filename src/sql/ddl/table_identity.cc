@@ -19,7 +19,7 @@ void TableEditor::add_identity(const std::string& name, const Node& constraint) 
     throw make_column_state_error(table_, column,
                                   "must be declared NOT NULL before identity can be added");
   }
-  if (!column.default_expression.empty() || column.is_generated()) {
+  if (!column.default_expression.empty()) {
     throw make_column_state_error(table_, column, "already has a default value or an identity");
   }
   column.identity = static_cast<catalog::Identity>(constraint["generated_when"].get_string()[0]);

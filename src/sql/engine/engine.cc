@@ -8,23 +8,18 @@
 #include "sql/ddl/ddl.h"
 #include "sql/engine/literal_extraction.h"
 #include "sql/engine/plan_cache.h"
-#include "sql/engine/row_extraction.h"
 #include "sql/engine/saved_plan.h"
 #include "sql/functions/registry.h"
 #include "sql/session_context.h"
 #include "sql/system/system_catalog.h"
 #include "transaction/transaction.h"
 #include "types/format.h"
-#include "types/text.h"
 
 namespace walshift::sql {
 namespace {
 
 // A longer text is cached only on request, because it usually contains data that does not recur.
 constexpr size_t kMaxCachedTextSize = 4096;
-
-// The literals of a longer text would need a memory reservation.
-constexpr size_t kMaxTemplateSourceSize = size_t{32} << 10;
 
 std::atomic<size_t> resident_plan_size = 0;
 
@@ -42,15 +37,6 @@ void process_text(std::string_view text, const auto& function) {
 bool is_cached_by_default(const Plan& plan) {
   return plan.get_statement().text.size() <= kMaxCachedTextSize &&
          plan.get_memory_size() <= PlanCache::get_capacity() / 4;
-}
-
-std::optional<StatementTemplate> make_template(std::string_view text) {
-  std::optional<StatementTemplate> result =
-      text.size() <= kMaxTemplateSourceSize ? extract_literals(text) : std::nullopt;
-  if (result && result->text.size() > kMaxCachedTextSize) {
-    result.reset();
-  }
-  return result;
 }
 
 // DDL resolves its names when it executes.
@@ -92,12 +78,11 @@ bool validate_plan(const StatementPlan& plan, SessionContext& session) {
   return plan.is_current(session);
 }
 
-// True for errors in the statement's text and for a lack of memory, for which the ordinary path
-// waits, as opposed to cancellation or a failed lock wait.
+// True for errors in the statement's text, as opposed to cancellation or a failed lock wait.
 bool is_statement_error(const Error& error) {
   const std::string_view error_class = error.get_state().substr(0, 2);
   return error_class == "0A" || error_class == "22" || error_class == "3F" || error_class == "42" ||
-         error_class == "54" || error.get_state() == sql_state::kOutOfMemory;
+         error_class == "54";
 }
 
 // BEGIN and COMMIT have no plan to cache. Each thread has its own trees, so that their reference
@@ -170,14 +155,14 @@ PlanPtr Engine::acquire_plan(const Statement& statement, std::span<const Oid> pa
   const types::FormatOptions& options = session.get_format_options();
   const types::TimeZone zone = literal_zone.value_or(options.time_zone);
   while (!plan || plan->get_literal_zone().value_or(zone) != zone ||
-         !plan->is_valid_in(options.datetime_style) || !validate_plan(*plan, session)) {
+         !validate_plan(*plan, session)) {
     const catalog::CatalogPtr catalog = session.get_transaction().get_catalog();
     process_text(statement.text, [&] {
       // With make_shared, a SavedPlan would keep the allocation.
       plan = std::make_unique<const StatementPlan>(
           statement, parameter_oids,
           BindEnvironment{*catalog, *functions_, &virtual_tables_, session.get_search_path(),
-                          options.object_names, options.enums, zone, options.datetime_style});
+                          options.object_names, options.enums, zone});
     });
     if (is_cached_by_default(*plan)) {
       plan_cache_->add_plan(plan);
@@ -242,22 +227,30 @@ PlanPtr Engine::restore_plan(SavedPlan& saved, const MemoryReserver& reserve_mem
   return plan;
 }
 
-std::optional<ParameterizedPlan> Engine::bind_template(std::string_view template_text,
-                                                       std::span<const Oid> literal_types,
-                                                       const auto& convert_literals,
-                                                       SessionContext& session) {
+std::optional<ParameterizedPlan> Engine::prepare_template(std::string_view text,
+                                                          SessionContext& session) {
+  const auto extracted =
+      text.size() <= kMaxCachedTextSize / 2 ? extract_literals(text) : std::nullopt;
+  if (!extracted) {
+    return std::nullopt;
+  }
   session.get_transaction().begin_statement(/*is_query=*/false);
   try {
-    const PlanCache::Entry cached =
-        plan_cache_->find_plan(template_text, literal_types, session.get_search_path());
+    const PlanCache::Entry cached = plan_cache_->find_plan(
+        extracted->text, extracted->literal_types, session.get_search_path());
     const std::vector<Statement> parsed =
-        cached ? std::vector<Statement>() : parse_sql(template_text);
+        cached ? std::vector<Statement>() : parse_sql(extracted->text);
     ParameterizedPlan result{acquire_plan(cached ? cached->get_statement() : parsed.at(0),
-                                          literal_types, cached, session)};
+                                          extracted->literal_types, cached, session)};
     if (static_cast<const StatementPlan&>(*result.plan).needs_literals()) {
       return std::nullopt;
     }
-    result.parameters = convert_literals(result.plan->get_parameter_types());
+    result.parameters.reserve(extracted->literals.size());
+    for (size_t i = 0; i < extracted->literals.size(); ++i) {
+      result.parameters.push_back(types::parse_text(extracted->literals[i],
+                                                    result.plan->get_parameter_types()[i].oid,
+                                                    session.get_format_options()));
+    }
     return result;
   } catch (const Error& error) {
     // The original text either is valid or reports the error at its own position.
@@ -268,75 +261,12 @@ std::optional<ParameterizedPlan> Engine::bind_template(std::string_view template
   }
 }
 
-std::optional<ParameterizedPlan> Engine::prepare_template(std::string_view text,
-                                                          SessionContext& session) {
-  const std::optional<StatementTemplate> extracted = make_template(text);
-  if (!extracted) {
-    return std::nullopt;
-  }
-  const auto convert_literals = [&](std::span<const types::Type> parameter_types) {
-    types::Row values;
-    values.reserve(parameter_types.size());
-    for (const std::string& literal : extracted->literals) {
-      values.push_back(types::parse_text(literal, parameter_types[values.size()].oid,
-                                         session.get_format_options()));
-    }
-    return values;
-  };
-  return bind_template(extracted->text, extracted->literal_types, convert_literals, session);
-}
-
-std::optional<ParameterizedPlan> Engine::prepare_row_template(std::string_view text,
-                                                              const MemoryReserver& reserve_memory,
-                                                              SessionContext& session) {
-  const std::optional<RowTemplate> rows = RowTemplate::extract_from(text, kMaxCachedTextSize);
-  if (!rows) {
-    return std::nullopt;
-  }
-  reserve_memory(rows->get_max_memory_size());
-  const auto convert_literals = [&](std::span<const types::Type> parameter_types) {
-    types::check_utf8(text);
-    return rows->convert_literals(parameter_types, session.get_format_options());
-  };
-  return bind_template(rows->get_text(), {}, convert_literals, session);
-}
-
-std::vector<std::string_view> Engine::split_for_templates(std::string_view text) const {
-  if (text.size() > kMaxTemplateSourceSize) {
-    return {};
-  }
-  std::vector<std::string_view> statements = split_statements(text);
-  try {
-    for (const std::string_view statement : statements) {
-      types::check_utf8(statement);
-      const std::optional<StatementTemplate> extracted = make_template(statement);
-      if (!extracted && statement.size() > kMaxCachedTextSize) {
-        return {};
-      }
-      if (!extracted || !plan_cache_->find_any_plan(extracted->text)) {
-        parse_statements(statement);
-      }
-    }
-  } catch (const Error& error) {
-    if (!is_statement_error(error)) {
-      throw;
-    }
-    return {};
-  }
-  return statements;
-}
-
-bool Engine::is_plan_current(const Plan& plan, SessionContext& session) {
-  session.get_transaction().begin_statement(/*is_query=*/false);
-  return validate_plan(static_cast<const StatementPlan&>(plan), session);
-}
-
 const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& session) {
   transaction::Transaction& transaction = session.get_transaction();
   transaction.begin_statement();
   const auto& old_plan = static_cast<const StatementPlan&>(*plan);
   if (old_plan.needs_write_access()) {
-    transaction.get_context().check_writable(old_plan.get_command_name());
+    transaction.check_writable(old_plan.get_command_name());
   }
   if (validate_plan(old_plan, session)) {
     return old_plan;
@@ -357,7 +287,7 @@ const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& sess
 
 std::unique_ptr<Cursor> Engine::open_cursor(PlanPtr& plan, std::vector<types::Value> parameters,
                                             SessionContext& session) {
-  WALSHIFT_CHECK(parameters.size() >= plan->get_parameter_types().size());
+  WALSHIFT_CHECK(parameters.size() == plan->get_parameter_types().size());
   if (plan->is_ddl()) {
     const auto start_query = [&](const Statement& query, bool needs_rows) {
       PlanPtr query_plan = prepare(query, {}, session);

@@ -9,44 +9,31 @@ JoinTable::JoinTable(const Expressions& keys, const Variables& variables, Execut
     : keys_(keys),
       variables_(variables),
       execution_(execution),
-      memory_(execution),
-      rows_(execution),
+      memory_(execution, "a hash join"),
+      rows_(execution, "a hash join"),
       chains_(execution) {}
 
 bool JoinTable::is_too_large() const {
-  return get_memory_size() > get_statement_memory_limit() / 4 || memory_.is_scarce();
-}
-
-// Sets key_ and values_. A key with a NULL becomes empty, which no probe of its width equals.
-void JoinTable::evaluate_row() {
-  if (!evaluate_key(keys_, execution_, key_)) {
-    key_.clear();
-  }
-  execution_.save_variables(variables_, values_);
-}
-
-void JoinTable::add_values(std::string_view key) {
-  memory_.add_spillable_bytes(2 * sizeof(size_t));
-  next_indexes_.push_back(kNoRow);
-  const auto [chain, is_new] = chains_.insert_key(key);
-  (is_new ? chain.first_index : next_indexes_[chain.last_index]) = rows_.size();
-  chain.last_index = rows_.size();
-  rows_.add_row(values_);
+  const size_t size = rows_.get_memory_size() + chains_.get_memory_size() + memory_.get_size();
+  return size > get_statement_memory_limit() / 4 || memory_.is_scarce();
 }
 
 void JoinTable::add_row() {
-  evaluate_row();
-  add_values(key_);
+  memory_.add_bytes(2 * sizeof(size_t));
+  next_indexes_.push_back(kNoRow);
+  if (evaluate_key(keys_, execution_, key_)) {
+    const auto [chain, is_new] = chains_.insert_key(key_);
+    (is_new ? chain.first_index : next_indexes_[chain.last_index]) = rows_.size();
+    chain.last_index = rows_.size();
+  }
+  rows_.add_row(execution_.save_variables(variables_, values_));
 }
 
-PackedRow JoinTable::pack_row() {
-  evaluate_row();
-  return {key_, values_, buffer_};
-}
-
-void JoinTable::add_packed_row(PackedRow row) {
-  row.unpack_values(values_);
-  add_values(row.get_key());
+JoinTable::Chain JoinTable::find_rows(const Expressions& probes, Execution& execution,
+                                      std::string& key_buffer) const {
+  const Chain* chain =
+      evaluate_key(probes, execution, key_buffer) ? chains_.find_key(key_buffer) : nullptr;
+  return chain != nullptr ? *chain : Chain();
 }
 
 void JoinTable::restore_row(size_t index, Execution& execution) const {

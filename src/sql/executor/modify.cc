@@ -1,9 +1,7 @@
 #include "sql/executor/modify.h"
 
-#include "common/activity_counters.h"
 #include "runtime/task.h"
 #include "sql/executor/evaluator.h"
-#include "sql/executor/update_reserver.h"
 #include "types/format.h"
 #include "types/text.h"
 
@@ -27,17 +25,6 @@ TableWriter::TableWriter(const ModifyTarget& target, Execution& execution)
       execution_(execution),
       transaction_(execution.get_transaction()) {}
 
-void TableWriter::execute_body(const StatementBody& body, const Operator& source,
-                               const ReservationPlan* reservation) {
-  if (const auto* insert = std::get_if<Insert>(&body)) {
-    execute_insert(*insert, source);
-  } else if (const auto* update = std::get_if<Update>(&body)) {
-    execute_update(*update, source, reservation);
-  } else {
-    execute_delete(source);
-  }
-}
-
 void TableWriter::execute_insert(const Insert& insert, const Operator& source) {
   if (source) {
     for (RowStream rows = source.open_stream(execution_); rows.advance();) {
@@ -51,18 +38,8 @@ void TableWriter::execute_insert(const Insert& insert, const Operator& source) {
   }
 }
 
-void TableWriter::execute_update(const Update& update, const Operator& source,
-                                 const ReservationPlan* reservation) {
-  std::optional<UpdateReserver> reserver;
-  if (reservation != nullptr) {
-    reserver.emplace(*reservation, execution_);
-  }
+void TableWriter::execute_update(const Update& update, const Operator& source) {
   for (RowStream rows = source.open_stream(execution_); rows.advance();) {
-    if (!execution_.get_locked_row()) {  // The row is reserved.
-      count_activity(table_.oid, TableActivity::kUpdatedRows);
-      finish_row();
-      continue;
-    }
     // Moved out, because a subquery in SET can lock other rows.
     const transaction::LockedRow row = *std::move(execution_.get_locked_row());
     update_row(row, update.assignments);
@@ -76,8 +53,7 @@ void TableWriter::execute_delete(const Operator& source) {
 }
 
 void TableWriter::delete_row(const transaction::LockedRow& row) {
-  transaction_.get_writer().delete_row(table_, row);
-  count_activity(table_.oid, TableActivity::kDeletedRows);
+  transaction_.delete_row(table_, row);
   record_key_change(row.values, {});
   finish_row();
 }
@@ -96,7 +72,7 @@ void TableWriter::finish_statement() {
   if (key_changes_.has_rows()) {
     enforce_foreign_keys(target_.table, take_key_changes(), execution_.get_session());
   }
-  transaction_.get_visibility().wait_for_revealed_commits();
+  transaction_.wait_for_revealed_commits();
 }
 
 void TableWriter::insert_row(const Insert& insert, const std::vector<Expression>& expressions) {
@@ -105,11 +81,9 @@ void TableWriter::insert_row(const Insert& insert, const std::vector<Expression>
   for (const Expression& expression : expressions) {
     new_values_.push_back(evaluate_expression(expression, execution_));
   }
-  compute_generated_values();
   check_constraints();
   if (!insert.on_conflict || !resolve_conflict(*insert.on_conflict)) {
-    transaction_.get_writer().insert_row(table_, new_values_);
-    count_activity(table_.oid, TableActivity::kInsertedRows);
+    transaction_.insert_row(table_, new_values_);
     record_key_change({}, new_values_);
     finish_row();
   }
@@ -120,12 +94,12 @@ bool TableWriter::resolve_conflict(const OnConflict& on_conflict) {
   for (const Oid index_oid : on_conflict.arbiter_index_oids) {
     const catalog::Index& index = *table_.find_index(index_oid);
     if (on_conflict.assignments.empty()) {
-      if (transaction_.get_row_locker().has_conflicting_row(table_, index, new_values_)) {
+      if (transaction_.has_conflicting_row(table_, index, new_values_)) {
         return true;
       }
       continue;
     }
-    const auto row = transaction_.get_row_locker().lock_conflicting_row(table_, index, new_values_);
+    const auto row = transaction_.lock_conflicting_row(table_, index, new_values_);
     if (!row) {
       continue;
     }
@@ -141,7 +115,7 @@ bool TableWriter::resolve_conflict(const OnConflict& on_conflict) {
     if (evaluate_condition(on_conflict.where, execution_)) {
       update_row(*row, on_conflict.assignments);
     } else {
-      transaction_.get_row_locker().reveal_row(*row);
+      transaction_.reveal_row(*row);
     }
     return true;
   }
@@ -154,21 +128,10 @@ void TableWriter::update_row(const transaction::LockedRow& row,
   for (const Assignment& assignment : assignments) {
     new_values_[assignment.column_index] = evaluate_expression(assignment.expression, execution_);
   }
-  compute_generated_values();
   check_constraints();
-  transaction_.get_writer().update_row(table_, row, new_values_);
-  count_activity(table_.oid, TableActivity::kUpdatedRows);
+  transaction_.update_row(table_, row, new_values_);
   record_key_change(row.values, new_values_);
   finish_row();
-}
-
-void TableWriter::compute_generated_values() {
-  if (!target_.generated_values.empty()) {
-    execution_.copy_to_variables(target_.new_row, new_values_);
-    for (const auto& [column_index, expression] : target_.generated_values) {
-      new_values_[column_index] = evaluate_expression(expression, execution_);
-    }
-  }
 }
 
 // Also stores new_values_ in the frame if an expression reads it there.

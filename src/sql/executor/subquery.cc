@@ -1,10 +1,9 @@
 #include "sql/executor/subquery.h"
 
 #include "runtime/task.h"
+#include "sql/executor/buffers.h"
 #include "sql/executor/evaluator.h"
-#include "sql/executor/key_set.h"
 #include "sql/executor/relational.h"
-#include "sql/executor/row_spool.h"
 
 namespace walshift::sql {
 namespace {
@@ -20,15 +19,14 @@ Value run_subquery(ExpressionKind kind, const SubqueryPlan& plan, Execution& exe
   if (kind == ExpressionKind::kExists) {
     return Value::from_bool(rows.advance());
   }
-  OperatorMemory memory(execution);
+  OperatorMemory memory(execution, "the result of a subquery");
   types::Row values;
   while (rows.advance()) {
     if (kind == ExpressionKind::kScalarSubquery && !values.empty()) {
       throw Error(sql_state::kCardinalityViolation,
                   "more than one row returned by a subquery used as an expression");
     }
-    memory.add_bytes(estimate_row_size(execution.get_variables(plan.outputs)),
-                     "the result of a subquery");
+    memory.add_row(execution.get_variables(plan.outputs));
     values.push_back(execution.get_variable(plan.outputs.first));
   }
   if (kind == ExpressionKind::kArraySubquery) {
@@ -51,12 +49,12 @@ RowStream open_element_stream(Value array, VariableIndex variable, Execution& ex
 // Rows that are computed on demand and kept for later readers.
 struct Spool {
   RowStream source;
-  RowSpool rows;
+  RowBuffer rows;
   // For a recursive WITH query: the rows of the previous iteration.
   size_t working_begin = 0;
   size_t working_end = 0;
 
-  // Returns whether row `index` exists. Readers proceed in order, so index <= rows.size().
+  // Returns whether rows[index] exists. Readers proceed in order, so index <= rows.size().
   bool fill_row(size_t index, VariableRange source_outputs, Execution& execution) {
     runtime::yield_if_due();
     if (index == rows.size() && source.advance()) {
@@ -76,10 +74,12 @@ RowStream open_subquery_stream(const Expression& expression, Execution& executio
     }
     co_return;
   }
-  Spool& spool = execution.get_state(
-      &plan, [&] { return Spool{plan.root.open_stream(execution), RowSpool(execution)}; });
+  Spool& spool = execution.get_state(&plan, [&] {
+    return Spool{plan.root.open_stream(execution),
+                 RowBuffer(execution, "the result of a subquery")};
+  });
   for (size_t i = 0; spool.fill_row(i, plan.outputs, execution); ++i) {
-    execution.copy_to_variables(variables, spool.rows.read_row(i));
+    execution.copy_to_variables(variables, spool.rows[i]);
     co_yield RowReady{};
   }
 }
@@ -120,10 +120,10 @@ std::optional<Value> probe_candidates(const Expression& expression, const Hashed
     return std::nullopt;  // False for an empty array, but NULL for a NULL array.
   }
   const bool has_key = evaluate_key(plan.probes, execution, key);
-  if (has_key && candidates.keys.contains_key(key)) {
+  if (has_key && candidates.keys.find_key(key) != nullptr) {
     return Value::from_bool(true);
   }
-  if (plan.is_null_false || (has_key && !candidates.has_null)) {
+  if (has_key && !candidates.has_null) {
     return Value::from_bool(false);
   }
   // Rows that are partly NULL can still differ in another column.
@@ -141,7 +141,7 @@ RowStream open_recursive_stream(const CommonTable& table, const CommonTablePlan&
   const Operator* term = &plan.root;
   do {
     for (RowStream rows = term->open_stream(execution); rows.advance();) {
-      if (!table.is_distinct || seen_keys.insert_key(encode_key(columns, execution, key))) {
+      if (!table.is_distinct || seen_keys.insert_key(encode_key(columns, execution, key)).second) {
         co_yield RowReady{};
       }
     }
@@ -155,26 +155,11 @@ Spool& get_common_table_spool(const CommonTable& table, Execution& execution) {
     const CommonTablePlan& plan = execution.get_subplans().common_tables.at(&table);
     return Spool{plan.recursive_root ? open_recursive_stream(table, plan, execution)
                                      : plan.root.open_stream(execution),
-                 RowSpool(execution)};
+                 RowBuffer(execution, "the result of a WITH query")};
   });
-}
-
-RowStream open_queue_stream(SpillQueue rows, VariableRange outputs, Execution& execution) {
-  for (types::Row row; rows.has_rows();) {
-    rows.read_row().unpack_values(row);
-    execution.copy_to_variables(outputs, row);
-    co_yield RowReady{};
-  }
 }
 
 }  // namespace
-
-void store_returned_rows(const CommonTable& table, SpillQueue rows, Execution& execution) {
-  execution.get_state(&table, [&] {
-    const VariableRange outputs = execution.get_subplans().common_tables.at(&table).outputs;
-    return Spool{open_queue_stream(std::move(rows), outputs, execution), RowSpool(execution)};
-  });
-}
 
 Value evaluate_subquery(const Expression& expression, Execution& execution) {
   const SubqueryPlan& plan = get_subquery_plan(expression, execution);
@@ -225,7 +210,7 @@ RowStream CommonTableScan::open_stream(Execution& execution) const {
   const size_t end = is_working_table ? spool.working_end : SIZE_MAX;
   for (size_t i = is_working_table ? spool.working_begin : 0;
        i < end && spool.fill_row(i, outputs, execution); ++i) {
-    execution.copy_to_variables(item->variables, spool.rows.read_row(i));
+    execution.copy_to_variables(item->variables, spool.rows[i]);
     co_yield RowReady{};
     execution.check_stack_depth();
   }

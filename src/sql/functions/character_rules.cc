@@ -4,6 +4,7 @@
 #include <unicode/uchar.h>
 
 #include <boost/locale/utf.hpp>
+#include <mutex>
 #include <numeric>
 #include <vector>
 

@@ -2,31 +2,37 @@
 
 #include <vector>
 
-#include "sql/planner/estimator.h"
+#include "sql/executor/table_scan.h"
+#include "sql/planner/conditions.h"
 
 namespace walshift::sql {
 
-// One way to read a table.
-struct AccessChoice {
-  std::vector<AccessPath> paths;  // Several for the union of different indexes.
-  Estimate estimate;              // Before any filter.
-  Expressions used_conditions;    // Those that limit what is read.
-  Expressions enforced_conditions;
-  size_t ordered_key_count = 0;
-  bool has_at_most_one_row = false;
+// An order in which the query would like to read a table.
+struct OrderRequest {
+  struct Key {
+    const Expression* expression;
+    bool is_descending;
+    bool nulls_first;
+  };
 
-  bool uses_condition(const Expression* condition) const {
-    return std::ranges::count(used_conditions, condition) > 0;
-  }
-  Conjuncts remove_enforced(Conjuncts conjuncts) const;
+  std::vector<Key> keys;
+  // Only the first rows are read, so the order is worth one row lookup per secondary index entry.
+  bool has_limit = false;
 };
 
-// Lists the ways to read the table `item` that provide a prefix of the goal's order, if that is not
-// empty. A lookup of one unique key is listed alone. Any variable of `conjuncts` that is not the
-// table's must be set before the scan opens. `read_variables` includes the columns that the scan
-// must return.
-std::vector<AccessChoice> list_access_choices(const FromItem& item, const Conjuncts& conjuncts,
-                                              const Goal& goal, const VariableSet& read_variables,
-                                              Estimator& estimator);
+// How much of a table a path reads, from most to least.
+enum class Selectivity { kWholeTable, kRange, kEquality, kUniqueKey };
+
+struct AccessChoice {
+  AccessPath path;
+  Selectivity selectivity = Selectivity::kWholeTable;
+  Expressions remaining_conditions;  // Those that `path` does not enforce.
+  bool provides_order = false;
+};
+
+// Chooses the index for the table `item` by rule; there are no statistics. Any variable of
+// `conditions` that is not the table's must be set before the scan opens.
+AccessChoice choose_access_path(const FromItem& item, const Expressions& conditions,
+                                const OrderRequest& order = {});
 
 }  // namespace walshift::sql

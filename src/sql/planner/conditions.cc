@@ -22,14 +22,6 @@ constexpr ComparisonOperator kComparisonOperators[] = {
     {">=", ComparisonKind::kGreaterOrEqual, ComparisonKind::kLessOrEqual},
 };
 
-constexpr ComparisonOperator kNegatedOperators[] = {
-    {"<>", ComparisonKind::kEqual, ComparisonKind::kEqual},
-    {">=", ComparisonKind::kLess, ComparisonKind::kGreater},
-    {">", ComparisonKind::kLessOrEqual, ComparisonKind::kGreaterOrEqual},
-    {"<=", ComparisonKind::kGreater, ComparisonKind::kLess},
-    {"<", ComparisonKind::kGreaterOrEqual, ComparisonKind::kLessOrEqual},
-};
-
 // Returns one representative for all types that share a key encoding (types/key_codec.h).
 Oid get_key_type(Oid type) {
   if (types::is_integer_type(type)) {
@@ -41,65 +33,35 @@ Oid get_key_type(Oid type) {
   return type == types::kVarchar || type == types::kName ? types::kText : type;
 }
 
-void append_operands(Expressions& operands, const Expression& condition, ExpressionKind kind) {
-  if (condition.kind != kind) {
+void append_operands(Expressions& operands, const Expression& condition) {
+  if (condition.kind != ExpressionKind::kAnd) {
     operands.push_back(&condition);
     return;
   }
   for (const Expression& argument : condition.arguments) {
-    append_operands(operands, argument, kind);
+    append_operands(operands, argument);
   }
-}
-
-std::optional<Comparison> match_operator(const Expression& expression,
-                                         const VariableSet& inner_variables,
-                                         std::span<const ComparisonOperator> operators) {
-  if (expression.kind != ExpressionKind::kCall || expression.arguments.size() != 2) {
-    return std::nullopt;
-  }
-  const Expression& left = expression.arguments[0];
-  const Expression& right = expression.arguments[1];
-  const auto match =
-      std::ranges::find(operators, expression.function->name, &ComparisonOperator::name);
-  if (match == operators.end() || get_key_type(left.type.oid) != get_key_type(right.type.oid)) {
-    return std::nullopt;
-  }
-  const Usage left_usage(left);
-  const Usage right_usage(right);
-  const bool is_left_inner = left_usage.reads_any(inner_variables);
-  if (left_usage.is_volatile || right_usage.is_volatile ||
-      is_left_inner == right_usage.reads_any(inner_variables)) {
-    return std::nullopt;
-  }
-  return is_left_inner ? Comparison{&left, match->kind, &right}
-                       : Comparison{&right, match->commuted_kind, &left};
 }
 
 }  // namespace
 
 Expressions split_conjunction(const Expression& condition) {
   Expressions operands;
-  append_operands(operands, condition, ExpressionKind::kAnd);
+  append_operands(operands, condition);
   return operands;
 }
 
-Expressions split_disjunction(const Expression& condition) {
-  Expressions operands;
-  append_operands(operands, condition, ExpressionKind::kOr);
-  return operands;
-}
-
-Conjunct make_conjunct(const Expression& condition) {
-  Usage usage(condition);
-  return {&condition, std::move(usage.read_variables), usage.is_volatile};
+void append_conjuncts(Conjuncts& conjuncts, const std::optional<Expression>& condition) {
+  for (const Expression* operand : condition ? split_conjunction(*condition) : Expressions()) {
+    Usage usage(*operand);
+    conjuncts.push_back({operand, std::move(usage.read_variables), usage.is_volatile});
+  }
 }
 
 Expressions list_expressions(const Conjuncts& conjuncts) {
   Expressions expressions;
   for (const Conjunct& conjunct : conjuncts) {
-    if (!conjunct.is_optional) {
-      expressions.push_back(conjunct.expression);
-    }
+    expressions.push_back(conjunct.expression);
   }
   return expressions;
 }
@@ -115,26 +77,26 @@ Conjuncts take_independent_conjuncts(Conjuncts& conjuncts, const VariableSet& va
 
 std::optional<Comparison> match_comparison(const Expression& expression,
                                            const VariableSet& inner_variables) {
-  return match_operator(expression, inner_variables, kComparisonOperators);
-}
-
-std::optional<Comparison> match_negated_inequality(const Expression& expression,
-                                                   const VariableSet& inner_variables) {
-  return match_operator(expression, inner_variables, std::span(kNegatedOperators).first(1));
-}
-
-std::optional<Comparison> match_negated_comparison(const Expression& expression,
-                                                   const VariableSet& inner_variables) {
-  return match_operator(expression, inner_variables, kNegatedOperators);
-}
-
-std::optional<Comparison> match_correlation_key(const Expression& expression,
-                                                const VariableSet& inner_variables) {
-  const auto comparison = match_comparison(expression, inner_variables);
-  return comparison && comparison->kind == ComparisonKind::kEqual &&
-                 !Usage(*comparison->inner).is_correlated(inner_variables)
-             ? comparison
-             : std::nullopt;
+  if (expression.kind != ExpressionKind::kCall || expression.arguments.size() != 2) {
+    return std::nullopt;
+  }
+  const Expression& left = expression.arguments[0];
+  const Expression& right = expression.arguments[1];
+  const auto* match =
+      std::ranges::find(kComparisonOperators, expression.function->name, &ComparisonOperator::name);
+  if (match == std::end(kComparisonOperators) ||
+      get_key_type(left.type.oid) != get_key_type(right.type.oid)) {
+    return std::nullopt;
+  }
+  const Usage left_usage(left);
+  const Usage right_usage(right);
+  const bool is_left_inner = left_usage.reads_any(inner_variables);
+  if (left_usage.is_volatile || right_usage.is_volatile ||
+      is_left_inner == right_usage.reads_any(inner_variables)) {
+    return std::nullopt;
+  }
+  return is_left_inner ? Comparison{&left, match->kind, &right}
+                       : Comparison{&right, match->commuted_kind, &left};
 }
 
 const Expression& remove_key_preserving_casts(const Expression& expression) {
@@ -150,11 +112,6 @@ const Expression& remove_key_preserving_casts(const Expression& expression) {
 bool is_variable_reference(const Expression& expression, VariableIndex variable) {
   const Expression& operand = remove_key_preserving_casts(expression);
   return operand.kind == ExpressionKind::kVariable && operand.index == variable;
-}
-
-bool is_same_key(const Expression& left, const Expression& right) {
-  return are_expressions_equal(remove_key_preserving_casts(left),
-                               remove_key_preserving_casts(right));
 }
 
 }  // namespace walshift::sql

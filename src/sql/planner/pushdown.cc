@@ -6,7 +6,6 @@
 #include "sql/functions/function.h"
 #include "sql/planner/conditions.h"
 #include "sql/planner/infallible.h"
-#include "sql/planner/lock_planner.h"
 
 namespace walshift::sql {
 namespace {
@@ -166,24 +165,21 @@ bool can_filter_early(const Query& query, size_t index) {
          std::ranges::none_of(query.row_functions, is_read);
 }
 
-// Returns the outputs of `query`, stored in `variables`, by which its input can be filtered.
-Definitions list_early_outputs(const Query& query, VariableRange variables) {
-  Definitions outputs;
-  if (query.limit || query.offset || (query.from && has_row_locks(*query.from))) {
-    return outputs;
+// `conditions` read the result of `query` from `variables`.
+void push_into_query(Query& query, VariableRange variables, const Expressions& conditions,
+                     SkippedSteps steps) {
+  bool locks_rows = false;
+  visit_leaf_items(query.from ? &*query.from : nullptr,
+                   [&](const FromItem& item, bool) { locks_rows |= item.locks_rows; });
+  if (query.limit || query.offset || locks_rows) {
+    return;
   }
+  Definitions outputs;
   for (uint32_t i = 0; i < variables.count; ++i) {
     if (can_filter_early(query, i)) {
       outputs[variables.first + i] = &query.outputs[i].expression;
     }
   }
-  return outputs;
-}
-
-// `conditions` read the result of `query` from `variables`.
-void push_into_query(Query& query, VariableRange variables, const Expressions& conditions,
-                     SkippedSteps steps) {
-  const Definitions outputs = list_early_outputs(query, variables);
   steps.compares_rows |= !query.distinct_outputs.empty() || !query.windows.empty();
   steps.removes_rows |= !query.row_functions.empty();
   Conditions translated = translate_conditions(conditions, outputs, steps);
@@ -240,8 +236,7 @@ void push_into_item(FromItem& item, Expressions conditions) {
     }
   }
   if (item.kind == FromKind::kBarrier && (item.condition || !item.children[0].query)) {
-    std::erase_if(conditions,
-                  [](const Expression* condition) { return !is_infallible(*condition); });
+    std::erase_if(conditions, [](const Expression* each) { return !is_infallible(*each); });
   }
   for (size_t i = 0; i < item.children.size(); ++i) {
     Expressions child_conditions;
@@ -277,45 +272,6 @@ void move_guards_first(Expression* condition) {
 }
 
 }  // namespace
-
-std::optional<Expression> translate_to_input(const Expression& condition, const FromItem& item,
-                                             const Query& query, size_t max_node_count) {
-  const bool compares_rows = query.is_grouped || !query.distinct_outputs.empty() ||
-                             !query.windows.empty() ||
-                             (item.kind == FromKind::kSetOperation &&
-                              !(item.set_operator == SetOperator::kUnion && item.keeps_duplicates));
-  const VariableSet results = make_variable_set(item.variables);
-  const auto hides_results = [&](const Expression& node) {
-    return node.query && Usage(*node.query).reads_any(results);
-  };
-  if (!query.from || count_nodes(condition) > max_node_count || Usage(condition).is_volatile ||
-      contains_node(condition, hides_results) || (compares_rows && !respects_equality(condition))) {
-    return std::nullopt;
-  }
-  const Definitions outputs = list_early_outputs(query, item.variables);
-  const auto find_definition = [&](VariableIndex variable) -> const Expression* {
-    const auto output = outputs.find(variable);
-    if (output == outputs.end() || !query.is_grouped) {
-      return output != outputs.end() ? output->second : nullptr;
-    }
-    const auto key =
-        std::ranges::find(query.group_keys, output->second->index, &GroupKey::variable);
-    return is_variable(*output->second) && key != query.group_keys.end() ? &key->expression
-                                                                         : nullptr;
-  };
-  Expression copy = condition;
-  bool is_complete = true;
-  size_t node_count = 0;
-  visit_own_nodes(copy, [&](Expression& node) {
-    if (is_complete && is_variable(node) && results.contains(node.index)) {
-      const Expression* definition = find_definition(node.index);
-      is_complete = definition != nullptr && is_infallible(*definition) &&
-                    (node_count += count_nodes(*definition)) <= kMaxCopiedNodeCount;
-      node = is_complete ? *definition : node;
-    }
-  });
-  return is_complete ? std::optional(std::move(copy)) : std::nullopt;
-}
 
 void push_down_conditions(const QueryLevel& level) {
   Expression* where = level.where;

@@ -3,10 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "sql/binder/expression_builder.h"
-#include "sql/binder/statement_body.h"
 #include "sql/planner/infallible.h"
-#include "sql/planner/normalization.h"
-#include "sql/planner/outer_joins.h"
 #include "sql/planner/pushdown.h"
 #include "sql/planner/usage.h"
 
@@ -221,17 +218,10 @@ BoundStatement rewrite_statement(BoundStatement statement) {
       }
     });
   });
-  visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
+  visit_levels(statement, LevelOrder::kOuterFirst, [](const QueryLevel& level) {
     remove_unused_results(level);
-    normalize_conditions(level, statement.variable_types);
     push_down_conditions(level);
-    simplify_outer_joins(level);
   });
-  for (const StatementBody* body : list_bodies(statement)) {
-    if (std::holds_alternative<Update>(*body) || std::holds_alternative<Delete>(*body)) {
-      normalize_indexes(const_cast<BoundIndexes&>(find_target(*body)->indexes));
-    }
-  }
   visit_levels(statement, LevelOrder::kInnerFirst,
                [](const QueryLevel& level) { visit_leaf_items(level.from, restore_common_table); });
   return statement;

@@ -67,7 +67,6 @@ void Usage::add_part(const Expression& expression) {
   add_part(expression.arguments);
   if (expression.query && subqueries.insert(expression.query.get()).second) {
     add_part(*expression.query);
-    subplans.emplace_back(&expression);
   }
 }
 
@@ -89,7 +88,6 @@ void Usage::add_part(const WindowCall& call) {
 void Usage::add_part(const CommonTable& table) {
   if (common_tables.insert(&table).second) {
     add_parts(table.query, table.recursive_query);
-    subplans.emplace_back(&table);
   }
 }
 
@@ -97,11 +95,8 @@ void Usage::add_part(const FromItem& item) {
   stack_guard_.check_depth();
   add_parts(item.variables, item.functions, item.rows, item.query, item.right_queries,
             item.children, item.condition);
-  if (item.kind == FromKind::kTable) {
-    table_items.push_back(&item);
-    if (item.locks_rows) {
-      row_locked_tables.insert(item.table->oid);
-    }
+  if (item.kind == FromKind::kTable && item.locks_rows) {
+    row_locked_tables.insert(item.table->oid);
   } else if (item.kind == FromKind::kWorkingTable) {
     working_tables_.push_back(item.common_table);
   } else if (item.kind == FromKind::kCommonTable) {
@@ -121,9 +116,7 @@ void Usage::add_part(const std::shared_ptr<const Query>& query) {
   }
 }
 
-void Usage::add_part(const ModifyTarget& target) {
-  add_parts(target.checks, target.generated_values, target.returning);
-}
+void Usage::add_part(const ModifyTarget& target) { add_parts(target.checks, target.returning); }
 
 void Usage::add_part(const OnConflict& on_conflict) {
   add_parts(on_conflict.assignments, on_conflict.where);
@@ -142,13 +135,7 @@ void Usage::add_part(const Delete& statement) {
 }
 
 void Usage::add_part(const BoundStatement& statement) {
-  const auto add_body = [&](const auto& body) { add_part(body); };
-  // A write does not run as a part of its readers, so only the whole statement includes it.
-  for (const CommonTable* table : statement.writing_tables) {
-    std::visit(add_body, table->modification->body);
-    add_part(*table);
-  }
-  std::visit(add_body, statement.body);
+  std::visit([&](const auto& body) { add_part(body); }, statement.body);
 }
 
 Usage analyze_candidates(const Expression& any_test) {

@@ -1,5 +1,4 @@
 // The relation and the functions that return the text of COMMENT ON.
-#include "sql/functions/extensions.h"
 #include "sql/functions/registry.h"
 #include "sql/system/relation_builder.h"
 #include "sql/virtual_table.h"
@@ -24,11 +23,7 @@ Oid find_object_class(const Catalog& catalog, const catalog::Comment& comment) {
   if (catalog.find_enum(oid) != nullptr) {
     return kTypeCatalogOid;
   }
-  if (catalog.find_schema(oid) != nullptr) {
-    return kNamespaceCatalogOid;
-  }
-  return find_installed_extension(catalog, oid).extension != nullptr ? kExtensionCatalogOid
-                                                                     : kInvalidOid;
+  return catalog.find_schema(oid) != nullptr ? kNamespaceCatalogOid : kInvalidOid;
 }
 
 void add_description_rows(const Catalog& catalog, RowBuilder& rows) {
@@ -50,11 +45,8 @@ Value find_description(const FunctionCall& call, std::string_view class_name, in
   const auto oid = static_cast<Oid>(call[0].get_integer());
   const catalog::Relation relation = catalog.find_relation(oid);
   const catalog::Table* table = (relation ? relation : catalog.find_constraint_owner(oid)).table;
-  const catalog::Schema* schema =
-      table == nullptr ? find_installed_extension(catalog, oid).schema : nullptr;
-  const catalog::ObjectComments* comments = catalog.find_comments(table    ? table->oid
-                                                                  : schema ? schema->oid
-                                                                           : oid);
+  const catalog::ObjectComments* comments =
+      catalog.find_comments(table != nullptr ? table->oid : oid);
   if (comments == nullptr) {
     return {};
   }

@@ -2,7 +2,6 @@
 
 #include "transaction/keys.h"
 #include "transaction/record/commit_record.h"
-#include "transaction/value/inline_rows.h"
 
 namespace walshift::transaction {
 
@@ -12,8 +11,7 @@ Applier::Applier(storage::Store& store, catalog::History& history)
     : store_(store),
       history_(history),
       stored_lsn_(store.get_applied_lsn()),
-      values_(store, batch_),
-      stager_(store, batch_, values_) {
+      stager_(store, batch_) {
   std::string encoded_history;
   if (store_.read_value(nullptr, make_system_key(SystemKey::kCatalogHistory), encoded_history)) {
     history_.restore(encoded_history);
@@ -37,14 +35,11 @@ void Applier::apply_record(const wal::Record& record) {
   if (lsn <= stored_lsn_) {
     return;
   }
-  xids_.track_record(record);
   switch (record.type) {
     case wal::RecordType::kLeanTransaction:
     case wal::RecordType::kRichTransaction:
     case wal::RecordType::kSequence:
       return apply_entries(record);
-    case wal::RecordType::kStatistics:
-      return statistics_.apply_record(record.payload, lsn, *catalog_, batch_);
     case wal::RecordType::kChunk: {
       const auto [begin_lsn, entries] = wal::split_chunked_payload(record.payload);
       return stager_.add_chunk(begin_lsn, entries, *catalog_, lsn);
@@ -68,21 +63,11 @@ void Applier::apply_entries(const wal::Record& record) {
   while (const std::optional<Entry> entry = reader.read_entry()) {
     if (const auto mutation_type = get_mutation_type(entry->type)) {
       stager_.drain_key(entry->key);
-      if (entry->type == EntryType::kUpdate && moves_values_out(entry->old_row, entry->value))
-          [[unlikely]] {
-        std::string row;
-        types::append_patched_row(row, entry->old_row, entry->value);
-        batch_.add_mutation({MutationType::kPut, record.end_lsn, entry->key, row});
-      } else {
-        batch_.add_mutation({*mutation_type, record.end_lsn, entry->key, entry->value});
-      }
+      batch_.add_mutation({*mutation_type, record.end_lsn, entry->key, entry->value});
     } else if (entry->type == EntryType::kCatalogChange) {
       catalog_changes += entry->value;
-    } else {
-      values_.apply_entry(*entry, record.end_lsn);
     }
   }
-  values_.finish_commit(record.end_lsn);
   commit_catalog_changes(catalog_changes, record.end_lsn);
 }
 
@@ -103,9 +88,7 @@ void Applier::apply_catalog_changes(std::span<const catalog::Change> changes, Ls
   catalog::CatalogPtr successor = catalog_->apply_changes(changes);
   for (const catalog::StorageId storage_id :
        catalog_->list_dropped_storage_ids(changes, *successor)) {
-    statistics_.drop_storage(storage_id, lsn, batch_);
     batch_.erase_range(storage::make_prefix_range(make_storage_prefix(storage_id)));
-    values_.retire_storage(storage_id, lsn);
   }
   for (const catalog::Change& change : changes) {
     const catalog::Sequence* old_sequence = catalog_->find_sequence(change.oid);
@@ -142,25 +125,14 @@ bool Applier::write_batch(Lsn lsn) {
   if (const Lsn discard_lsn = discard_lsn_.exchange(kInvalidLsn); discard_lsn != kInvalidLsn) {
     discard_history(discard_lsn, lsn);
   }
-  statistics_.count_changes(batch_);
-  xids_.write_changes(batch_, lsn);
   store_.write_batch(batch_, lsn);
   stager_.on_batch_written();
   stored_lsn_ = lsn;
   return true;
 }
 
-bool Applier::reclaim_value_slice() {
-  const bool has_changes = values_.reclaim_slice(stored_lsn_);
-  if (has_changes) {
-    store_.write_batch(batch_, stored_lsn_);
-  }
-  return has_changes;
-}
-
 void Applier::drain_overlay_slice() {
   stager_.drain_slice(*catalog_);
-  statistics_.count_changes(batch_);
   store_.write_batch(batch_, stored_lsn_);
 }
 

@@ -15,8 +15,6 @@ unsigned get_field_mask(EntryType type) {
   switch (type) {
     case EntryType::kPut:
     case EntryType::kPatch:
-    case EntryType::kPutValue:
-    case EntryType::kRetireValue:
       return kKey | kValue;
     case EntryType::kErase:
       return kKey;
@@ -60,20 +58,9 @@ std::optional<storage::MutationType> get_mutation_type(EntryType type) {
     case EntryType::kFirstPublications:
     case EntryType::kLaterPublications:
     case EntryType::kSessionTag:
-    case EntryType::kPutValue:
-    case EntryType::kRetireValue:
       break;
   }
   return std::nullopt;
-}
-
-CommitHeader read_commit_header(const wal::Record& record) {
-  using enum wal::RecordType;
-  const std::string_view bytes = record.type == kRichTransaction ? record.payload
-                                 : record.type == kCommit
-                                     ? wal::split_chunked_payload(record.payload).body
-                                     : "";
-  return CommitRecordReader(bytes, /*is_rich=*/!bytes.empty()).get_header();
 }
 
 void encode_header(const CommitHeader& header, std::string& output) {
@@ -133,8 +120,6 @@ LogicalMessage decode_message(std::string_view value) {
 CommitRecordReader::CommitRecordReader(std::string_view payload, bool is_rich) : reader_(payload) {
   if (is_rich) {
     header_ = {reader_.read_varint(), reader_.read_fixed<WallTime>()};
-  } else if (has_time_offset(payload)) {
-    reader_.read_bytes(kTimeOffsetSize);
   }
   if (reader_.get_remaining().starts_with(static_cast<char>(EntryType::kSessionTag))) {
     session_tag_ = read_entry()->value;

@@ -1,0 +1,91 @@
+// Index builds and table rewrites.
+
+#include "transaction/conflict_errors.h"
+#include "transaction/database.h"
+#include "transaction/keys.h"
+#include "transaction/overlay.h"
+#include "transaction/primary_state.h"
+
+namespace walshift::transaction {
+
+// Throws 40001 unless the snapshot has the newest version of each row of `table`.
+void Transaction::check_table_unchanged(const catalog::Table& table) {
+  const storage::KeyRange range = make_key_range(table, {});
+  const SnapshotPtr newest_snapshot = database_.get_snapshot();
+  const auto old_rows = create_iterator(database_.store_, *view_.snapshot, range);
+  const auto new_rows = create_iterator(database_.store_, *newest_snapshot, range);
+  for (; old_rows->is_valid() || new_rows->is_valid(); old_rows->advance(), new_rows->advance()) {
+    if (!old_rows->is_valid() || !new_rows->is_valid() ||
+        new_rows->get_value().lsn > view_.snapshot->lsn) {
+      throw_concurrent_write("update");
+    }
+    runtime::yield_if_due();
+  }
+}
+
+void Transaction::build_index(const catalog::Table& table, const catalog::Index& index) {
+  check_writable("CREATE INDEX");
+  // Later statements read the new index together with the snapshot's rows.
+  if (is_snapshot_fixed_) {
+    check_table_unchanged(table);
+  }
+  const auto scan = open_latest_scan(table);
+  for (TableRow row; scan->read_row(row);) {
+    workspace_->spill_if_due();
+    if (!add_index_entry(
+            make_index_entry(table, index, row.values, row.key, options_.index_evaluator))) {
+      throw_unique_violation(*this, table, index, row.values, /*is_index_build=*/true);
+    }
+  }
+}
+
+std::optional<std::string> Transaction::backfill_index(const catalog::Table& table,
+                                                       const catalog::Index& index,
+                                                       const std::string& first_key) {
+  get_primary_state().wait_while_backlogged();
+  const auto scan = open_latest_scan(table, {.first_key = first_key});
+  size_t row_count = 0;
+  for (TableRow row; scan->read_row(row); ++row_count) {
+    // Only the first row waits, so that no writer waits behind this transaction for another one.
+    const bool should_wait = row_count == 0;
+    const bool is_full = row_count == kMaxChunkEntryCount ||
+                         workspace_->get_write_set().get_memory_size() >= 4 * kMaxChunkSize;
+    const auto locked =
+        is_full ? std::nullopt : try_lock_key(row.key, should_wait, RowLockMode::kShare);
+    if (!locked) {
+      return row.key;
+    }
+    if (!locked->value) {
+      continue;
+    }
+    table.decode_row(*locked->value, row.values);
+    const IndexEntry entry =
+        make_index_entry(table, index, row.values, row.key, options_.index_evaluator);
+    if (entry.is_unique()) {
+      const auto locked_entry = try_lock_key(entry.key, should_wait);
+      if (!locked_entry) {
+        return row.key;
+      }
+      if (locked_entry->value == entry.value) {
+        continue;
+      }
+    }
+    if (!add_index_entry(entry)) {
+      throw_unique_violation(*this, table, index, row.values, /*is_index_build=*/true);
+    }
+  }
+  return std::nullopt;
+}
+
+void Transaction::rewrite_table(const catalog::Table& old_table, const catalog::Table& new_table,
+                                const std::function<void(RowValues&)>& convert_row) {
+  check_writable("ALTER TABLE");
+  const auto scan = open_latest_scan(old_table);
+  for (TableRow row; scan->read_row(row);) {
+    convert_row(row.values);
+    add_row(new_table, row.values, EntryType::kPut);
+  }
+  view_.write_count = workspace_->get_write_set().get_write_count();
+}
+
+}  // namespace walshift::transaction

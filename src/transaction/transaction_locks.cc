@@ -1,0 +1,257 @@
+// The locks of rows and unique keys, and the newest versions that they protect.
+
+#include <algorithm>
+
+#include "transaction/conflict_errors.h"
+#include "transaction/database.h"
+#include "transaction/keys.h"
+#include "transaction/overlay.h"
+#include "transaction/primary_state.h"
+
+namespace walshift::transaction {
+namespace {
+
+std::nullopt_t handle_unavailable_row(const catalog::Table& table, WaitPolicy policy) {
+  if (policy == WaitPolicy::kError) {
+    throw Error(sql_state::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
+                table.name);
+  }
+  return std::nullopt;
+}
+
+bool have_equal_keys(const catalog::Table& table, const RowValues& left, const RowValues& right) {
+  return std::ranges::all_of(table.list_indexes(), [&](const catalog::Index* index) {
+    return !is_referenceable(*index) ||
+           make_index_key(table, *index, left) == make_index_key(table, *index, right);
+  });
+}
+
+}  // namespace
+
+std::optional<Transaction::LockedKey> Transaction::try_lock_key(std::string_view key,
+                                                                bool should_wait, RowLockMode mode,
+                                                                bool is_insert) {
+  use_snapshot();
+  Workspace& workspace = get_workspace();
+  const WriteSet& write_set = workspace.get_write_set();
+  if (const Write* write = write_set.find_write(key)) {
+    // A write implies every weaker mode.
+    if (mode == RowLockMode::kUpdate &&
+        !workspace.lock_key(key, should_wait, get_lock_deadline(), mode)) {
+      return std::nullopt;
+    }
+    LockedKey locked{.key = write->key,
+                     .value = write->value,
+                     .is_written_by_statement = write->index >= view_.write_count};
+    if (write_set.is_spilled(*write)) {
+      locked.key = workspace.copy_bytes(key);
+      if (write->value) {
+        locked.value = workspace.copy_bytes(*write->value);
+      }
+    }
+    return locked;
+  }
+  // Storage that this transaction created is empty in the store and invisible to others.
+  if (!committed_catalog_->find_storage_owner(get_storage_id(key))) {
+    return LockedKey{workspace.copy_bytes(key)};
+  }
+  auto lock = is_insert ? workspace.try_append_lock(key) : std::nullopt;
+  if (!lock) {
+    lock = workspace.lock_key(key, should_wait, get_lock_deadline(), mode);
+  }
+  if (!lock) {
+    return std::nullopt;
+  }
+  PendingVersion version = lock->pending_version;
+  // A chunked commit does not replace the pending versions that it overwrites.
+  if (version.lsn != kInvalidLsn && version.lsn < database_.chunked_commit_lsn_) [[unlikely]] {
+    version = {};
+  }
+  if (version.lsn != kInvalidLsn) {
+    dependency_lsn_ = std::max(dependency_lsn_, version.lsn);
+    revealed_lsn_ = std::max(revealed_lsn_, version.existence_lsn);
+  } else if (const auto lsn = workspace.get_key_gap().read_newest_value(
+                 database_, key, workspace.get_value_buffer())) {
+    version = {*lsn, workspace.get_value_buffer()};
+  }
+  if (version.value) {
+    version.value = workspace.copy_bytes(*version.value);
+  } else if (is_repeatable_read() && is_in_snapshot(key)) {
+    // Also for an insert: the snapshot's index entries would lead to the new row.
+    throw_concurrent_write("delete");
+  }
+  return LockedKey{.key = workspace.copy_bytes(key),
+                   .value = version.value,
+                   .lsn = version.lsn,
+                   .new_lock = lock->new_lock};
+}
+
+void Transaction::upgrade_row_lock(std::string_view key) {
+  try_lock_key(key, /*should_wait=*/true, RowLockMode::kUpdate);
+}
+
+void Transaction::release_lock(LockRequest* lock) {
+  if (lock != nullptr) {
+    primary_state_->get_lock_table().release_lock(*lock);
+  }
+}
+
+void Transaction::unlock_row(const LockedRow& row) {
+  reveal_row(row);
+  release_lock(row.new_lock);
+}
+
+void Transaction::reveal_row(const LockedRow& row) {
+  revealed_lsn_ = std::max(revealed_lsn_, row.dependency_lsn);
+}
+
+bool Transaction::is_in_snapshot(std::string_view key) {
+  return read_value(database_.store_, *view_.snapshot, key, workspace_->get_value_buffer())
+      .has_value();
+}
+
+// Returns true if another transaction holds the lock of a row that this statement cannot see.
+// The cheap tests come first, so that the wait for a frequently updated row involves no read.
+bool Transaction::is_uncommitted_insert(std::string_view key) {
+  if (primary_state_->get_lock_table().has_pending_version(key) || is_in_snapshot(key)) {
+    return false;
+  }
+  prepare_read();
+  return !is_in_snapshot(key);
+}
+
+std::optional<LockedRow> Transaction::lock_row(const catalog::Table& table, std::string_view key,
+                                               WaitPolicy policy, RowLockMode mode) {
+  check_writable("a command that locks rows");
+  get_workspace().spill_if_due();
+  std::optional<LockedKey> locked = try_lock_key(key, /*should_wait=*/false, mode);
+  if (!locked) {
+    if (is_uncommitted_insert(key)) {
+      return std::nullopt;
+    }
+    if (policy != WaitPolicy::kWait) {
+      return handle_unavailable_row(table, policy);
+    }
+    locked = try_lock_key(key, /*should_wait=*/true, mode);
+  }
+  // An update that keeps the keys does not conflict with kKeyShare, so the snapshot's row stands.
+  if (mode == RowLockMode::kKeyShare && locked->value && locked->lsn > view_.snapshot->lsn) {
+    LockedRow row{.key = locked->key,
+                  .new_lock = locked->new_lock,
+                  .write_set = workspace_->share_write_set()};
+    if (read_row(table, key, row.values) &&
+        have_equal_keys(table, row.values, make_locked_row(table, *locked).values)) {
+      return row;
+    }
+  }
+  if (locked->value && !(is_repeatable_read() && locked->lsn > view_.snapshot->lsn)) {
+    return make_locked_row(table, *locked);
+  }
+  release_lock(locked->new_lock);
+  if (locked->value && is_in_snapshot(key)) {
+    throw_concurrent_write("update");
+  }
+  return std::nullopt;
+}
+
+LockedRow Transaction::make_locked_row(const catalog::Table& table, const LockedKey& locked) const {
+  // An own write can derive from any pending version that the transaction has seen.
+  const bool is_own_write = locked.lsn == kInvalidLsn;
+  LockedRow row{{},
+                locked.lsn > view_.snapshot->lsn,
+                locked.is_written_by_statement,
+                is_own_write ? dependency_lsn_ : std::min(locked.lsn, dependency_lsn_),
+                locked.key,
+                *locked.value,
+                locked.new_lock,
+                workspace_->share_write_set()};
+  table.decode_row(row.encoded_row, row.values);
+  return row;
+}
+
+std::optional<LockedRow> Transaction::lock_scanned_row(const catalog::Table& table,
+                                                       std::string_view key, WaitPolicy policy,
+                                                       RowLockMode mode) {
+  std::optional<LockedRow> row = lock_row(table, key, policy, mode);
+  const bool is_scanned_version =
+      row && !row->is_newer_than_snapshot && !row->is_written_by_statement;
+  if (is_scanned_version ||
+      workspace_->get_write_set().find_write(key, view_.write_count) != nullptr) {
+    return row;
+  }
+  RowLocation location{std::string(key), view_.snapshot->lsn};
+  while (auto next_location = primary_state_->get_key_update_log().find_next_location(location)) {
+    if (row) {
+      unlock_row(*row);
+    }
+    location = std::move(*next_location);
+    const auto locked = try_lock_key(location.key, policy == WaitPolicy::kWait, mode);
+    if (!locked) {
+      return handle_unavailable_row(table, policy);
+    }
+    if (locked->value) {
+      row = make_locked_row(table, *locked);
+      row->is_newer_than_snapshot = true;
+    } else {
+      release_lock(locked->new_lock);
+      row.reset();
+    }
+  }
+  return row;
+}
+
+// Returns nullopt if no row has the key of `values`.
+std::optional<Transaction::LockedKey> Transaction::lock_conflicting_key(const catalog::Table& table,
+                                                                        const catalog::Index& index,
+                                                                        const RowValues& values) {
+  check_writable("INSERT");
+  get_workspace().spill_if_due();
+  const auto key = make_unique_key(table, index, values, options_.index_evaluator);
+  if (!key) {
+    return std::nullopt;
+  }
+  const LockedKey locked = lock_key(*key);
+  if (!locked.value) {
+    return std::nullopt;
+  }
+  if (is_repeatable_read() && locked.lsn > view_.snapshot->lsn) {
+    throw_concurrent_write("update");
+  }
+  return locked;
+}
+
+bool Transaction::has_conflicting_row(const catalog::Table& table, const catalog::Index& index,
+                                      const RowValues& values) {
+  const auto locked = lock_conflicting_key(table, index, values);
+  if (locked) {
+    release_lock(locked->new_lock);
+  }
+  return locked.has_value();
+}
+
+std::optional<LockedRow> Transaction::lock_conflicting_row(const catalog::Table& table,
+                                                           const catalog::Index& index,
+                                                           const RowValues& values) {
+  while (const auto entry = lock_conflicting_key(table, index, values)) {
+    if (is_primary_key(index)) {
+      return make_locked_row(table, *entry);
+    }
+    // Other writers lock a row before its unique keys, so the opposite order could deadlock.
+    release_lock(entry->new_lock);
+    const LockedKey locked = lock_key(get_indexed_row_key(table, index, entry->key, *entry->value));
+    if (locked.value) {
+      LockedRow row = make_locked_row(table, locked);
+      if (make_unique_key(table, index, row.values, options_.index_evaluator) == entry->key) {
+        if (is_repeatable_read() && row.is_newer_than_snapshot) {
+          throw_concurrent_write("update");
+        }
+        return row;
+      }
+    }
+    release_lock(locked.new_lock);
+    runtime::yield_if_due();
+  }
+  return std::nullopt;
+}
+
+}  // namespace walshift::transaction

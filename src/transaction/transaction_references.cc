@@ -1,0 +1,91 @@
+// The locks and reads that foreign keys need. See journal/foreign-keys.md.
+#include "transaction/conflict_errors.h"
+#include "transaction/database.h"
+#include "transaction/keys.h"
+#include "transaction/workspace.h"
+
+namespace walshift::transaction {
+
+bool Transaction::has_latest_key(const catalog::Table& table, const catalog::Index& index,
+                                 const RowValues& values) {
+  const std::string key = make_index_key(table, index, values);
+  Workspace& workspace = get_workspace();
+  if (const Write* write = workspace.get_write_set().find_write(key)) {
+    return write->value.has_value();
+  }
+  return database_.read_newest_value(key, workspace.get_value_buffer()).has_value();
+}
+
+bool Transaction::lock_referenced_key(const catalog::Table& table, const catalog::Index& index,
+                                      const RowValues& values) {
+  use_snapshot();
+  get_workspace().spill_if_due();
+  const std::string key = make_index_key(table, index, values);
+  if (const Write* write = get_workspace().get_write_set().find_write(key)) {
+    return write->value.has_value();
+  }
+  if (is_repeatable_read() && !is_in_snapshot(key)) {
+    return false;
+  }
+  const auto lock_if_match = [&](std::string_view row_key) {
+    const LockedKey locked = *try_lock_key(row_key, /*should_wait=*/true, RowLockMode::kKeyShare);
+    const bool is_match =
+        locked.value &&
+        (is_primary_key(index) ||
+         make_index_key(table, index, make_locked_row(table, locked).values) == key);
+    if (!is_match) {
+      release_lock(locked.new_lock);
+    }
+    return is_match;
+  };
+  if (is_primary_key(index)) {
+    return lock_if_match(key);
+  }
+  // The entry is read without a lock, so it can lack a commit that this transaction has seen.
+  std::string entry;
+  for (bool has_waited = false;; has_waited = true) {
+    const bool has_entry = database_.read_newest_value(key, entry).has_value();
+    if (has_entry && lock_if_match(get_indexed_row_key(table, index, key, entry))) {
+      return true;
+    }
+    if (is_repeatable_read()) {
+      throw_concurrent_write("update");
+    }
+    if (!has_entry && has_waited) {
+      return false;
+    }
+    prepare_read();
+    wait_for_dependencies();
+    runtime::yield_if_due();
+  }
+}
+
+bool Transaction::lock_referencing_rows(const catalog::Table& table, const ScanRange& range,
+                                        const std::function<bool(const RowValues&)>& is_match,
+                                        RowLockMode mode, const RowVisitor& visit) {
+  // A row that no longer matches can have a new primary key, which only a later snapshot shows.
+  for (bool needs_scan = true; needs_scan;) {
+    needs_scan = false;
+    wait_for_dependencies();
+    const auto scan = open_latest_scan(table, range);
+    for (TableRow scanned; scan->read_row(scanned);) {
+      if (!is_match(scanned.values)) {
+        continue;
+      }
+      const LockedKey locked = *try_lock_key(scanned.key, /*should_wait=*/true, mode);
+      if (locked.value) {
+        if (const LockedRow row = make_locked_row(table, locked); is_match(row.values)) {
+          if (!visit(row)) {
+            return false;
+          }
+          continue;
+        }
+      }
+      release_lock(locked.new_lock);
+      needs_scan = true;
+    }
+  }
+  return true;
+}
+
+}  // namespace walshift::transaction

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <array>
+#include <memory_resource>
+#include <string>
+#include <vector>
+
+#include "common/memory_budget.h"
+#include "runtime/row_admission.h"
+#include "transaction/key_gap.h"
+#include "transaction/lock/spilled_locks.h"
+#include "transaction/transaction.h"
+#include "transaction/write_set.h"
+
+namespace walshift::transaction {
+
+// The memory, writes and locks of one transaction. Other transactions read its pending versions,
+// so after release_written_keys it must live until the commit is applied. Not thread-safe.
+class Workspace {
+ public:
+  struct KeyLock {
+    LockRequest* new_lock =
+        nullptr;                     // Null if the lock was already held. In the write set's arena.
+    PendingVersion pending_version;  // Points into get_value_buffer.
+  };
+
+  Workspace(PrimaryState& state, std::atomic<bool>* is_waiting, std::shared_ptr<LockOwner> owner);
+  ~Workspace();
+
+  // A spill replaces the write set, which owns the results of copy_bytes.
+  WriteSet& get_write_set() { return *write_set_; }
+  const std::shared_ptr<WriteSet>& share_write_set() { return write_set_; }
+  // Can wait for the memory of a large row.
+  std::string_view copy_bytes(std::string_view bytes) {
+    if (auto* admission = runtime::RowAdmission::find_for_row(bytes.size())) [[unlikely]] {
+      admission->admit_row(bytes.size());
+    }
+    return write_set_->copy_bytes(bytes);
+  }
+  std::string& get_value_buffer() { return value_buffer_; }
+  KeyGap& get_key_gap() { return key_gap_; }
+
+  // Returns nullopt if the lock is taken and `should_wait` is false.
+  std::optional<KeyLock> lock_key(std::string_view key, bool should_wait, TimePoint deadline,
+                                  RowLockMode mode);
+
+  // A cheaper kNoKeyUpdate lock for the ascending inserts of a transaction that has spilled. Only a
+  // rollback releases it. Returns nullopt if the caller must use lock_key.
+  std::optional<KeyLock> try_append_lock(std::string_view key);
+
+  LockTable::Outcome lock_object(uint64_t object_id, LockMode mode, WaitPolicy policy,
+                                 TimePoint deadline);
+  bool lock_advisory_key(std::string_view key, LockMode mode, bool should_wait, TimePoint deadline);
+
+  // These ignore catalog_change_count.
+  Savepoint create_savepoint() const;
+  void rollback_to_savepoint(const Savepoint& savepoint);
+
+  // Spills if the writes and key locks exceed the threshold or the free work memory. Throws 54000
+  // or 53100.
+  void spill_if_due() {
+    if (get_memory_size() >= next_check_size_) [[unlikely]] {
+      reserve_memory_or_spill();
+    }
+  }
+
+  // Moves the writes and key locks that are in memory to the spill.
+  void spill_memory();
+
+  // Null before the first spill.
+  const std::shared_ptr<Spill>& get_spill() const { return spill_; }
+
+  // Early lock release. A key that was locked but not written has no version that would make the
+  // next holder depend on this commit, so it stays locked. So does a spilled key.
+  void release_written_keys(Lsn commit_lsn);
+
+ private:
+  // Approximates the memory of a request and its lock table entry.
+  static constexpr size_t kLockSize = 300;
+  static constexpr size_t kMinThresholdSize = 1024;
+
+  struct ObjectLock {
+    std::optional<uint64_t> object_id;  // An advisory lock has none.
+    LockRequest* request;
+  };
+
+  struct SpilledBatch {
+    Savepoint end;
+    uint64_t total_size;  // Of this batch and the earlier ones.
+  };
+
+  size_t get_memory_size() const {
+    return write_set_->get_memory_size() + key_locks_.size() * kLockSize;
+  }
+  void reserve_memory_or_spill();
+
+  LockTable::AcquireResult acquire_lock_after_spill(std::string_view key, LockRequest& request,
+                                                    LockTable::AcquireOptions options);
+  LockTable::AcquireResult acquire_key_lock(std::string_view key, LockMode mode,
+                                            LockTable::AcquireOptions options);
+  LockTable::Outcome acquire_object_lock(std::string_view key, std::optional<uint64_t> object_id,
+                                         LockMode mode, const LockTable::AcquireOptions& options);
+  void register_spill();
+  void release_key_locks_from(size_t lock_index);
+  void release_object_locks_from(size_t lock_index);
+
+  PrimaryState& state_;
+  LockTable& lock_table_;
+  std::atomic<bool>* const is_waiting_;
+  const std::shared_ptr<LockOwner> owner_;
+  std::array<std::byte, 384> initial_buffer_;  // Holds a typical transaction.
+  std::pmr::monotonic_buffer_resource arena_{initial_buffer_.data(), initial_buffer_.size()};
+  std::pmr::vector<LockRequest*> key_locks_{&arena_};  // Null for an appended lock.
+  std::pmr::vector<ObjectLock> object_locks_{&arena_};
+  LockRequest* unused_request_ = nullptr;
+  std::shared_ptr<WriteSet> write_set_ = std::make_shared<WriteSet>();
+  std::string value_buffer_;
+  KeyGap key_gap_;
+
+  MemoryReservation object_lock_reservation_;
+  MemoryReservation reservation_;  // For what a spill frees.
+  size_t next_check_size_ = kMinThresholdSize;
+  std::shared_ptr<Spill> spill_;
+  std::unique_ptr<SpilledLocks::Registration> registration_;
+  size_t spilled_lock_count_ = 0;
+  std::vector<SpilledBatch> spilled_batches_;  // Those that no rollback has touched.
+};
+
+}  // namespace walshift::transaction
