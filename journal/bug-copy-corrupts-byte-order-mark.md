@@ -5,4 +5,4 @@ A leading U+FEFF in a value makes `COPY TO` emit invalid UTF-8, which stops a su
 Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
 `src/server/copy/format.cc`.
 
-The bug is open. It has no expected-failure test yet.
+The bug is open. The case `copy-corrupts-byte-order-mark` in `tests/known_issues` shows it.

@@ -5,4 +5,4 @@ default of an `interval day` column.
 
 Found on the release build of 0.2.0 by an independent tester (a model).
 
-The bug is open. It has no expected-failure test yet.
+The bug is open. The case `input-values-stored-wrongly` in `tests/known_issues` shows it.

@@ -5,4 +5,4 @@ Called twice with equal arguments in a select list, `pg_logical_slot_get_changes
 Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
 `src/sql/binder/function_binder.cc`.
 
-The bug is open. It has no expected-failure test yet.
+The bug is open. The case `repeated-call-consumes-changes` in `tests/known_issues` shows it.

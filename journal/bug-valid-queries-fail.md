@@ -6,4 +6,4 @@ beyond 294276 used with timestamps, and some view definitions after a rename. In
 
 Listed by a review (a model) of the project's manual, journal and earlier work.
 
-The bug is open. It has no expected-failure test yet.
+The bug is open. The case `valid-queries-fail` in `tests/known_issues` shows it.
