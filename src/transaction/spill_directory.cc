@@ -87,15 +87,7 @@ void SpillDirectory::release_index(storage::KeyRange range) {
   add_job([this, range = std::move(range)] {
     const std::lock_guard guard(index_mutex_);
     --index_user_count_;
-    try {
-      index_->erase_range(range);
-    } catch (const Error&) {
-      // After a failed flush, RocksDB refuses every write.
-      if (index_user_count_ == 0) {
-        index_.reset();
-      }
-      throw;
-    }
+    index_->erase_range(range);
   });
 }
 

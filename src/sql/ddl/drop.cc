@@ -108,12 +108,9 @@ void drop_schema(const std::string& name, bool is_missing_ok, bool is_cascade, C
 }  // namespace
 
 void drop_owned_sequences(Oid table_oid, catalog::AttributeNumber column, bool is_cascade,
-                          Context& context, std::string_view default_expression) {
+                          Context& context) {
   for (const catalog::Sequence& sequence : open_owned_sequences(table_oid, column, context)) {
-    if (default_expression.empty() ||
-        default_expression == format_sequence_reference(sequence, context.get_catalog())) {
-      drop_sequence(sequence, is_cascade, context);
-    }
+    drop_sequence(sequence, is_cascade, context);
   }
 }
 

@@ -1,0 +1,8 @@
+# Bug: degraded primary keeps role
+
+No failover follows packet loss, very slow table writes, or hung syncs with a node down. A hung read ignores
+cancellation, and a RocksDB write stall can persist.
+
+Listed by a review (a model) of the project's manual, journal and earlier work.
+
+The bug is open. It has no expected-failure test yet.

@@ -1,0 +1,8 @@
+# Bug: gateway discards committed responses
+
+A gateway can lose the results of committed requests in a switchover.
+
+Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
+`src/gateway/relay.cc`.
+
+The bug is open. It has no expected-failure test yet.

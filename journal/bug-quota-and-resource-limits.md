@@ -1,0 +1,8 @@
+# Bug: quota and resource limits
+
+Under a disk quota, an abandoned slot blocks writes. At `vm.max_map_count`, stacks can lack guard pages. A
+RocksDB manifest rollover fails a running backup.
+
+Listed by a review (a model) of the project's manual, journal and earlier work.
+
+The bug is open. It has no expected-failure test yet.

@@ -1,0 +1,8 @@
+# Bug: relayed session memory
+
+A former primary exceeds `memory_budget` for the sessions that it relays.
+
+Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
+`src/gateway/relay.cc`.
+
+The bug is open. It has no expected-failure test yet.

@@ -1,0 +1,7 @@
+# Bug: switchover latency
+
+Switchovers with direct sessions have taken 585 ms, 2 s under CPU steal, and once 10 s. The bound is 200 ms.
+
+Listed by a review (a model) of the project's manual, journal and earlier work.
+
+The bug is open. It has no expected-failure test yet.
