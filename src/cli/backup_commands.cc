@@ -53,13 +53,17 @@ void remove_contents(const Path& directory) {
   }
 }
 
+// Syncs the files first, because the manifest states that the backup is complete.
 void write_manifest(const Path& directory) {
   std::string payload;
   ByteWriter writer(payload);
   for (const auto& [relative_path, size] : replication::list_file_sizes(directory)) {
+    const Path path = directory / relative_path;
+    File(path, File::Mode::kRead).sync();
+    sync_directory(path.parent_path());
     writer.write_string(relative_path.native());
     writer.write_varint(size);
-    writer.write_fixed(scan_file(directory / relative_path, [](uint64_t, std::string_view) {}));
+    writer.write_fixed(scan_file(path, [](uint64_t, std::string_view) {}));
   }
   write_state_file(directory / kManifestFileName, kManifestFormatVersion, payload);
 }
@@ -208,10 +212,7 @@ Lsn copy_stopped_node(const Path& node_directory, const Path& output_directory) 
   }
   const Lsn end_lsn = recover_copy(output_directory, control.checkpoint.redo_lsn);
   for (const auto& [relative_path, size] : replication::list_file_sizes(output_directory)) {
-    const Path path = output_directory / relative_path;
-    storage::verify_store_file(path);
-    File(path, File::Mode::kRead).sync();
-    sync_directory(path.parent_path());
+    storage::verify_store_file(output_directory / relative_path);
   }
   return end_lsn;
 }
@@ -300,6 +301,7 @@ void restore_backup(const Path& backup_directory, const Path& data_directory,
   fs::rename(staging_directory / first.cluster_name, data_directory / first.cluster_name);
   sync_directory(data_directory);
   fs::remove(staging_directory);
+  sync_directory(data_directory);
   const std::string instruction =
       options.hosts.empty() ? "Start it with:"
                             : fmt::format(

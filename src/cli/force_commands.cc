@@ -141,6 +141,7 @@ void force_primary(const Path& data_directory, std::string_view node_name, bool 
   const server::Configuration& configuration = node.configuration;
   check_node_directory_owner(configuration.data_directory);
   const std::string action = fmt::format("force {} to be the primary", configuration.node_name);
+  consensus::DurableState previous_vote;
   {
     const DirectoryLock lock(data_directory);
     const Json nodes =
@@ -152,9 +153,20 @@ void force_primary(const Path& data_directory, std::string_view node_name, bool 
       highest_term = std::max(highest_term, member.value("term", Term{0}));
     }
     stop_node_processes({node});
+    previous_vote = replication::load_vote_file(configuration.data_directory);
     replication::force_primary_at_next_start(configuration.data_directory, highest_term);
   }
-  start_cluster(data_directory, {}, node.get_qualified_name(), node.get_host());
+  try {
+    start_cluster(data_directory, {}, node.get_qualified_name(), node.get_host());
+  } catch (const Error&) {
+    // A node that has refused to start must not be forced at its next start.
+    const DirectoryLock lock(data_directory);
+    if (!find_node_process(node) &&
+        replication::load_vote_file(configuration.data_directory).is_primary_forced) {
+      replication::save_vote_file(configuration.data_directory, previous_vote);
+    }
+    throw;
+  }
   fmt::print("\n{} is forced. Start the members that are down only with empty data directories.\n",
              node.get_qualified_name());
 }

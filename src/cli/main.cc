@@ -85,7 +85,10 @@ CLI::Option* add_hosts_option(CLI::App& command, ClusterOptions& options) {
 }
 
 void add_selection_options(CLI::App& command, Arguments& arguments) {
-  command.add_option("--node", arguments.node_name, "Only this node")->type_name("[CLUSTER/]NAME");
+  // An empty name, as from an unset shell variable, would select every node.
+  command.add_option("--node", arguments.node_name, "Only this node")
+      ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; })
+      ->type_name("[CLUSTER/]NAME");
   command.add_option("--host", "Only the nodes of this machine, named as in the hosts file")
       ->type_name("HOST")
       ->each([&](const std::string& host) { arguments.host = parse_host(host); });

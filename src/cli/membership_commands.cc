@@ -111,6 +111,7 @@ void save_members(Nodes cluster, const Members& members) {
     } else {
       stop_node_processes({node});
       std::filesystem::remove(node.configuration_path);
+      sync_directory(node.configuration_path.parent_path());
     }
   }
 }

@@ -268,8 +268,10 @@ class Replicator::Implementation final : private consensus::Environment {
     }
   }
 
+  // A primary has every commit, and its own first one may need the node that asks for the seed.
   void check_caught_up() const {
-    if (catch_up_lsn_ == kInvalidLsn || commit_watermark_.get_lsn() < catch_up_lsn_) {
+    if (!consensus_.is_primary() &&
+        (catch_up_lsn_ == kInvalidLsn || commit_watermark_.get_lsn() < catch_up_lsn_)) {
       throw Error(sql_state::kCannotConnectNow,
                   "cannot send a seed before this node has caught up");
     }

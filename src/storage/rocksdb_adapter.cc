@@ -179,7 +179,7 @@ rocksdb::Options make_temporary_options(size_t memory_size) {
 }
 
 void check_status(const rocksdb::Status& status, std::string_view operation) {
-  if (status.IsCorruption() && !is_failed_merge(status)) {
+  if (status.IsPathNotFound() || (status.IsCorruption() && !is_failed_merge(status))) {
     record_checksum_failure();
   }
   throw_on_failure(status, operation);

@@ -11,7 +11,7 @@ TemporaryStore::TemporaryStore(Path directory) : directory_(std::move(directory)
   std::filesystem::create_directories(directory_, ignored_error);
   reservation_.force_add_bytes(std::min(get_work_memory_limit() / 4, size_t{192} << 20));
   rocksdb::DB* database = nullptr;
-  check_status(
+  throw_on_failure(
       rocksdb::DB::Open(make_temporary_options(reservation_.get_size()), directory_, &database),
       "open");
   database_.reset(database);

@@ -1,6 +1,6 @@
 #include "storage/verification.h"
 
-#include <rocksdb/convenience.h>
+#include <rocksdb/sst_file_reader.h>
 
 #include "storage/rocksdb_adapter.h"
 
@@ -8,7 +8,12 @@ namespace walshift::storage {
 
 void verify_store_file(const Path& path) {
   if (path.extension() == ".sst") {
-    check_status(rocksdb::VerifySstFileChecksum({}, {}, path), "verify");
+    // VerifyChecksum skips filter partitions. Open reads them, given the store's filter policy.
+    rocksdb::Options options;
+    options.table_factory = make_read_only_options().table_factory;
+    rocksdb::SstFileReader reader(options);
+    check_status(reader.Open(path), "verify");
+    check_status(reader.VerifyChecksum(), "verify");
   } else if (path.filename() == "CURRENT") {
     // Reads the manifest that this file names, which an open store never does again.
     std::vector<std::string> family_names;

@@ -8,9 +8,13 @@ namespace walshift::wal {
 
 void scan_log(const Path& directory, const std::function<void(const Record&)>& visit) {
   const Lsn marked_lsn = SyncMarker::read_contents(directory).synced_lsn;
+  const std::vector<Lsn> start_lsns = Segment::list_segments(directory);
+  if (start_lsns.empty()) {
+    throw Error(sql_state::kDataCorrupted, "\"{}\" contains no WAL segment", directory.native());
+  }
   // An open segment stays readable when a checkpoint removes it.
   std::vector<Segment> segments;
-  for (const Lsn start_lsn : Segment::list_segments(directory)) {
+  for (const Lsn start_lsn : start_lsns) {
     try {
       segments.emplace_back(directory, start_lsn, File::Mode::kRead);
     } catch (const Error& error) {
