@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "common/checksum.h"
 #include "runtime/task.h"
 #include "transaction/spill_directory.h"
 
@@ -24,7 +25,7 @@ void OutputQueue::add_block(std::string_view bytes) {
   size_ += bytes.size();
   const bool fits_in_memory = total_memory_size + bytes.size() <= get_memory_budget() / 16;
   if (!fits_in_memory && !is_over_limit_ && try_write_block(bytes)) {
-    blocks_.push_back({{}, bytes.size()});
+    blocks_.push_back({{}, bytes.size(), compute_checksum(bytes)});
     return;
   }
   is_over_limit_ |= !fits_in_memory;
@@ -58,9 +59,10 @@ void OutputQueue::take_block(std::string& output) {
   if (block.bytes.empty()) {
     std::string bytes(block.size, '\0');
     runtime::run_blocking([&] {
-      if (file_->read_at(read_offset_, bytes.data(), block.size) != block.size) {
-        throw Error(sql_state::kDataCorrupted, "temporary file ends before offset {}",
-                    read_offset_ + block.size);
+      if (file_->read_at(read_offset_, bytes.data(), block.size) != block.size ||
+          compute_checksum(bytes) != block.checksum) {
+        throw Error(sql_state::kDataCorrupted, "a temporary file has a corrupt block at offset {}",
+                    read_offset_);
       }
     });
     block.bytes = std::move(bytes);

@@ -40,6 +40,7 @@ class OutputQueue {
   struct Block {
     std::string bytes;  // Empty if the block is in the file.
     size_t size;
+    uint64_t checksum = 0;  // Of a block in the file.
   };
 
   bool try_write_block(std::string_view bytes);

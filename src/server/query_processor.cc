@@ -294,6 +294,8 @@ class QueryProcessor {
     for (sql::Statement& statement : statements) {
       session_.begin_statement();
       if (statements.size() > 1) {
+        // Not after the statement: an interrupt must not replace the tag of a COMMIT.
+        runtime::yield_if_due();
         block_.mark_multiple_statements();
       }
       const bool is_last = &statement == &statements.back();
@@ -325,8 +327,6 @@ class QueryProcessor {
     if (is_last) {
       expect_commit(tag, /*ends_request=*/true);
       commit_implicit_transaction();
-    } else {
-      runtime::yield_if_due();
     }
     protocol::write_command_complete(connection_.get_output(), tag);
     connection_.flush_if_full();

@@ -36,6 +36,9 @@ std::unique_ptr<Transaction> Database::begin(const TransactionOptions& options) 
 
 void Database::apply_record(const wal::Record& record) {
   applier_->apply_record(record);
+  if (injection::reach_point("slow_apply")) {
+    runtime::sleep_for(100ms, runtime::Interrupts::kNone);
+  }
   // The records after a commit look for its staged mutations in the store.
   if (record.type == wal::RecordType::kCommit || applier_->get_batch_size() >= kMaxBatchSize) {
     publish(record.end_lsn);

@@ -66,6 +66,11 @@ class Database {
   // The primary of `term` calls this before it appends the record that creates a slot.
   void announce_slot_creation(Term term);
 
+  // The end of the quorum-committed WAL, which a standby can apply before this node does.
+  Lsn get_commit_lsn() const {
+    return std::max(commit_watermark_->get_lsn(), applied_watermark_.get_lsn());
+  }
+
   // The last `lsn` given to publish. During redo, get_snapshot can be ahead of it.
   const runtime::Watermark& get_applied_watermark() const { return applied_watermark_; }
   SnapshotPtr get_snapshot() const;

@@ -34,11 +34,28 @@ void PrimaryState::wait_while_backlogged() const {
   }
 }
 
-void PrimaryState::retain_workspace(Lsn end_lsn, std::unique_ptr<Workspace> workspace) {
+void PrimaryState::retain_workspace(Lsn end_lsn, std::unique_ptr<Workspace> workspace,
+                                    const LockOwner* owner) {
   const std::lock_guard guard(mutex_);
   if (end_lsn > resolved_watermark_.get_lsn()) {
-    retained_workspaces_.emplace(end_lsn, std::move(workspace));
+    retained_workspaces_.emplace(end_lsn, RetainedWorkspace{owner, nullptr, std::move(workspace)});
   }
+}
+
+void PrimaryState::retain_session_locks(const LockOwner& owner,
+                                        const std::shared_ptr<void>& locks) {
+  const std::lock_guard guard(mutex_);
+  for (auto& [end_lsn, retained] : retained_workspaces_) {
+    if (retained.owner == &owner) {
+      retained.session_locks = locks;
+    }
+  }
+}
+
+void PrimaryState::end_catalog_append(Lsn end_lsn) {
+  const std::lock_guard guard(mutex_);
+  catalog_end_lsn_ = std::max(catalog_end_lsn_.load(), end_lsn);
+  --catalog_append_count_;
 }
 
 void PrimaryState::publish_lsn(Lsn lsn) {

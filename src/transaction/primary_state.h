@@ -51,13 +51,31 @@ class PrimaryState {
   void wait_while_backlogged() const;
 
   // Keeps the locks and pending versions of a commit whose session stopped waiting for it.
-  void retain_workspace(Lsn end_lsn, std::unique_ptr<Workspace> workspace);
+  void retain_workspace(Lsn end_lsn, std::unique_ptr<Workspace> workspace, const LockOwner* owner);
+
+  // Keeps `locks` for as long as the retained workspace of `owner`, if there is one.
+  void retain_session_locks(const LockOwner& owner, const std::shared_ptr<void>& locks);
+
+  // These enclose the append of a commit that changes the catalog.
+  void begin_catalog_append() { ++catalog_append_count_; }
+  void end_catalog_append(Lsn end_lsn);  // kInvalidLsn if the append failed.
+
+  // Returns false if each catalog change that this term has appended is visible.
+  bool may_have_unpublished_catalog() const {
+    return catalog_append_count_ > 0 || catalog_end_lsn_ > resolved_watermark_.get_lsn();
+  }
 
   // For the applier. `end_lsn` is the end of the term's last committed record.
   void publish_lsn(Lsn lsn);
   void end_term(Lsn end_lsn);
 
  private:
+  struct RetainedWorkspace {
+    const LockOwner* owner;
+    std::shared_ptr<void> session_locks;
+    std::unique_ptr<Workspace> workspace;
+  };
+
   const Term term_;
   wal::Wal& wal_;
   const storage::Store& store_;
@@ -69,9 +87,11 @@ class PrimaryState {
   PublicationEvents publication_events_;
   runtime::Watermark resolved_watermark_;  // Records up to it are published or lost.
   std::atomic<Lsn> term_end_lsn_ = kMaxLsn;
+  std::atomic<size_t> catalog_append_count_ = 0;
+  std::atomic<Lsn> catalog_end_lsn_ = kInvalidLsn;  // Written under mutex_.
 
   std::mutex mutex_;  // Guards retained_workspaces_. Taken before the lock table's mutexes.
-  std::map<Lsn, std::unique_ptr<Workspace>> retained_workspaces_;
+  std::map<Lsn, RetainedWorkspace> retained_workspaces_;
 };
 
 // Throws 40001.

@@ -87,7 +87,15 @@ void SpillDirectory::release_index(storage::KeyRange range) {
   add_job([this, range = std::move(range)] {
     const std::lock_guard guard(index_mutex_);
     --index_user_count_;
-    index_->erase_range(range);
+    try {
+      index_->erase_range(range);
+    } catch (const Error&) {
+      // After a failed flush, RocksDB refuses every write.
+      if (index_user_count_ == 0) {
+        index_.reset();
+      }
+      throw;
+    }
   });
 }
 

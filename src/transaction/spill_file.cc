@@ -1,8 +1,19 @@
 #include "transaction/spill_file.h"
 
 #include "common/bytes.h"
+#include "common/checksum.h"
 
 namespace walshift::transaction {
+namespace {
+
+// The record's size, the complement of that, and the record's checksum.
+constexpr size_t kHeaderSize = 3 * sizeof(uint32_t);
+
+uint32_t compute_record_checksum(std::string_view record, uint64_t offset) {
+  return static_cast<uint32_t>(compute_checksum(record, offset));
+}
+
+}  // namespace
 
 SpillFile::~SpillFile() {
   if (file_) {
@@ -11,8 +22,12 @@ SpillFile::~SpillFile() {
 }
 
 void SpillFile::append_record(std::string_view record) {
+  const uint32_t checksum = compute_record_checksum(record, get_size());
+  const auto size = static_cast<uint32_t>(record.size());
   ByteWriter writer(buffer_);
-  writer.write_fixed(static_cast<uint32_t>(record.size()));
+  writer.write_fixed(size);
+  writer.write_fixed(~size);
+  writer.write_fixed(checksum);
   writer.write_bytes(record);
 }
 
@@ -39,9 +54,18 @@ void SpillFile::truncate(uint64_t offset) {
 }
 
 std::string_view SpillFile::Reader::read_record(uint64_t& offset) {
-  const auto size = ByteReader(read_bytes(offset, sizeof(uint32_t))).read_fixed<uint32_t>();
-  offset += sizeof(uint32_t) + size;
-  return read_bytes(offset - size, size);
+  ByteReader header(read_bytes(offset, kHeaderSize));
+  // The size is verified first, because it determines an allocation.
+  if (const auto size = header.read_fixed<uint32_t>(); header.read_fixed<uint32_t>() == ~size) {
+    const auto checksum = header.read_fixed<uint32_t>();
+    const std::string_view record = read_bytes(offset + kHeaderSize, size);
+    if (compute_record_checksum(record, offset) == checksum) {
+      offset += kHeaderSize + size;
+      return record;
+    }
+  }
+  throw Error(sql_state::kDataCorrupted, "a temporary file has a corrupt record at offset {}",
+              offset);
 }
 
 std::string_view SpillFile::Reader::read_bytes(uint64_t offset, size_t size) {

@@ -105,7 +105,17 @@ void Transaction::begin_statement(bool is_query) {
     if (options_.term != 0) {
       view_.dependency_lsn = std::max(dependency_lsn_, database_.commit_watermark_->get_lsn());
     }
-    if (is_query && is_repeatable_read()) {
+    // Rows can wait for the first read, but names and privileges are resolved before it.
+    const auto may_lack_catalog_change = [this] {
+      if (view_.dependency_lsn <= database_.applied_watermark_.get_lsn()) {
+        return false;
+      }
+      if (primary_state_ == nullptr) {
+        primary_state_ = database_.find_primary_state(options_.term);
+      }
+      return primary_state_ != nullptr && primary_state_->may_have_unpublished_catalog();
+    };
+    if ((is_query && is_repeatable_read()) || may_lack_catalog_change()) {
       database_.applied_watermark_.wait_for(view_.dependency_lsn);
     }
     set_snapshot(database_.get_snapshot());
@@ -313,6 +323,12 @@ int64_t Transaction::read_sequence_value(const catalog::Sequence& sequence) {
                     sequence.minimum_value, sequence.maximum_value);
 }
 
+void Transaction::copy_sequence_position(const catalog::Sequence& source,
+                                         const catalog::Sequence& target) {
+  Counters& counters = get_primary_state().get_counters();
+  counters.set_position(target, counters.get_position(source));
+}
+
 Xid Transaction::get_xid() {
   if (options_.term == 0) {
     throw Error(sql_state::kReadOnlySqlTransaction,
@@ -381,7 +397,7 @@ void Transaction::wait_for_commit(Lsn end_lsn) {
     if (!error.is_fatal()) {
       throw;
     }
-    primary_state_->retain_workspace(end_lsn, std::move(workspace_));
+    primary_state_->retain_workspace(end_lsn, std::move(workspace_), options_.lock_owner.get());
     throw Error(sql_state::kTransactionResolutionUnknown,
                 "the outcome of the commit that ends at LSN {} is unknown", format_lsn(end_lsn))
         .with_detail(error.get_message())
@@ -413,7 +429,14 @@ bool Transaction::try_set_session_tag(std::string_view tag) {
 Lsn Transaction::commit() {
   const absl::Cleanup release_resources = [this] { rollback(); };
   view_.snapshot = nullptr;
-  const Lsn end_lsn = announce_and_append_commit();
+  Lsn end_lsn = kInvalidLsn;
+  if (catalog_changes_.empty()) {
+    end_lsn = announce_and_append_commit();
+  } else {
+    get_primary_state().begin_catalog_append();
+    const absl::Cleanup end_append = [&] { primary_state_->end_catalog_append(end_lsn); };
+    end_lsn = announce_and_append_commit();
+  }
   if (end_lsn == kInvalidLsn) {
     workspace_ = nullptr;
     wait_for_dependencies();

@@ -229,6 +229,8 @@ class Transaction {
   void set_sequence(const catalog::Sequence& sequence, int64_t value, bool is_called);
   // Returns the last value, or the first if none was used. The caller locks `sequence`.
   int64_t read_sequence_value(const catalog::Sequence& sequence);
+  // Starts the new counter of `target` at the position of `source`, which the caller locks.
+  void copy_sequence_position(const catalog::Sequence& source, const catalog::Sequence& target);
 
   // Assigns the xid on the first call.
   Xid get_xid();

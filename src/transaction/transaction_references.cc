@@ -39,6 +39,11 @@ bool Transaction::lock_referenced_key(const catalog::Table& table, const catalog
     return is_match;
   };
   if (is_primary_key(index)) {
+    if (lock_if_match(key)) {
+      return true;
+    }
+    // kKeyShare does not wait for an inserter, whose commit a standby may already show.
+    prepare_read();
     return lock_if_match(key);
   }
   // The entry is read without a lock, so it can lack a commit that this transaction has seen.

@@ -123,6 +123,16 @@ void Transaction::update_row(const catalog::Table& table, const LockedRow& row,
                                   ? make_index_key(table, *table.primary_key, new_values)
                                   : std::string(row.key);
   if (new_key == row.key) {
+    // A change from 1 to 1.00 keeps the index key, but runs the referential actions.
+    const auto has_changed_image = [&](const catalog::Index& index) {
+      return is_referenceable(index) && std::ranges::any_of(index.columns, [&](auto number) {
+               return row.values[number - 1] != new_values[number - 1];
+             });
+    };
+    if ((table.primary_key && has_changed_image(*table.primary_key)) ||
+        std::ranges::any_of(table.indexes, has_changed_image)) {
+      upgrade_row_lock(row.key);
+    }
     write_set.add_write({EntryType::kUpdate, table.oid, old.key, new_row, old.value});
   } else {
     reveal_row(row);  // Later statements can test for the new key.

@@ -17,6 +17,14 @@ bool is_transaction_exit(const sql::Node& statement) {
   return kind == "TRANS_STMT_COMMIT" || kind.starts_with("TRANS_STMT_ROLLBACK");
 }
 
+// True for the utility statements that resolve names outside a plan.
+bool reads_catalog(const sql::Node& statement) {
+  return (statement.has_type("PrepareStmt") && statement["argtypes"]) ||
+         (statement.has_type("ExecuteStmt") && statement["params"]) ||
+         (statement.has_type("VariableSetStmt") && statement["args"] &&
+          statement["name"].get_string() == "role");
+}
+
 }  // namespace
 
 PreparedStatement::PreparedStatement(Session& session, sql::Statement statement,
@@ -48,6 +56,7 @@ PreparedStatement::PreparedStatement(sql::PlanPtr plan, std::string_view text)
 
 void PreparedStatement::prepare_plan(Session& session, const sql::Statement& statement,
                                      std::span<const Oid> parameter_oids) {
+  session.wait_for_lease();  // Errors and descriptions reveal the catalog.
   plan_ = session.get_engine().prepare(statement, parameter_oids, session);
   // Views, defaults and `*` can make a plan much larger than its text suggests.
   if (const size_t size = get_memory_size();
@@ -130,7 +139,8 @@ void PreparedStatement::check_transaction_state(Session& session) const {
   }
 }
 
-CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters) {
+CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters,
+                                         bool is_described) {
   if (parameters.size() != get_parameter_types().size()) {
     throw Error(sql_state::kUndefinedParameter, "there is no parameter ${}",
                 get_parameter_types().size());
@@ -155,7 +165,11 @@ CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters
         session.get_statements().record_new_plan(*this);
       }
     };
-    return session.get_engine().open_cursor(plan_, std::move(parameters), session);
+    return session.get_engine().open_cursor(plan_, std::move(parameters), session, is_described);
+  }
+  if (reads_catalog(*root_)) {
+    session.wait_for_lease();
+    session.get_transaction().begin_statement(/*is_query=*/false);
   }
   if (utility_->describe != nullptr) {
     // The cursor or statement that FETCH or EXECUTE names may have been replaced.
@@ -220,14 +234,15 @@ void Portal::run_step(const auto& step) {
   has_failed_ = false;
 }
 
-void Portal::start(Session& session) {
+void Portal::start(Session& session, bool is_described) {
   if (has_failed_) {
     throw abort_error_
         ? *abort_error_
         : Error(sql_state::kObjectNotInPrerequisiteState, "portal cannot be run after it failed");
   }
   if (!cursor_) {
-    run_step([&] { cursor_ = statement_->open_cursor(session, std::move(parameters_)); });
+    run_step(
+        [&] { cursor_ = statement_->open_cursor(session, std::move(parameters_), is_described); });
   }
 }
 
@@ -269,7 +284,7 @@ std::optional<std::string> Portal::execute(Session& session, uint64_t max_row_co
 
 std::string Portal::execute_with_description(Session& session) {
   session.publish_query(statement_->get_public_text());
-  start(session);
+  start(session, /*is_described=*/false);
   if (statement_->find_result_columns() != nullptr) {
     write_description(session.get_connection().get_output());
   }

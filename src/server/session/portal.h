@@ -66,7 +66,8 @@ class PreparedStatement {
   // Throws 25P02 unless the statement may run in the session's transaction state.
   void check_transaction_state(Session& session) const;
 
-  CursorPtr open_cursor(Session& session, types::Row parameters = {});
+  // The result columns may change unless `is_described`.
+  CursorPtr open_cursor(Session& session, types::Row parameters = {}, bool is_described = true);
 
   // Null for a utility statement. open_cursor replaces an outdated plan.
   const sql::PlanPtr& get_plan() const { return plan_; }
@@ -135,7 +136,7 @@ class Portal {
   void write_description(std::string& output) const;
 
   // Starts the execution unless it has started. Throws 55000 after an earlier failure.
-  void start(Session& session);
+  void start(Session& session, bool is_described = true);
   bool is_started() const { return cursor_ != nullptr || has_failed_; }
 
   // True during start and fetch_row.

@@ -1,5 +1,7 @@
 #include "server/session/statement_registry.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "node/node.h"
 #include "server/session/session.h"
 
@@ -164,6 +166,13 @@ PreparedStatementPtr StatementRegistry::load_statement(std::string_view name) {
     return entry.statement;
   }
   if (entry.imported_bytes) {
+    // Preparing an EXECUTE loads the statement that it names, which can lead back here.
+    if (entry.save_error) {
+      throw Error(*entry.save_error);
+    }
+    entry.save_error = std::make_unique<Error>(
+        Error(sql_state::kStatementTooComplex, "prepared statement \"{}\" executes itself", name));
+    const absl::Cleanup clear_error = [&] { entry.save_error = nullptr; };
     PreparedStatementPtr statement = prepare_imported_statement(*entry.imported_bytes);
     session_.get_memory().grow_charge(entry.charge,
                                       entry.charge.get_size() + statement->get_memory_size(),
@@ -177,6 +186,7 @@ PreparedStatementPtr StatementRegistry::load_statement(std::string_view name) {
     throw Error(*entry.save_error);
   }
   session_.begin_statement();
+  session_.wait_for_lease();
   const auto reserve_memory = [&](size_t size) {
     session_.get_request_memory().reserve_for_plan(size);
   };

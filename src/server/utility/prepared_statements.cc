@@ -55,6 +55,24 @@ PreparedStatementPtr prepare_query(Session& session, const sql::Statement& state
   }
 }
 
+// A Parse message can prepare an EXECUTE, so statements can form a chain or a cycle.
+void check_execute_depth(Session& session, std::string name) {
+  constexpr int kMaxExecuteDepth = 32;
+  for (int depth = 0; depth < kMaxExecuteDepth; ++depth) {
+    const PreparedStatementPtr prepared = session.get_statements().load_statement(name);
+    if (prepared->get_plan() || prepared->is_empty()) {
+      return;
+    }
+    const NodePtr root = session.parse_statements(prepared->get_text()).at(0).root;
+    if (!root->has_type("ExecuteStmt")) {
+      return;
+    }
+    name = (*root)["name"].get_string();
+  }
+  throw Error(sql_state::kStatementTooComplex, "EXECUTE is nested more than {} levels deep",
+              kMaxExecuteDepth);
+}
+
 }  // namespace
 
 CursorPtr execute_prepare(Session& session, const sql::Statement& statement) {
@@ -77,6 +95,7 @@ std::optional<ResultColumns> describe_prepared(Session& session, const sql::Node
 
 CursorPtr execute_prepared(Session& session, const NodePtr& statement) {
   const std::string& name = (*statement)["name"].get_string();
+  check_execute_depth(session, name);
   const PreparedStatementPtr prepared = session.get_statements().load_statement(name);
   const std::vector<types::Type>& parameter_types = prepared->get_parameter_types();
   const sql::Node& arguments = (*statement)["params"];
@@ -90,7 +109,8 @@ CursorPtr execute_prepared(Session& session, const NodePtr& statement) {
     parameters.push_back(
         evaluate_argument(session, arguments.at(index), index, parameter_types[index]));
   }
-  return prepared->open_cursor(session, std::move(parameters));
+  return prepared->is_empty() ? make_result("EXECUTE")
+                              : prepared->open_cursor(session, std::move(parameters));
 }
 
 CursorPtr execute_deallocate(Session& session, const NodePtr& statement) {

@@ -207,6 +207,9 @@ void Authorizer::check_privilege(Oid object_oid, Privileges privileges) const {
 
 void Authorizer::check_relation_access(Oid relation_oid, Privileges privileges) const {
   const catalog::Relation relation = catalog_.find_relation(relation_oid);
+  if (relation.table == nullptr && relation.sequence == nullptr) {
+    throw Error(sql_state::kUndefinedTable, "relation with OID {} does not exist", relation_oid);
+  }
   check_privilege(
       relation.table != nullptr ? relation.table->schema_oid : relation.sequence->schema_oid,
       kUsage);

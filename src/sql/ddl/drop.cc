@@ -108,9 +108,12 @@ void drop_schema(const std::string& name, bool is_missing_ok, bool is_cascade, C
 }  // namespace
 
 void drop_owned_sequences(Oid table_oid, catalog::AttributeNumber column, bool is_cascade,
-                          Context& context) {
+                          Context& context, std::string_view default_expression) {
   for (const catalog::Sequence& sequence : open_owned_sequences(table_oid, column, context)) {
-    drop_sequence(sequence, is_cascade, context);
+    if (default_expression.empty() ||
+        default_expression == format_sequence_reference(sequence, context.get_catalog())) {
+      drop_sequence(sequence, is_cascade, context);
+    }
   }
 }
 

@@ -117,8 +117,9 @@ void apply_options(catalog::Sequence& sequence, const Options& options, bool is_
   }
 }
 
-// Validates `sequence` and stores it.
-void store_sequence(catalog::Sequence sequence, Context& context) {
+// Validates `sequence` and stores it. Unless `keeps_counter`, an altered sequence continues on a
+// copy of its counter, which a rollback discards.
+void store_sequence(catalog::Sequence sequence, Context& context, bool keeps_counter = false) {
   const auto check_range = [](std::string_view name, int64_t value, int64_t minimum,
                               int64_t maximum) {
     if (value < minimum || value > maximum) {
@@ -140,6 +141,10 @@ void store_sequence(catalog::Sequence sequence, Context& context) {
       original != nullptr && original->counter_id == sequence.counter_id) {
     check_range("current value", context.get_transaction().read_sequence_value(*original),
                 sequence.minimum_value, sequence.maximum_value);
+    if (!keeps_counter) {
+      sequence.counter_id = context.allocate_oid();
+      context.get_transaction().copy_sequence_position(*original, sequence);
+    }
   }
   context.put_object(std::move(sequence));
 }
@@ -302,8 +307,11 @@ std::string execute_create_sequence(const Node& statement, Context& context) {
 }
 
 void alter_sequence(catalog::Sequence sequence, const Node& options, Context& context) {
-  apply_options(sequence, read_options(options), false, context);
-  store_sequence(std::move(sequence), context);
+  const Options arguments = read_options(options);
+  apply_options(sequence, arguments, false, context);
+  store_sequence(std::move(sequence), context,
+                 /*keeps_counter=*/arguments.size() ==
+                     arguments.count("owned_by") + arguments.count("generated"));
 }
 
 std::string execute_alter_sequence(const Node& statement, Context& context) {

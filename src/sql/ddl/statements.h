@@ -17,9 +17,10 @@ std::string execute_comment(const Node& statement, Context& context);
 
 // drop.cc
 std::string execute_drop(const Node& statement, Context& context);
-// Drops the sequences of one column, or with `column` = 0, of all columns of a table.
+// Drops the sequences of one column, or with `column` = 0, of all columns of a table. A
+// `default_expression` selects only the sequence that it calls.
 void drop_owned_sequences(Oid table_oid, catalog::AttributeNumber column, bool is_cascade,
-                          Context& context);
+                          Context& context, std::string_view default_expression = {});
 
 // sequence.cc
 std::string execute_create_sequence(const Node& statement, Context& context);

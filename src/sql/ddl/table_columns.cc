@@ -200,9 +200,20 @@ std::vector<const Node*> TableEditor::add_column(const Node& definition, bool is
   return table_constraints;
 }
 
-void TableEditor::drop_column_sequences(catalog::AttributeNumber number, bool is_cascade) {
+void TableEditor::remove_null_default(catalog::Column& column) {
+  if (column.default_expression.empty()) {
+    return;
+  }
+  const auto root = parse_expression(column.default_expression);
+  if ((root->has_type("TypeCast") ? (*root)["arg"] : *root)["isnull"].get_boolean()) {
+    column.default_expression.clear();
+  }
+}
+
+void TableEditor::drop_column_sequences(catalog::AttributeNumber number, bool is_cascade,
+                                        std::string_view default_expression) {
   context_.put_object(table_);
-  drop_owned_sequences(table_.oid, number, is_cascade, context_);
+  drop_owned_sequences(table_.oid, number, is_cascade, context_, default_expression);
   table_ = *context_.get_catalog().find_table(table_.oid);
 }
 
@@ -351,6 +362,7 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
   if (column.type != original_->get_column(column.number).type) {
     throw Error(sql_state::kFeatureNotSupported, "cannot alter type of column \"{}\" twice", name);
   }
+  remove_null_default(column);
   const Node& using_expression = definition["raw_default"];
   if (!types::can_cast(column.type.oid, type.oid, types::CastContext::kAssignment) &&
       (!using_expression || !column.default_expression.empty())) {

@@ -64,7 +64,10 @@ class TableEditor {
   // Sets the types and expression_columns of `index` from its stored expressions.
   void bind_index_expressions(catalog::Index& index);
   // Drops the sequences of a column, which can change other columns too.
-  void drop_column_sequences(catalog::AttributeNumber number, bool is_cascade);
+  void drop_column_sequences(catalog::AttributeNumber number, bool is_cascade,
+                             std::string_view default_expression = {});
+  // PostgreSQL stores no default for a null constant.
+  static void remove_null_default(catalog::Column& column);
   // Writes out the implicit casts of the checks and indexes that read the column `number`. As in
   // PostgreSQL, their constants and other operands then keep their types when its type changes.
   void make_casts_explicit(catalog::AttributeNumber number);

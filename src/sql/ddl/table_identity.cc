@@ -19,6 +19,7 @@ void TableEditor::add_identity(const std::string& name, const Node& constraint) 
     throw make_column_state_error(table_, column,
                                   "must be declared NOT NULL before identity can be added");
   }
+  remove_null_default(column);
   if (!column.default_expression.empty()) {
     throw make_column_state_error(table_, column, "already has a default value or an identity");
   }
@@ -51,8 +52,8 @@ void TableEditor::drop_identity(const std::string& name, bool is_missing_ok) {
     return;
   }
   column.identity = catalog::Identity::kNone;
-  column.default_expression.clear();
-  drop_column_sequences(column.number, /*is_cascade=*/false);
+  drop_column_sequences(column.number, /*is_cascade=*/false,
+                        std::exchange(column.default_expression, {}));
 }
 
 }  // namespace walshift::sql::ddl

@@ -86,6 +86,9 @@ void define_view(Table& view, const Node& statement, Context& context) {
         context.get_authorizer().check_relation_access(source.relation_oid, privilege::kNone);
         context.lock_relation(source.relation_oid, LockMode::kAccessShare);
       }
+      if (catalog != &context.get_catalog()) {
+        break;  // The remaining sources may have been dropped.
+      }
     }
   }
   if (!Usage(*bound.query).row_locked_tables.empty()) {

@@ -78,6 +78,15 @@ bool validate_plan(const StatementPlan& plan, SessionContext& session) {
   return plan.is_current(session);
 }
 
+// Returns false if the rows have advanced past a change that the statement's catalog lacks.
+bool try_prepare_read(transaction::Transaction& transaction) {
+  if (transaction.get_options().isolation_level == transaction::IsolationLevel::kRepeatableRead) {
+    return true;  // begin_statement has waited.
+  }
+  const uint64_t version = transaction.get_view().snapshot->catalog->get_version();
+  return transaction.prepare_read().snapshot->catalog->get_version() == version;
+}
+
 // True for errors in the statement's text, as opposed to cancellation or a failed lock wait.
 bool is_statement_error(const Error& error) {
   const std::string_view error_class = error.get_state().substr(0, 2);
@@ -261,10 +270,14 @@ std::optional<ParameterizedPlan> Engine::prepare_template(std::string_view text,
   }
 }
 
-const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& session) {
+const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& session,
+                                             bool is_described) {
   transaction::Transaction& transaction = session.get_transaction();
-  transaction.begin_statement();
   const auto& old_plan = static_cast<const StatementPlan&>(*plan);
+  transaction.begin_statement();
+  while (old_plan.has_source_tables() && !try_prepare_read(transaction)) {
+    transaction.begin_statement();
+  }
   if (old_plan.needs_write_access()) {
     transaction.check_writable(old_plan.get_command_name());
   }
@@ -280,13 +293,15 @@ const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& sess
       statement, parameter_oids,
       plan_cache_->find_plan(statement.text, parameter_oids, session.get_search_path()), session,
       old_plan.get_literal_zone());
-  check_same_columns(&new_plan->get_result_columns(), &old_plan.get_result_columns());
+  if (is_described) {
+    check_same_columns(&new_plan->get_result_columns(), &old_plan.get_result_columns());
+  }
   plan = std::move(new_plan);
   return static_cast<const StatementPlan&>(*plan);
 }
 
 std::unique_ptr<Cursor> Engine::open_cursor(PlanPtr& plan, std::vector<types::Value> parameters,
-                                            SessionContext& session) {
+                                            SessionContext& session, bool is_described) {
   WALSHIFT_CHECK(parameters.size() == plan->get_parameter_types().size());
   if (plan->is_ddl()) {
     const auto start_query = [&](const Statement& query, bool needs_rows) {
@@ -296,7 +311,8 @@ std::unique_ptr<Cursor> Engine::open_cursor(PlanPtr& plan, std::vector<types::Va
     return std::make_unique<MaterializedCursor>(
         execute_ddl(plan->get_statement(), session, start_query));
   }
-  return begin_execution(plan, session).open_cursor(plan, std::move(parameters), session);
+  return begin_execution(plan, session, is_described)
+      .open_cursor(plan, std::move(parameters), session);
 }
 
 uint64_t Engine::insert_rows(PlanPtr& plan, const ParameterReader& read_parameters,

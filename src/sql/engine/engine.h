@@ -122,9 +122,10 @@ class Engine {
 
   // Starts an execution. A statement that writes runs to completion here. If the catalog has
   // changed, `plan` is replaced by a new plan with the same parameter and result types, or the
-  // call throws 0A000. `parameters` has one value per parameter type.
+  // call throws 0A000. `parameters` has one value per parameter type. The result types may change
+  // unless `is_described`.
   std::unique_ptr<Cursor> open_cursor(PlanPtr& plan, std::vector<types::Value> parameters,
-                                      SessionContext& session);
+                                      SessionContext& session, bool is_described = true);
 
   // Overwrites its argument with the next parameter values, or returns false at the end.
   using ParameterReader = std::function<bool(std::span<types::Value>)>;
@@ -140,7 +141,8 @@ class Engine {
   PlanPtr acquire_plan(const Statement& statement, std::span<const Oid> parameter_oids,
                        std::shared_ptr<const StatementPlan> plan, SessionContext& session,
                        std::optional<types::TimeZone> literal_zone = std::nullopt);
-  const StatementPlan& begin_execution(PlanPtr& plan, SessionContext& session);
+  const StatementPlan& begin_execution(PlanPtr& plan, SessionContext& session,
+                                       bool is_described = true);
 
   std::unique_ptr<FunctionRegistry> functions_;
   VirtualTableRegistry virtual_tables_;

@@ -242,13 +242,29 @@ std::unique_ptr<Cursor> StatementPlan::execute_body(const PlanPtr& self, types::
                                                     SessionContext& session,
                                                     PlanStatistics* statistics) const {
   if (target_ != nullptr) {
+    // The first read of the target can advance the snapshot past a REVOKE.
+    transaction::Transaction& transaction = session.get_transaction();
+    const transaction::StatementView& view = transaction.get_view();
+    const auto recheck_privileges = [&, can_advance = view.snapshot->lsn < view.dependency_lsn,
+                                     version = view.snapshot->catalog->get_version()] {
+      if (can_advance && view.snapshot->catalog->get_version() != version) {
+        transaction.begin_statement();
+        check_privileges(session);
+      }
+    };
+    std::unique_ptr<Cursor> result;
     try {
       Execution execution(session, subplans_, variable_count_, std::move(parameters));
       execution.set_statistics(statistics);
-      return modify_table(execution);
+      result = modify_table(execution);
     } catch (const Error& error) {
+      if (!error.is_fatal()) {
+        recheck_privileges();
+      }
       throw redact_row_values(error, target_->table->oid, session);
     }
+    recheck_privileges();
+    return result;
   }
   return std::make_unique<QueryCursor>(
       QueryCursor::Source{self, root_, subplans_, variable_count_, outputs_, locks_rows_,

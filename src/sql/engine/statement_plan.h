@@ -50,6 +50,9 @@ class StatementPlan final : public Plan {
   // Returns the command as error messages name it, such as "SELECT FOR UPDATE".
   std::string_view get_command_name() const;
 
+  // False if the statement has no table but its target, which it may access by key alone.
+  bool has_source_tables() const { return table_locks_.size() > (target_ != nullptr ? 1U : 0U); }
+
   // Can change the transaction's catalog, so check is_current afterward.
   void lock_tables(transaction::Transaction& transaction) const;
 

@@ -91,10 +91,14 @@ void TableWriter::insert_row(const Insert& insert, const std::vector<Expression>
 
 // Returns false if new_values_ conflicts with no row in an arbiter index.
 bool TableWriter::resolve_conflict(const OnConflict& on_conflict) {
+  const transaction::Savepoint savepoint = transaction_.create_savepoint();
   for (const Oid index_oid : on_conflict.arbiter_index_oids) {
     const catalog::Index& index = *table_.find_index(index_oid);
     if (on_conflict.assignments.empty()) {
       if (transaction_.has_conflicting_row(table_, index, new_values_)) {
+        if (index_oid != on_conflict.arbiter_index_oids.front()) {
+          transaction_.rollback_to_savepoint(savepoint);  // Unlocks the earlier arbiters' keys.
+        }
         return true;
       }
       continue;

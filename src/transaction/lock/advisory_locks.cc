@@ -77,10 +77,21 @@ bool AdvisoryLocks::release_session_lock(const AdvisoryKey& key) {
 }
 
 void AdvisoryLocks::release_session_locks() {
-  for (auto& [key, lock] : session_locks_) {
-    primary_state_->get_lock_table().release_lock(lock.request);
+  if (session_locks_.empty()) {
+    return;
   }
-  session_locks_.clear();
+  // The next holder must see a commit for which this session has stopped waiting.
+  using SessionLocks = decltype(session_locks_);
+  const std::shared_ptr<SessionLocks> locks(
+      new SessionLocks,
+      [&table = primary_state_->get_lock_table(), owner = owner_](SessionLocks* unused_locks) {
+        const std::unique_ptr<SessionLocks> released_locks(unused_locks);
+        for (auto& [key, lock] : *released_locks) {
+          table.release_lock(lock.request);
+        }
+      });
+  locks->swap(session_locks_);
+  primary_state_->retain_session_locks(*owner_, locks);
 }
 
 }  // namespace walshift::transaction

@@ -1,0 +1,107 @@
+"""A statement's names, privileges and rows include each commit that a standby has shown."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from slot_support import hold_injection_point
+
+from bench.system import wait_until
+
+
+@pytest.fixture(scope="module")
+def replicas(start_shared_cluster):
+    cluster = start_shared_cluster(3, {"transaction_spill_threshold": "64kB"})
+    cluster.get_primary().execute("""
+        CREATE TABLE revisions (number int); INSERT INTO revisions VALUES (0);
+        CREATE TABLE parents (id int PRIMARY KEY);
+        CREATE TABLE children (id int PRIMARY KEY REFERENCES parents);
+        CREATE ROLE analyst""")
+    cluster.wait_for_replay()
+    return cluster.get_primary(), cluster.get_standbys()[0]
+
+
+@contextlib.contextmanager
+def apply_on_standby_first(replicas, statement):
+    """Yields a session of the primary once a standby shows the commit of `statement`."""
+    primary, standby = replicas
+    number = primary.fetch_value("SELECT number + 1 FROM revisions")
+    with primary.connect() as reader, primary.connect() as writer, ThreadPoolExecutor() as pool:
+        writer.execute(f"BEGIN; {statement}; UPDATE revisions SET number = {number}")
+        with standby.connect() as observer, hold_injection_point(primary, "slow_apply"):
+            commit = pool.submit(writer.execute, "COMMIT")
+            wait_until(lambda: observer.execute("TABLE revisions").fetchone() == (number,))
+            yield reader
+            commit.result()
+
+
+@pytest.mark.parametrize("statement, query, expected_tag", [
+    ("CREATE TABLE a ()", "SELECT FROM a", "SELECT 0"),
+    ("CREATE TABLE b ()", "SELECT FROM pg_tables WHERE tablename = 'b'", "SELECT 1"),
+    ("CREATE TABLE c ()", "DROP TABLE c", "DROP TABLE"),
+    ("CREATE ROLE d", "SET ROLE d", "SET"),
+    ("CREATE TYPE e AS ENUM ('a')", "PREPARE query (e) AS SELECT $1", "PREPARE"),
+    ("INSERT INTO parents SELECT generate_series(1, 1000)", "INSERT INTO children VALUES (1)",
+     "INSERT 0 1"),
+])
+def test_primary_has_what_a_standby_has_shown(replicas, statement, query, expected_tag):
+    with apply_on_standby_first(replicas, statement) as reader:
+        assert reader.execute(query).statusmessage == expected_tag
+
+
+def test_current_lsn_includes_what_a_standby_has_replayed(replicas):
+    with apply_on_standby_first(replicas, "SELECT") as reader:
+        lsn = replicas[1].fetch_value("SELECT pg_last_wal_replay_lsn()")
+        assert reader.execute(f"SELECT pg_current_wal_lsn() >= '{lsn}'").fetchone() == (True,)
+
+
+@pytest.mark.parametrize("query", ["TABLE revisions",
+                                   "UPDATE revisions SET number = number RETURNING number"])
+def test_rows_do_not_precede_the_revoke_of_their_transaction(replicas, query):
+    replicas[0].execute("GRANT ALL ON revisions TO analyst")
+    with apply_on_standby_first(replicas, "REVOKE ALL ON revisions FROM analyst") as reader:
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            reader.execute(f"SET ROLE analyst; {query}")
+
+
+def test_primary_without_a_lease_reports_no_missing_table(start_cluster):
+    cluster = start_cluster(3)
+    former_primary = cluster.get_primary()
+    standbys = cluster.get_standbys()
+    with contextlib.ExitStack() as stack:
+        readers = [stack.enter_context(contextlib.closing(former_primary.connect())).pgconn
+                   for _ in range(16)]
+        former_primary.pause()
+        primary = wait_until(lambda: next(
+            (node for node in standbys if not node.fetch_value("SELECT pg_is_in_recovery()")),
+            None))
+        primary.execute("CREATE TABLE orders ()")
+        for reader in readers:
+            reader.send_query(b"TABLE orders")
+        for node in standbys:
+            node.pause()
+        former_primary.resume()
+        for node in standbys:
+            node.resume()
+        for reader in readers:
+            assert reader.get_result().error_field(psycopg.pq.DiagnosticField.SQLSTATE) != b"42P01"
+
+
+def test_replayed_ddl_fails_no_simple_query(replicas):
+    primary, standby = replicas
+    primary.execute("CREATE TABLE items (id int)")
+    wait_until(lambda: standby.fetch_value("SELECT to_regclass('items')"))
+
+    def alter_table():
+        with primary.connect() as session:
+            for _ in range(100):
+                session.execute("ALTER TABLE items ADD note text")
+                session.execute("ALTER TABLE items DROP note")
+
+    with ThreadPoolExecutor() as pool, standby.connect() as reader:
+        changes = pool.submit(alter_table)
+        while not changes.done():
+            assert reader.execute("SELECT *" + ", id" * 300 + " FROM items",
+                                  prepare=False).fetchall() == []
+        changes.result()
