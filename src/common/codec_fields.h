@@ -20,6 +20,7 @@ struct Since {
 };
 
 inline constexpr Since kSinceVersion2{kFormatVersion2};
+inline constexpr Since kSinceVersion3{kFormatVersion3};
 
 // These markers describe the untagged layout of version 1. New fields need none.
 namespace version_1 {
