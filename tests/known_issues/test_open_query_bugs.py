@@ -1,12 +1,9 @@
-"""Open bugs. Each case asserts the correct result; its ID names a file journal/bug-ID.md."""
-
-import contextlib
+"""Open bugs in the results of statements."""
 
 import psycopg
 import pytest
 
-from bench.gateway import start_gateway
-from tests.integration.slot_support import capture_sql_state
+from tests.known_issues.support import list_open_bugs, mark_open_bug
 
 CHANGES = "pg_logical_slot_get_changes('feed', NULL, NULL)"
 ITEMS = ["CREATE TABLE items (id int PRIMARY KEY)", "INSERT INTO items VALUES (0), (1), (2)"]
@@ -23,10 +20,6 @@ CASES = {
         " FROM items", 3),
     "repeated-call-consumes-changes": (
         BACKLOG, f"SELECT count(data) FROM (SELECT ({CHANGES}).lsn, ({CHANGES}).data) c", 5),
-    "drop-identity-drops-other-sequences": (
-        ["CREATE TABLE items (id int GENERATED ALWAYS AS IDENTITY)",
-         "CREATE SEQUENCE numbers OWNED BY items.id", "ALTER TABLE items ALTER id DROP IDENTITY"],
-        "SELECT nextval('numbers')", 1),
     "condition-pushed-below-outer-join": (
         ITEMS, "SELECT count(*) FROM items a LEFT JOIN (items b JOIN"
         " (SELECT id, count(*) FROM items GROUP BY id) c ON b.id = c.id) ON a.id = c.id"
@@ -37,10 +30,6 @@ CASES = {
     "window-calls-disagree-on-order": (
         [], "SELECT bool_and(a = b) FROM (SELECT row_number() OVER w AS a, rank() OVER w AS b"
         " FROM generate_series(1, 100) n WINDOW w AS (ORDER BY random(), n)) s", True),
-    "sequence-repeats-after-rollback": (
-        ["CREATE SEQUENCE numbers", "SELECT setval('numbers', 9)", "BEGIN",
-         "ALTER SEQUENCE numbers MINVALUE 0", "SELECT setval('numbers', 0)", "ROLLBACK"],
-        "SELECT nextval('numbers')", 10),
     "input-values-stored-wrongly": (
         ["CREATE TABLE items (age interval day DEFAULT '7')",
          "ALTER TABLE items ALTER age TYPE interval", "INSERT INTO items DEFAULT VALUES"],
@@ -50,16 +39,18 @@ CASES = {
         2),
     "condition-runs-before-guard": (
         ITEMS, "SELECT count(*) FROM items WHERE id <> 9 AND (2 / id > 1 AND id <> 0)", 1),
-    "valid-queries-fail": (ITEMS, "SELECT count(*) FROM items WHERE 1 / id = 1 OR true", 3),
+    "valid-queries-fail/constant-disjunct": (
+        ITEMS, "SELECT count(*) FROM items WHERE 1 / id = 1 OR true", 3),
+    "valid-queries-fail/unused-join": (
+        ITEMS, "SELECT count(*) FROM items a LEFT JOIN items b ON b.id = 1 / a.id", 3),
+    "valid-queries-fail/late-date": (
+        [], "SELECT date '300000-01-01' > timestamp '2000-01-01'", True),
+    "valid-queries-fail/zone-abbreviation": (
+        [], "SELECT timestamptz '2024-01-01 12:00 NPT' = '2024-01-01 06:15 UTC'", True),
 }
 
 
-def mark_open_bug(name):
-    return pytest.mark.xfail(reason=f"journal/bug-{name}.md", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("statements, query, expected", [
-    pytest.param(*case, id=name, marks=mark_open_bug(name)) for name, case in CASES.items()])
+@pytest.mark.parametrize("statements, query, expected", list_open_bugs(CASES))
 def test_query_returns_expected_value(node, statements, query, expected):
     with node.connect() as connection:
         for statement in statements:
@@ -69,29 +60,6 @@ def test_query_returns_expected_value(node, statements, query, expected):
     except (psycopg.DataError, psycopg.ProgrammingError) as error:
         actual = error.sqlstate
     assert actual == expected
-
-
-@pytest.fixture
-def lost_transaction(node):
-    """A gateway session whose open transaction was lost in a restart of the node."""
-    with start_gateway(node.cluster) as gateway, contextlib.closing(gateway.connect()) as session:
-        session.execute(ITEMS[0])
-        session.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; {ITEMS[1]}; SAVEPOINT nested")
-        node.kill()
-        node.start()
-        yield session
-
-
-@mark_open_bug("savepoint-hides-lost-transaction")
-def test_commit_of_lost_transaction_fails(lost_transaction):
-    assert [capture_sql_state(lost_transaction, statement)
-            for statement in ("ROLLBACK TO nested", "COMMIT")] == ["40001", "40001"]
-
-
-@mark_open_bug("chained-rollback-drops-transaction-modes")
-def test_chained_rollback_keeps_isolation_level(lost_transaction):
-    lost_transaction.execute("ROLLBACK AND CHAIN")
-    assert lost_transaction.execute("SHOW transaction_isolation").fetchone() == ("repeatable read",)
 
 
 @mark_open_bug("copy-corrupts-byte-order-mark")

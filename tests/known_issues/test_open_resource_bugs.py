@@ -1,0 +1,61 @@
+"""Open bugs in which clients or limits exhaust a node's threads, sockets or memory pools."""
+
+import re
+import resource
+import socket
+import time
+from pathlib import Path
+
+from bench.system import read_cpu_seconds
+from tests.integration.slot_support import CREATE_TABLE, SUCCESS, capture_sql_state
+from tests.known_issues.support import (MIB, capture_abort, launch_node, mark_open_bug,
+                                        poll_condition)
+
+
+@mark_open_bug("thread-limit-aborts-node")
+def test_node_survives_a_failure_to_create_a_thread(node, connect):
+    """RLIMIT_NPROC does not apply to root, so the address space has no room for a stack instead."""
+    stack_size = 1024 * MIB
+    node.stop()
+    launch_node(node, "prlimit", f"--stack={stack_size}")
+    node.cluster.wait_for_recovery()
+    session = connect(node)
+    session.execute(f"{CREATE_TABLE}; INSERT INTO items VALUES (1)")
+    [size_kib] = re.findall(r"VmSize:\s*(\d+)", Path(f"/proc/{node.pid}/status").read_text())
+    limit = (int(size_kib) << 10) + stack_size // 2
+    resource.prlimit(node.pid, resource.RLIMIT_AS, (limit, limit))  # Trigger.
+    capture_sql_state(session, "TRUNCATE items")
+    assert not capture_abort(node, 10)
+
+
+@mark_open_bug("row-lock-memory-pool-deadlock", is_race=True)
+def test_lock_holder_gets_row_memory_before_its_waiters(start_cluster, connect):
+    [node] = start_cluster(1, {"memory_budget": "64MB"}).nodes
+    node.execute("CREATE TABLE notes AS SELECT 1 AS id, repeat('x', 1000000) AS body")
+    holder, lock_row = connect(node), "SELECT * FROM notes FOR UPDATE"
+    holder.execute("BEGIN; SET LOCAL statement_timeout = '2s'")
+    holder.execute(lock_row)
+    for _ in range(30):
+        connect(node).pgconn.send_query(f"BEGIN; {lock_row}".encode())  # Trigger.
+    assert capture_sql_state(holder, lock_row) == SUCCESS
+
+
+@mark_open_bug("cancellation-ignored", is_race=True)
+def test_cancelled_regular_expression_search_ends(node, connect):
+    session = connect(node, options="-c statement_timeout=500ms")
+    query = "SELECT repeat('ab', 2000000) ~ (repeat('[ab]{200}', 200) || 'c')"
+    capture_sql_state(session, query)  # Trigger.
+
+    def is_idle():
+        initial_seconds = read_cpu_seconds(node.pid)
+        time.sleep(0.5)
+        return read_cpu_seconds(node.pid) - initial_seconds < 0.03
+
+    assert poll_condition(is_idle, 1)
+
+
+@mark_open_bug("idle-sockets-exhaust-handshakes", is_race=True)
+def test_idle_sockets_block_no_health_check(node, stack):
+    for _ in range(300):
+        stack.enter_context(socket.create_connection(node.http_address.split(":")))  # Trigger.
+    assert node.get_status()["role"] == "primary"
