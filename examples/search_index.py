@@ -4,6 +4,7 @@
 import argparse
 import contextlib
 import json
+import select
 import sqlite3
 import sys
 import time
@@ -14,6 +15,7 @@ import psycopg2.extras  # type: ignore[import]
 
 SLOT_NAME = "search_index"
 RETRY_INTERVAL_SECONDS = 0.2
+TIMEOUT_SECONDS = 5
 # The position commits together with the rows, so each transaction takes effect exactly once.
 INDEX_SCHEMA = """
     PRAGMA journal_mode = WAL;
@@ -45,7 +47,8 @@ def copy_snapshot(dsn: str, cursor: Any, index: sqlite3.Connection) -> None:
 
 
 def apply_message(message: Any, index: sqlite3.Connection) -> None:
-    change = json.loads(message.payload)
+    # A logical message, which the index ignores, can contain any bytes.
+    change = json.loads(message.payload.decode(errors="replace"))
     old_row, new_row = ({column["name"]: column["value"] for column in change.get(key, [])}
                         for key in ("identity", "columns"))
     if old_row:
@@ -60,6 +63,17 @@ def apply_message(message: Any, index: sqlite3.Connection) -> None:
         message.cursor.send_feedback(flush_lsn=message.data_start)
 
 
+def consume_stream(cursor: Any, index: sqlite3.Connection) -> None:
+    """Unlike the driver's method, this one notices a node that hangs with its connection open."""
+    while True:
+        if message := cursor.read_message():
+            apply_message(message, index)
+        elif not select.select([cursor], [], [], 1)[0]:
+            cursor.send_feedback(reply=True)
+            if not select.select([cursor], [], [], TIMEOUT_SECONDS)[0]:
+                raise psycopg2.OperationalError(f"no reply within {TIMEOUT_SECONDS} s")
+
+
 def update_index(dsn: str, index: sqlite3.Connection) -> None:
     """Runs until the connection fails."""
     with contextlib.closing(psycopg2.extras.LogicalReplicationConnection(dsn)) as connection:
@@ -67,10 +81,10 @@ def update_index(dsn: str, index: sqlite3.Connection) -> None:
         if index.execute("SELECT lsn FROM position").fetchone() is None:
             copy_snapshot(dsn, cursor, index)
         [(start_lsn,)] = index.execute("SELECT lsn FROM position")
-        cursor.start_replication(SLOT_NAME, start_lsn=start_lsn, decode=True,
+        cursor.start_replication(SLOT_NAME, start_lsn=start_lsn,
                                  options={"format-version": "2", "add-tables": "public.orders"})
         print(f"streaming from {connection.info.host}:{connection.info.port}", flush=True)
-        cursor.consume_stream(lambda message: apply_message(message, index))
+        consume_stream(cursor, index)
 
 
 def main() -> None:
@@ -78,11 +92,12 @@ def main() -> None:
     parser.add_argument("dsn", help="a connection string that lists all nodes")
     parser.add_argument("index_path", help="the SQLite file")
     arguments = parser.parse_args()
+    dsn = psycopg2.extensions.make_dsn(arguments.dsn, connect_timeout=TIMEOUT_SECONDS)
     index = sqlite3.connect(arguments.index_path)
     index.executescript(INDEX_SCHEMA)
     while True:
         try:
-            update_index(arguments.dsn, index)
+            update_index(dsn, index)
         except psycopg2.Error as error:
             print(f"retrying after an error: {error}".strip(), file=sys.stderr)
             index.rollback()

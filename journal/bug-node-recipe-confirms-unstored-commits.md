@@ -1,7 +1,12 @@
-# Bug: node recipe confirms unstored commits
+# Bug: the Node recipe confirms commits that it has not stored
 
-The Node.js consumer in the manual can confirm a commit before an asynchronous handler has stored it.
+Found on the release build of 0.2.0 by an independent tester of the connectors (a model). With a handler that
+awaits a write, about 220 of 300 rows were lost in a failover.
 
-Found on the release build of 0.2.0 by an independent tester (a model).
+Cause: the client library emits heartbeats without waiting for data handlers, and the recipe confirmed each.
+Its option `flowControl` does not queue heartbeats either.
 
-The bug is open. It has no expected-failure test yet.
+Fix: the recipe runs handlers and confirmations through one queue. Programs that copied the old recipe need
+the same change.
+
+Test: `test_npm_client_recipe_confirms_nothing_behind_a_pending_write` in `tests/clients/test_recipes.py`.

@@ -1,7 +1,10 @@
-# Bug: search example stays on silent node
+# Bug: the search example stays on a silent node
 
-`examples/search_index.py` does not reconnect when its node stops responding.
+Found on the release build of 0.2.0 by an independent tester of the connectors (a model). After SIGSTOP of its
+node, `examples/search_index.py` never followed the failover. A binary logical message also ended it.
 
-Found on the release build of 0.2.0 by an independent tester (a model).
+Cause: the driver's `consume_stream` has no timeout. Fix: the example requests a reply after a second of
+silence and reconnects if none comes, sets `connect_timeout`, and tolerates invalid UTF-8. A node that hangs
+during the initial copy still blocks it.
 
-The bug is open. It has no expected-failure test yet.
+Test: `test_example_leaves_a_silent_node` in `tests/clients/test_search_index_example.py`.

@@ -72,3 +72,25 @@ def test_pgjdbc_recipe(publisher, tmp_path):
 def test_npm_client_recipe(publisher):
     publisher.execute(read_recipe("pg-logical-replication", "`(.*?)`"))
     assert_streams_insert(publisher, "node", "--eval", read_recipe("pg-logical-replication"))
+
+
+def test_npm_client_recipe_confirms_nothing_behind_a_pending_write(publisher):
+    publisher.execute(read_recipe("pg-logical-replication", "`(.*?)`"))
+    publisher.execute("INSERT INTO parcels VALUES ('parcel-1')")
+    commit_lsn = publisher.fetch_value("SELECT pg_current_wal_lsn()")
+    script = read_recipe("pg-logical-replication").replace(
+        "console.log(message);", "await new Promise(() => {});")
+    # The second heartbeat follows the commit. Its reply, if any, precedes the connection's end.
+    script += """let count = 0;
+        service.on("heartbeat", () => { if (++count == 2) setImmediate(() => service.stop()); });"""
+    with subprocess.Popen(["node", "--eval", script], cwd=DIRECTORY,
+                          env=make_environment(publisher)) as process:
+        def write_until_exit():
+            publisher.execute("INSERT INTO parcels VALUES ('parcel-2')")
+            return process.poll() is not None
+
+        wait_until(write_until_exit, "two heartbeats")
+    wait_until(lambda: publisher.fetch_value("SELECT NOT active FROM pg_replication_slots"))
+    assert process.returncode == 0
+    assert publisher.fetch_value("SELECT confirmed_flush_lsn < %s FROM pg_replication_slots",
+                                 [commit_lsn])

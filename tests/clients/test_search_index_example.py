@@ -37,3 +37,17 @@ def test_index_equals_table_after_failover(cluster, order_load, make_cluster_dsn
     with run_example(dsn, index_path) as output, closing(sqlite3.connect(index_path)) as index:
         assert output.readline().startswith("streaming")
         wait_until(lambda: index.execute(query).fetchall() == expected_rows, "an equal index")
+
+
+def test_example_leaves_a_silent_node(cluster, make_cluster_dsn, tmp_path):
+    primary, standby = cluster.get_primary(), cluster.get_cascading_standby()
+    primary.execute("CREATE TABLE orders (order_id int PRIMARY KEY, address text)")
+    index_path = tmp_path / "index.sqlite"
+    with run_example(make_cluster_dsn(standby), index_path) as output:
+        assert output.readline().startswith("copying")
+        assert output.readline().strip().endswith(f":{standby.port}")
+        standby.pause()
+        primary.execute(r"SELECT pg_logical_emit_message(true, 'binary', '\xff'::bytea)")
+        primary.execute("INSERT INTO orders VALUES (1, 'depot')")
+        with closing(sqlite3.connect(index_path)) as index:
+            wait_until(lambda: index.execute("SELECT rowid FROM orders").fetchall(), "the row")
