@@ -1,33 +1,118 @@
 #include "catalog/history.h"
 
-namespace walshift::catalog {
+#include <algorithm>
 
-History::History() : catalogs_{{kInvalidLsn, Catalog::create_initial()}} {}
+namespace walshift::catalog {
+namespace {
+
+constexpr size_t kRecentCatalogCount = 8;
+
+}  // namespace
+
+History::History() { reset_entries(kInvalidLsn, Catalog::create_initial()); }
+
+void History::reset_entries(Lsn end_lsn, CatalogPtr catalog) {
+  const std::lock_guard lock(mutex_);
+  end_lsns_ = {end_lsn};
+  catalogs_ = {{end_lsn, catalog}};
+  owned_catalogs_ = {{end_lsn, std::move(catalog)}};
+}
 
 void History::add_catalog(Lsn end_lsn, CatalogPtr catalog) {
   const std::lock_guard lock(mutex_);
-  catalogs_[end_lsn] = std::move(catalog);
+  if (end_lsn > end_lsns_.back()) {
+    end_lsns_.push_back(end_lsn);
+  }
+  catalogs_[end_lsn] = catalog;
+  owned_catalogs_[end_lsn] = std::move(catalog);
+}
+
+void History::release_catalogs() {
+  const std::lock_guard lock(mutex_);
+  if (owned_catalogs_.size() > kRecentCatalogCount + 1) {
+    owned_catalogs_.erase(std::next(owned_catalogs_.begin()),
+                          std::prev(owned_catalogs_.end(), kRecentCatalogCount));
+    remove_expired_catalogs_unlocked();
+  }
+}
+
+void History::remove_expired_catalogs_unlocked() const {
+  std::erase_if(catalogs_, [](const auto& entry) { return entry.second.expired(); });
 }
 
 CatalogPtr History::get_catalog_at(Lsn lsn) const { return get_entry_at(lsn).second; }
 
-std::pair<Lsn, CatalogPtr> History::get_entry_at(Lsn lsn) const {
+Lsn History::get_oldest_lsn() const {
   const std::lock_guard lock(mutex_);
-  const auto successor = catalogs_.upper_bound(lsn);
-  if (successor == catalogs_.begin()) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "schema history for LSN {} was removed: it starts at {}", format_lsn(lsn),
-                format_lsn(successor->first));
+  return end_lsns_.front();
+}
+
+std::pair<Lsn, CatalogPtr> History::get_entry_at(Lsn lsn) const {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    if (lsn < end_lsns_.front()) {
+      throw Error(sql_state::kObjectNotInPrerequisiteState,
+                  "schema history for LSN {} was removed: it starts at {}", format_lsn(lsn),
+                  format_lsn(end_lsns_.front()));
+    }
+    auto entry = catalogs_.upper_bound(lsn);
+    CatalogPtr catalog;
+    while (catalog == nullptr) {
+      catalog = (--entry)->second.lock();
+    }
+    const std::vector<Lsn> missing_lsns(std::ranges::upper_bound(end_lsns_, entry->first),
+                                        std::ranges::upper_bound(end_lsns_, lsn));
+    if (missing_lsns.empty()) {
+      return {entry->first, catalog};
+    }
+    lock.unlock();
+    if ((catalog = rebuild_catalog(std::move(catalog), missing_lsns))) {
+      return {missing_lsns.back(), catalog};
+    }
   }
-  return *std::prev(successor);
+}
+
+// Returns null if a concurrent discard has removed some of the changes.
+CatalogPtr History::rebuild_catalog(CatalogPtr catalog, std::span<const Lsn> end_lsns) const {
+  for (const Lsn end_lsn : end_lsns) {
+    const std::optional<std::string> changes = read_changes_(end_lsn);
+    if (!changes && end_lsn <= get_oldest_lsn()) {
+      return nullptr;
+    }
+    if (!changes) {
+      throw Error(sql_state::kDataCorrupted, "the schema changes at LSN {} are missing",
+                  format_lsn(end_lsn));
+    }
+    for (ByteReader reader(*changes); !reader.is_at_end();) {
+      catalog = catalog->apply_changes(decode_changes(reader));
+    }
+  }
+  const std::lock_guard lock(mutex_);
+  if (rebuilt_catalogs_.size() == kRecentCatalogCount) {
+    rebuilt_catalogs_.pop_front();
+  }
+  remove_expired_catalogs_unlocked();
+  catalogs_.try_emplace(end_lsns.back(), rebuilt_catalogs_.emplace_back(catalog));
+  return catalog;
+}
+
+void History::prepare_discard(Lsn lsn) const {
+  if (lsn >= get_oldest_lsn()) {
+    get_entry_at(lsn);
+  }
 }
 
 void History::discard_before(Lsn lsn) {
-  const std::lock_guard lock(mutex_);
-  const auto successor = catalogs_.upper_bound(lsn);
-  if (successor != catalogs_.begin()) {
-    catalogs_.erase(catalogs_.begin(), std::prev(successor));
+  if (lsn < get_oldest_lsn()) {
+    return;
   }
+  const auto [end_lsn, catalog] = get_entry_at(lsn);
+  const std::lock_guard lock(mutex_);
+  end_lsns_.erase(end_lsns_.begin(), std::ranges::lower_bound(end_lsns_, end_lsn));
+  owned_catalogs_.erase(owned_catalogs_.begin(), owned_catalogs_.lower_bound(end_lsn));
+  catalogs_.erase(catalogs_.begin(), catalogs_.lower_bound(end_lsn));
+  catalogs_[end_lsn] = owned_catalogs_[end_lsn] = catalog;
+  rebuilt_catalogs_.clear();
 }
 
 std::string History::encode(Lsn lsn, FormatVersion format_version) const {
@@ -42,9 +127,7 @@ std::string History::encode(Lsn lsn, FormatVersion format_version) const {
 void History::restore(std::string_view encoded) {
   ByteReader reader(encoded);
   const Lsn end_lsn = reader.read_varint();
-  const CatalogPtr catalog = Catalog::decode_objects(reader);
-  const std::lock_guard lock(mutex_);
-  catalogs_ = {{end_lsn, catalog}};
+  reset_entries(end_lsn, Catalog::decode_objects(reader));
 }
 
 }  // namespace walshift::catalog

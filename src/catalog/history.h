@@ -1,7 +1,10 @@
 #pragma once
 
+#include <deque>
+#include <functional>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -10,17 +13,32 @@
 namespace walshift::catalog {
 
 // The committed catalogs, by the end LSN of the commit record that produced each. Starts with the
-// initial catalog at LSN 0. Thread-safe.
+// initial catalog at LSN 0. A lagging slot can need any number of them, so released ones are
+// rebuilt on demand. Thread-safe.
 class History {
  public:
+  // Returns the encoded changes of the commit that ends at the given LSN, or nullopt if they were
+  // discarded.
+  using ChangeReader = std::function<std::optional<std::string>(Lsn)>;
+
   History();
+
+  // Call it before release_catalogs and before any concurrent use.
+  void set_change_reader(ChangeReader reader) { read_changes_ = std::move(reader); }
+
+  // Frees the catalogs between the oldest and the latest few. Their changes must be readable.
+  void release_catalogs();
 
   // `catalog` is in effect from `end_lsn` on. Replaces an entry with the same LSN, as redo does.
   void add_catalog(Lsn end_lsn, CatalogPtr catalog);
 
   // Returns the catalog of the last commit that ends at or before `lsn`, so a record's start LSN
-  // gives the catalog before that record. Throws 55000 if that catalog was discarded.
+  // gives the catalog before that record. Throws 55000 if that catalog was discarded. A rebuild
+  // starts from the latest earlier catalog that is still in use.
   CatalogPtr get_catalog_at(Lsn lsn) const;
+
+  // Does the slow part of a discard_before(lsn) that follows soon.
+  void prepare_discard(Lsn lsn) const;
 
   // Discards the catalogs that no LSN at or after `lsn` needs.
   void discard_before(Lsn lsn);
@@ -33,9 +51,17 @@ class History {
 
  private:
   std::pair<Lsn, CatalogPtr> get_entry_at(Lsn lsn) const;
+  Lsn get_oldest_lsn() const;
+  CatalogPtr rebuild_catalog(CatalogPtr catalog, std::span<const Lsn> end_lsns) const;
+  void reset_entries(Lsn end_lsn, CatalogPtr catalog);
+  void remove_expired_catalogs_unlocked() const;
 
+  ChangeReader read_changes_;
   mutable std::mutex mutex_;
-  std::map<Lsn, CatalogPtr> catalogs_;
+  std::deque<Lsn> end_lsns_;                                      // Of all entries, ascending.
+  std::map<Lsn, CatalogPtr> owned_catalogs_;                      // Always includes the oldest.
+  mutable std::deque<CatalogPtr> rebuilt_catalogs_;               // The latest few.
+  mutable std::map<Lsn, std::weak_ptr<const Catalog>> catalogs_;  // All that are in memory.
 };
 
 }  // namespace walshift::catalog

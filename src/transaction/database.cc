@@ -140,6 +140,7 @@ uint64_t Database::estimate_storage_size(catalog::StorageId storage_id) const {
 }
 
 void Database::discard_catalog_history(Lsn lsn) {
+  catalog_history_.prepare_discard(lsn);  // Commits would wait for the applier to do that.
   applier_->request_history_discard(lsn, wal_.get_cluster_version_at(lsn));
 }
 

@@ -1,5 +1,6 @@
 #include "transaction/apply/applier.h"
 
+#include "runtime/task.h"
 #include "transaction/keys.h"
 #include "transaction/record/commit_record.h"
 
@@ -12,6 +13,13 @@ Applier::Applier(storage::Store& store, catalog::History& history)
       history_(history),
       stored_lsn_(store.get_applied_lsn()),
       stager_(store, batch_) {
+  history_.set_change_reader([&store](Lsn lsn) {
+    runtime::yield_if_due(runtime::Interrupts::kNone);
+    std::string changes;
+    return store.read_value(nullptr, make_system_key(SystemKey::kCatalogChanges, lsn), changes)
+               ? std::optional(std::move(changes))
+               : std::nullopt;
+  });
   std::string encoded_history;
   if (store_.read_value(nullptr, make_system_key(SystemKey::kCatalogHistory), encoded_history)) {
     history_.restore(encoded_history);
@@ -26,6 +34,7 @@ Applier::Applier(storage::Store& store, catalog::History& history)
       catalog_ = catalog_->apply_changes(catalog::decode_changes(reader));
     }
     history_.add_catalog(lsn, catalog_);
+    history_.release_catalogs();
     catalog_change_lsns_.push_back(lsn);
   }
 }
@@ -127,6 +136,7 @@ bool Applier::write_batch(Lsn lsn) {
   }
   store_.write_batch(batch_, lsn);
   stager_.on_batch_written();
+  history_.release_catalogs();
   stored_lsn_ = lsn;
   return true;
 }
