@@ -1,8 +1,14 @@
-# Bug: isolated node keeps consumers
+# Bug: an isolated node keeps its consumers
 
-Consumers of a partitioned node still get keepalives, and so do not fail over.
+Found on the release build of 0.2.0 by an independent tester of the connectors (a model). A primary that had
+lost its peers kept sending keepalives, so a subscriber missed the failover.
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/node/slot_requests.cc`, `src/server/logical/wal_sender.cc`.
+Cause: a node learns of a revocation only by replaying it.
 
-The bug is open. It has no expected-failure test yet.
+Fix: after 10 s without a primary, a caught-up stream of a cluster slot ends with 57P03, and replication
+logins get 57P03, so that libpq tries the next host. A node with a local slot still accepts them, since that
+slot needs no quorum. My first version used 55000, which consumers take for an invalidation and answer with a
+reload.
+
+Test: `test_isolated_node_sends_consumers_to_other_nodes` in `tests/integration/test_late_slot_commands.py`.
+Cost: streams no longer wait through an outage of more than 10 s, and their consumers must reconnect.

@@ -1,8 +1,14 @@
-# Bug: local slot drop on full disk
+# Bug: a local slot keeps its WAL on a full disk
 
-Dropping a local slot fails on a full disk, so its WAL stays.
+Found on the release build of 0.2.0 by an independent tester of the slots (a model). The slot showed as lost,
+but no WAL was removed, and its drop closed the connection.
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/node/local_slot_file.cc`, `src/slot/state_machine.cc`, `src/node/checkpointer.cc`.
+Cause: only a successful rewrite of `local_slots` released WAL, and that needs a new file.
 
-The bug is open. It has no expected-failure test yet.
+Fix: after a failed write, the stored positions of dropped and invalidated slots no longer retain WAL. Startup
+already invalidates a stored slot whose WAL is gone.
+
+Test: `test_invalidated_local_slot_frees_a_full_disk` in `tests/integration/test_slot_resources.py`.
+
+What remains: a drop while no byte is free still ends with 08007. It takes effect and releases the WAL, and is
+stored once there is space.

@@ -1,9 +1,13 @@
-# Bug: position from lost history accepted
+# Bug: a position from a lost history is accepted
 
-A consumer whose position belongs to lost WAL skips commits on a local slot, or once the new WAL is longer. In a
-mixed cluster, `force-primary` of 0.1.0 does not invalidate upgraded nodes' slots.
+Found by a reader of the manual and the journal (a model). A consumer that keeps its position after a restore
+or a forced election, and passes it to a new slot, skips the commits before that position.
 
-Listed by a review (a model) of the project's manual, journal and earlier work. The suspected cause is in
-`src/server/logical/slot_reader.cc`.
+Fixed in part: a local slot now also refuses a position beyond the end of the WAL
+(`test_local_slot_refuses_a_position_beyond_the_wal` in `tests/integration/test_slot_streams.py`).
 
-The bug is open. It has no expected-failure test yet.
+Open: once the new WAL has passed the position, it is a valid LSN, and the protocol sends nothing else.
+Refusing every start beyond a new slot's position would break clients that skip ahead on purpose. The fix left
+to try is to continue a new history at a much higher LSN, which needs a WAL with gaps. The old slots are
+invalidated, so the consumer has had an error that tells it to reload. The case of 0.1.0's `force-primary`
+during an upgrade was not examined.

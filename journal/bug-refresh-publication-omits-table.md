@@ -1,8 +1,13 @@
-# Bug: refresh publication omits table
+# Bug: REFRESH PUBLICATION omits a table
 
-With the documented connection string, a subscriber's `REFRESH PUBLICATION` can miss a table without an error.
+Found on the release build of 0.2.0 by an independent tester of the connectors (a model). A subscriber that
+reached a lagging standby read the old list of published tables, and never copied the new one.
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/sql/system/publication_catalogs.cc`.
+Cause: a standby answers from its applied catalog. Changing the manual's connection string would not have
+helped existing subscriptions.
 
-The bug is open. It has no expected-failure test yet.
+Fix: a replication login on a standby waits for a new WAL record, and so for every earlier commit. After 5 s
+it gets 57P03, unless the node has a local slot.
+
+Test: `test_replication_login_on_a_standby_sees_earlier_commits` in
+`tests/integration/test_late_slot_commands.py`. Cost: one WAL record and one quorum round trip per such login.

@@ -1,8 +1,10 @@
-# Bug: replication role reads verifiers
+# Bug: the REPLICATION attribute gives away password verifiers
 
-Any `REPLICATION` role can obtain the password verifiers with `backup create`. Revoking `REPLICATION` or `LOGIN`
-does not end its streams.
+Found by a reader of the manual and the journal (a model). Every consumer's role could take a backup, which
+has all verifiers. A stream also outlived its role's `REPLICATION` and `LOGIN`.
 
-Listed by a review (a model) of the project's manual, journal and earlier work.
+Fix: a backup needs a superuser, and a stream checks its role between transactions. Cost: roles that take
+backups must become superusers at the upgrade. PostgreSQL permits both.
 
-The bug is open. It has no expected-failure test yet.
+Tests: `test_backup_needs_a_superuser` in `tests/integration/test_backup.py`, and
+`test_stream_ends_with_the_attributes_of_its_role` in `test_slot_streams.py`.

@@ -1,8 +1,13 @@
-# Bug: reseeding node holds slot
+# Bug: a reseeding node keeps its dead session's slot
 
-A slot stays acquired by an ended session while that session's node reseeds.
+Found on the release build of 0.2.0 by an independent tester of the slots (a model). A node that restarted
+within 1 s and then had to reseed kept the slot acquired until the reseed ended.
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/slot/state_machine.cc`, `src/node/slot_service.cc`.
+Cause: the node can log its restart only after it has caught up, and the primary revoked only the sessions of
+unreachable peers.
 
-The bug is open. It has no expected-failure test yet.
+Fix: a peer also counts as lost while its connection has another incarnation than its last logged command. No
+cost.
+
+Test: `test_restart_releases_a_slot_before_the_reseed_ends` in
+`tests/integration/test_late_slot_commands.py`.

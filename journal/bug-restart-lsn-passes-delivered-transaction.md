@@ -1,8 +1,9 @@
-# Bug: restart lsn passes delivered transaction
+# Bug: shared decoding moves restart_lsn past the last transaction
 
-With shared decoding, `restart_lsn` can be ahead of the last transaction that the consumer received.
+Found on the release build of 0.2.0 by independent testers of the slots and the connectors (models).
+Debezium's startup check needs `restart_lsn` to stay there.
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/server/logical/wal_sender.cc`.
+Cause: a shared entry without output counted as a delivered transaction. Fix: it no longer does. No cost.
 
-The bug is open. It has no expected-failure test yet.
+Test: `test_shared_output_keeps_restart_lsn_at_the_last_transaction` in
+`tests/integration/test_pgoutput_streams.py`.

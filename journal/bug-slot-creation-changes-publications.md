@@ -1,9 +1,15 @@
-# Bug: slot creation changes publications
+# Bug: a slot's creation changes the publications of older slots
 
-Creating a slot after a publication change, while a writer is open, makes older slots lose or gain that writer's
-rows. Local slots need no creation for this.
+Found by a reader of the manual and the journal (a model). An independent tester of the connectors (a model)
+reproduced it with a subscriber. After `INSERT; ALTER PUBLICATION ... DROP TABLE`, the creation of any slot
+made all slots omit the open writer's row. Local slots always did.
 
-Listed by a review (a model) of the project's manual, journal and earlier work. The suspected cause is in
-`src/decoding/decoder.cc`.
+Cause: a commit either recorded the publications of its writes, for all cluster slots, or for none.
 
-The bug is open. It has no expected-failure test yet.
+Fix, ported from the [withdrawn work](withdrawn-work.md): the commit always records them, with the LSN of its
+first write, and each slot stores its start. [The design](publications-of-open-writes.md) has the rule. No
+slot now omits a row that PostgreSQL sends. An older slot can still get a row that PostgreSQL omits, because a
+subscriber's table copy needs it.
+
+Test: `test_slot_creation_takes_no_row_from_an_older_slot` in `tests/integration/test_publication_changes.py`.
+Cost: a new entry type in cluster version 3. The old rule applies until an upgrade is complete.

@@ -1,7 +1,17 @@
-# Bug: timed out creation takes effect
+# Bug: a timed-out creation takes effect
 
-A slot whose creation timed out with 08007 can appear later, and retains WAL and rich mode until it is dropped.
+Found by a reader of the manual and the journal (a model). A creation that got 08007 could still leave a slot,
+which held WAL and rich mode for good.
 
-Listed by a review (a model) of the project's manual, journal and earlier work.
+Cause: the release that follows an error removes only an unfinished slot, and the persist command before it
+could still be applied.
 
-The bug is open. It has no expected-failure test yet.
+Fix: after an unknown outcome the node queues a drop of exactly that slot. It has no effect if a session has
+acquired the slot meanwhile, because that consumer has seen the creation succeed.
+
+Test: `test_creation_with_an_unknown_outcome_is_undone_unless_used` in
+`tests/integration/test_late_slot_commands.py`.
+
+What remains: if the node restarts before its drop is logged, the slot stays. No further phase can close that
+gap, because the last record of any protocol can commit while its acknowledgement is lost. The client has then
+had 08007 or a closed connection, as after a crash of PostgreSQL. Cost: cluster version 3.

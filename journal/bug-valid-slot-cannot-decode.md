@@ -1,9 +1,22 @@
-# Bug: valid slot cannot decode
+# Bug: a valid slot cannot decode
 
-A slot shown as valid is unreadable after a row filter error, conflicting column lists, wal2json format 1 output
-above a quarter of `memory_budget`, or a name shared by a cluster slot and a local slot. A drop of that name
-removes the local slot.
+Found by a reader of the manual and the journal (a model). A slot looked valid but stopped for good at a row
+filter's error or at differing column lists. It also stopped at a wal2json message above a quarter of
+`memory_budget`, and when a local and a cluster slot had one name; a drop then removed the local one,
+whichever was meant.
 
-Listed by a review (a model) of the project's manual, journal and earlier work.
+Fixes: a row for which a filter raises a data error is sent, and differing column lists send their union, each
+with a warning. Failing the write instead would let a consumer's filter fail orders, and skipping the row
+would lose it. A filter's lack of memory is still an error, because a retry could decide differently. A stream
+keeps a long wal2json message in files, so only the protocol's 1 GiB limits it. A session selects between two
+slots of one name with `logical_slot_scope`, and a drop no longer guesses.
 
-The bug is open. It has no expected-failure test yet.
+Tests: `test_row_for_which_the_filter_fails_is_published` in `tests/integration/test_pgoutput_streams.py`,
+`test_differing_column_lists_publish_their_union` in `test_publication_changes.py`,
+`test_stream_escapes_a_long_value_within_the_budget` in `test_slot_resources.py`, and
+`test_local_slot_needs_rich_mode_and_an_unambiguous_name` in `test_slots.py`. They replace tests that asserted
+the errors.
+
+What remains: a SQL function returns a message as one value, so wal2json's format 1 still gets 54000 there,
+and in a stream above 1 GiB. The slot decodes with `write-in-chunks` or format 2. Cost: the first two results
+differ from PostgreSQL's, which blocks the slot.

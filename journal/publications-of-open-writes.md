@@ -33,3 +33,19 @@ creation on a standby, so local slots always use that rule, as does WAL from bef
 Under that rule an update can still lack an identity. Skipping it makes the subscriber diverge, and
 failing the commit fails an order. The record has the old row, so `pgoutput` declares the identity
 as full and sends it.
+
+## A second wrong guess
+
+That rule also omitted rows. After `INSERT; ALTER PUBLICATION ... DROP TABLE`, the creation of an
+unrelated slot made an old slot skip a row that PostgreSQL sends, and so did every local slot. With
+consumers attaching all day, that is the common case.
+
+| Option | Verdict |
+|---|---|
+| An old slot uses only the write's publications | Loses the rows of a table that a subscriber copies, as above. |
+| Every slot uses both | A new subscriber gets a row of a table that it never subscribed to, and stops. |
+| A slot created after the first write uses the commit's. An older one uses the write's, and after a slot creation the commit's too | Chosen. No slot omits a row that PostgreSQL sends. |
+
+The slot stores its creation LSN, and the entry has the commit LSN at the first write. The applied
+LSN was wrong: a standby can finish a creation that the primary has yet to replay, and the slot then
+counted as newer than a write that followed it.

@@ -32,6 +32,9 @@ std::string describe_transaction(std::string_view payload, bool is_rich) {
         entry->type == kLaterPublications) {
       ByteReader changes(entry->value);
       catalog::decode_changes(changes);
+    } else if (entry->type == kWritePublications) {
+      ByteReader changes(transaction::decode_write_publications(entry->value).encoded_changes);
+      catalog::decode_changes(changes);
     }
     ++entry_count;
     old_row_count += !entry->old_row.empty();

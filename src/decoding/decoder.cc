@@ -60,7 +60,8 @@ class Decoder::Implementation {
     transaction::CommitRecordReader reader(record.payload, true);
     std::optional<Entry> entry = reader.read_entry();
     if (prepare_transaction(record, reader.get_header(),
-                            entry && entry->type == EntryType::kFirstPublications)) {
+                            entry && (entry->type == EntryType::kFirstPublications ||
+                                      entry->type == EntryType::kWritePublications))) {
       dry_run_->decode_transaction(record);
     }
     state_.change_lsn = record.start_lsn + 1;
@@ -134,8 +135,9 @@ class Decoder::Implementation {
   // Returns true if the transaction needs a dry run.
   bool prepare_transaction(const wal::Record& record, const transaction::CommitHeader& header,
                            bool has_publications) {
-    uses_recorded_publications_ = has_publications && state_.environment.is_cluster_slot;
-    state_.is_output_reusable = !has_publications;  // Else it depends on the slot's scope.
+    uses_recorded_publications_ = false;
+    state_.commit_catalog = nullptr;
+    state_.is_output_reusable = !has_publications;  // Else it depends on the slot.
     state_.dependencies.described_table_oids.clear();
     state_.commit = header;
     state_.end_lsn = record.end_lsn;
@@ -144,9 +146,10 @@ class Decoder::Implementation {
       // Writers hold their table locks until their commit is applied, so the catalog before the
       // record has the definitions with which its rows were written.
       set_catalog(history_.get_catalog_at(record.start_lsn));
+      history_catalog_ = final_catalog;
     }
     return dry_run_ &&
-           plugin_->can_filter_fail(final_catalog != state_.catalog || uses_recorded_publications_);
+           plugin_->can_filter_fail(final_catalog != state_.catalog || has_publications);
   }
 
   void commit_transaction() {
@@ -161,6 +164,29 @@ class Decoder::Implementation {
       state_.is_output_reusable = false;
       plugin_->invalidate_caches();
     }
+  }
+
+  // The snapshot of a slot lacks the rows of open transactions, so a consumer that copies a newly
+  // published table from it needs them from a stream, which can be that of an older slot.
+  void select_publications(const transaction::WritePublications& publications) {
+    if (state_.environment.slot_start_lsn > publications.write_lsn) {
+      return;
+    }
+    uses_recorded_publications_ = true;
+    // Writers do not learn of the creation of a local slot.
+    if (publications.has_later_slot || !state_.environment.is_cluster_slot) {
+      state_.commit_catalog = state_.catalog;
+    }
+    replace_publications(publications.encoded_changes);
+  }
+
+  void change_catalog(std::string_view encoded) {
+    ByteReader reader(encoded);
+    const std::vector<catalog::Change> changes = catalog::decode_changes(reader);
+    if (state_.commit_catalog) {
+      state_.commit_catalog = state_.commit_catalog->apply_changes(changes);
+    }
+    set_catalog(state_.catalog->apply_changes(changes));
   }
 
   void replace_publications(std::string_view encoded) {
@@ -180,11 +206,13 @@ class Decoder::Implementation {
       case EntryType::kErase:
       case EntryType::kSessionTag:
         return;
-      case EntryType::kCatalogChange: {
-        ByteReader reader(entry.value);
-        return set_catalog(state_.catalog->apply_changes(catalog::decode_changes(reader)));
-      }
+      case EntryType::kCatalogChange:
+        return change_catalog(entry.value);
+      case EntryType::kWritePublications:
+        return select_publications(transaction::decode_write_publications(entry.value));
       case EntryType::kFirstPublications:
+        uses_recorded_publications_ = state_.environment.is_cluster_slot;
+        [[fallthrough]];
       case EntryType::kLaterPublications:
         if (uses_recorded_publications_) {
           replace_publications(entry.value);
@@ -227,6 +255,7 @@ class Decoder::Implementation {
   }
 
   const catalog::History& history_;
+  catalog::CatalogPtr history_catalog_;  // Lets the history rebuild the next one in one step.
   StreamState state_;
   const std::unique_ptr<OutputPlugin> plugin_;
   types::Row old_row_;

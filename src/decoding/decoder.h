@@ -39,6 +39,8 @@ class MessageSink {
   // Like write_message, for a message that consists of all of `blocks`. Empties that queue.
   virtual void write_long_message(Lsn lsn, Xid xid, OutputQueue& blocks);
 
+  virtual size_t get_max_message_size() const { return types::kMaxValueSize; }
+
   virtual void report_warning(const Error& /*warning*/) {}
 };
 
@@ -52,9 +54,9 @@ struct DecoderEnvironment {
   std::function<RowFilter(const catalog::Catalog&, const catalog::Table&, std::string_view)>
       compile_row_filter;
   const wal::Wal* wal = nullptr;  // Required for chunked transactions.
-  // Otherwise the publications of each commit apply to its whole transaction: writers do not learn
-  // of the slot's creation, so what they record could omit rows that the slot's snapshot lacks.
+  // These select the publications of a transaction during which they changed.
   bool is_cluster_slot = true;
+  Lsn slot_start_lsn = kInvalidLsn;
   // These bound the decoder's memory.
   wal::ReadLimiter* read_limiter = nullptr;
   transaction::SpillDirectory* spill_directory = nullptr;

@@ -17,13 +17,19 @@ JsonWriter& JsonWriter::write_key(std::string_view key) {
 }
 
 void JsonWriter::write_string(std::string_view text) {
-  // Without the margin, the closing quote would reallocate and copy a long text.
-  constexpr size_t kMargin = 4096;
-  if (text.size() > kMargin) {
-    output_.reserve(output_.size() + text.size() + kMargin);
-  }
   begin_value();
-  types::append_json_string(output_, text);
+  types::append_json_string(output_, text.substr(0, kBlockSize));
+  for (size_t offset = kBlockSize; offset < text.size(); offset += kBlockSize) {
+    // The quotes between two slices are removed.
+    output_.pop_back();
+    take_output_();
+    const size_t quote_offset = output_.size();
+    types::append_json_string(output_, text.substr(offset, kBlockSize));
+    output_.erase(quote_offset, 1);
+  }
+  if (output_.size() >= 2 * kBlockSize) {
+    take_output_();
+  }
 }
 
 void JsonWriter::write_token(std::string_view token) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,7 +12,12 @@ namespace walshift::decoding {
 // layout is wal2json's: a line per member, indented with tabs, and arrays on one line.
 class JsonWriter {
  public:
-  JsonWriter(std::string& output, bool is_pretty) : output_(output), is_pretty_(is_pretty) {}
+  static constexpr size_t kBlockSize = 32 << 10;
+
+  // Escaping can enlarge a text sixfold, so `take_output` is called whenever a text has filled a
+  // block of `output`, and should empty it.
+  JsonWriter(std::string& output, bool is_pretty, std::function<void()> take_output)
+      : output_(output), is_pretty_(is_pretty), take_output_(std::move(take_output)) {}
 
   // Starts a member of the current object. Its value must follow.
   JsonWriter& write_key(std::string_view key);
@@ -40,6 +46,7 @@ class JsonWriter {
 
   std::string& output_;
   const bool is_pretty_;
+  const std::function<void()> take_output_;
   std::vector<Container> containers_;
 };
 

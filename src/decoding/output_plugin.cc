@@ -40,9 +40,9 @@ void OutputPlugin::release_memory() {
   std::string().swap(value_text_);
 }
 
-void OutputPlugin::report_warning(const Error& warning) {
-  state_.is_output_reusable = false;
-  state_.sink.report_warning(warning);
+void StreamState::report_warning(const Error& warning) {
+  is_output_reusable = false;
+  sink.report_warning(warning);
 }
 
 std::string_view OutputPlugin::format_value(const types::Value& value, Oid type) {

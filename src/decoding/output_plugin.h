@@ -30,6 +30,8 @@ struct StreamState {
   DecoderEnvironment environment;
   bool is_dry_run = false;  // Only the errors of publication filters matter.
   catalog::CatalogPtr catalog;
+  // If set, its publications apply to the current transaction in addition to those of `catalog`.
+  catalog::CatalogPtr commit_catalog;
   transaction::CommitHeader commit;
   Lsn change_lsn = kInvalidLsn;  // Distinct for each change.
   Lsn end_lsn = kInvalidLsn;
@@ -38,6 +40,7 @@ struct StreamState {
   Lsn get_commit_lsn() const { return end_lsn - 1; }
   uint32_t get_protocol_xid() const { return static_cast<uint32_t>(commit.xid); }
   std::string format_commit_time() const;
+  void report_warning(const Error& warning);
 
   // The plugin adds to these while it writes the current transaction.
   OutputDependencies dependencies;
@@ -73,8 +76,6 @@ class OutputPlugin {
  protected:
   // Sends `output_` as one message at `state.change_lsn`, and clears it.
   void send_output(bool is_metadata = false);
-
-  void report_warning(const Error& warning);
 
   // Returns the text format of `value`, valid until the next call or a change to `value`.
   std::string_view format_value(const types::Value& value, Oid type);

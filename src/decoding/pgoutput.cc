@@ -95,19 +95,27 @@ class PgoutputPlugin final : public OutputPlugin {
   void invalidate_caches() override {
     tables_.clear();
     publications_.clear();
+    commit_publications_.clear();
     for (const std::string& name : settings_.publication_names) {
+      const catalog::Publication* commit_publication =
+          state_.commit_catalog ? state_.commit_catalog->find_publication(name) : nullptr;
+      if (commit_publication != nullptr) {
+        commit_publications_.push_back(commit_publication);
+      }
       if (const catalog::Publication* publication = state_.catalog->find_publication(name)) {
         publications_.push_back(publication);
         missing_publications_.erase(name);
-      } else if (missing_publications_.insert(name).second) {
+      } else if (commit_publication == nullptr && missing_publications_.insert(name).second) {
         // An error would make a slot that is older than its publication unusable.
-        report_warning(Error(sql_state::kObjectNotInPrerequisiteState,
-                             "skipped loading publication \"{}\"", name)
-                           .with_detail("The publication does not exist at this point in the WAL.")
-                           .with_hint("Create the publication if it does not exist."));
+        state_.report_warning(
+            Error(sql_state::kObjectNotInPrerequisiteState, "skipped loading publication \"{}\"",
+                  name)
+                .with_detail("The publication does not exist at this point in the WAL.")
+                .with_hint("Create the publication if it does not exist."));
       }
     }
-    can_filter_fail_ = can_publications_fail(publications_, *state_.catalog);
+    can_filter_fail_ =
+        can_publications_fail(publications_) || can_publications_fail(commit_publications_);
   }
 
   bool is_table_described(Oid table_oid) const override {
@@ -211,6 +219,15 @@ class PgoutputPlugin final : public OutputPlugin {
     bool is_relation_sent = false;
   };
 
+  struct Description {
+    // What a connector reloads at a Relation message, which does not contain it.
+    std::vector<std::pair<bool, std::string>> nullability_and_defaults;
+    std::vector<catalog::AttributeNumber> primary_key;
+    std::vector<std::string> messages;  // The Type messages and then the Relation message.
+
+    bool operator==(const Description&) const = default;
+  };
+
   TableState& get_table_state(const catalog::Table& table) {
     auto entry = tables_.find(table.oid);
     if (entry == tables_.end()) {
@@ -219,6 +236,7 @@ class PgoutputPlugin final : public OutputPlugin {
                            TableState{{table, publications_, state_},
                                       table.replica_identity == catalog::ReplicaIdentity::kFull})
                   .first;
+      entry->second.filter.add_publications(commit_publications_);
     }
     return entry->second;
   }
@@ -257,29 +275,36 @@ class PgoutputPlugin final : public OutputPlugin {
       writer_.write_big_endian(column->type.oid);
       writer_.write_big_endian(column->type.typmod);
     }
-    // Debezium queries the catalog for each Relation message, so an unchanged one is not repeated.
-    if (std::exchange(sent_relations_[table.oid], output_) == output_) {
-      output_.clear();
-      return;
+    Description description;
+    if (table.primary_key) {
+      description.primary_key = table.primary_key->columns;
     }
     std::string relation_message = std::exchange(output_, {});
     for (const catalog::Column* column : table_state.filter.get_columns()) {
+      description.nullability_and_defaults.emplace_back(column->is_not_null,
+                                                        column->default_expression);
       if (types::is_user_type(column->type.oid)) {
-        send_type(column->type.oid);
+        append_type_message(column->type.oid);
+        description.messages.push_back(std::exchange(output_, {}));
       }
     }
-    output_ = std::move(relation_message);
-    send_output(true);
+    description.messages.push_back(std::move(relation_message));
+    // Debezium queries the catalog for each Relation message, so an unchanged one is not repeated.
+    if (std::exchange(sent_descriptions_[table.oid], description) != description) {
+      for (std::string& message : description.messages) {
+        output_ = std::move(message);
+        send_output(true);
+      }
+    }
   }
 
-  void send_type(Oid oid) {
+  void append_type_message(Oid oid) {
     const catalog::Catalog& catalog = *state_.catalog;
     output_ += 'Y';
     writer_.write_big_endian(oid);
     append_string(
         catalog.find_schema(catalog.find_enum(types::get_scalar_type(oid))->schema_oid)->name);
     append_string(catalog.get_type_info(oid).name);
-    send_output(true);
   }
 
   void append_string(std::string_view text) {
@@ -320,9 +345,10 @@ class PgoutputPlugin final : public OutputPlugin {
   bool is_begin_sent_ = false;
   bool can_filter_fail_ = false;
   std::vector<const catalog::Publication*> publications_;
+  std::vector<const catalog::Publication*> commit_publications_;  // Of state_.commit_catalog.
   std::set<std::string> missing_publications_;
   absl::flat_hash_map<Oid, TableState> tables_;
-  absl::flat_hash_map<Oid, std::string> sent_relations_;
+  absl::flat_hash_map<Oid, Description> sent_descriptions_;
 };
 
 }  // namespace

@@ -8,14 +8,16 @@
 
 namespace walshift::decoding {
 
-// What a set of publications publishes of one table: the union of their actions and rows.
-// `table` must outlive it.
+// What a set of publications publishes of one table: the union of their actions, rows and
+// columns. A slot must stay decodable, so a row for which a row filter has no value is published.
+// `table` and `state` must outlive it.
 class PublicationFilter {
  public:
-  // Throws 0A000 if the publications have different columns of `table`.
   PublicationFilter(const catalog::Table& table,
-                    std::span<const catalog::Publication* const> publications,
-                    const StreamState& state);
+                    std::span<const catalog::Publication* const> publications, StreamState& state);
+
+  // Also publishes what `publications` do.
+  void add_publications(std::span<const catalog::Publication* const> publications);
 
   const std::vector<const catalog::Column*>& get_columns() const { return columns_; }
   bool publishes_truncation() const;
@@ -25,7 +27,7 @@ class PublicationFilter {
 
   // Returns the change to send, if any. An update that moves a row into or out of the filtered set
   // becomes an insert or a delete.
-  std::optional<RowChange> filter_change(RowChange change) const;
+  std::optional<RowChange> filter_change(RowChange change);
 
  private:
   struct Rule {
@@ -33,13 +35,18 @@ class PublicationFilter {
     RowFilter row_filter;  // Empty matches all rows.
   };
 
+  void report_filter_error(const Error& error);
+  std::string format_table_name() const;
+
+  const catalog::Table* table_;
+  StreamState* state_;
+  bool has_reported_error_ = false;
   std::vector<Rule> rules_;
   std::vector<const catalog::Column*> columns_;
   bool covers_identity_ = false;
 };
 
-// True if a PublicationFilter of `publications` could throw, at its construction or for a row.
-bool can_publications_fail(std::span<const catalog::Publication* const> publications,
-                           const catalog::Catalog& catalog);
+// True if a PublicationFilter of `publications` could throw, for lack of a resource.
+bool can_publications_fail(std::span<const catalog::Publication* const> publications);
 
 }  // namespace walshift::decoding

@@ -34,7 +34,8 @@ class Wal2jsonPlugin : public OutputPlugin {
   Wal2jsonPlugin(StreamState& state, Wal2jsonSettings settings)
       : OutputPlugin(state),
         settings_(std::move(settings)),
-        json_(output_, settings_.is_pretty && settings_.format_version == 1) {}
+        json_(output_, settings_.is_pretty && settings_.format_version == 1,
+              [this] { queue_output(); }) {}
 
   bool has_binary_output() const final { return false; }
   void invalidate_caches() final { layouts_.clear(); }
@@ -45,9 +46,9 @@ class Wal2jsonPlugin : public OutputPlugin {
       return;
     }
     if (change.old_row != nullptr && layout.identity.empty()) {
-      report_warning(Error(sql_state::kWarning,
-                           "table \"{}\" without primary key or replica identity is nothing",
-                           change.table.name));
+      state_.report_warning(Error(sql_state::kWarning,
+                                  "table \"{}\" without primary key or replica identity is nothing",
+                                  change.table.name));
       return;
     }
     write_selected_change(change, layout);
@@ -146,6 +147,34 @@ class Wal2jsonPlugin : public OutputPlugin {
     }
   }
 
+  // Moves the start of the current message out of memory.
+  void queue_output() {
+    for (size_t offset = 0; offset < output_.size(); offset += JsonWriter::kBlockSize) {
+      message_start_.add_block(std::string_view(output_).substr(offset, JsonWriter::kBlockSize));
+    }
+    output_.clear();
+    // A single change cannot be split, so refusing it would block the slot.
+    if (settings_.format_version == 1 && !settings_.writes_in_chunks &&
+        (message_start_.get_size() > state_.sink.get_max_message_size() ||
+         (message_start_.is_over_limit() &&
+          get_reserved_work_memory() > get_work_memory_limit()))) {
+      throw Error(sql_state::kProgramLimitExceeded,
+                  "the transaction that ends at {} is too large for one wal2json message: "
+                  "it exceeds {} bytes",
+                  format_lsn(state_.end_lsn), message_start_.get_size())
+          .with_hint(
+              "Use the option write-in-chunks or format-version 2. The slot is still valid.");
+    }
+  }
+
+  void send_message() {
+    if (message_start_.is_empty()) {
+      return send_output();
+    }
+    queue_output();
+    state_.sink.write_long_message(state_.change_lsn, state_.commit.xid, message_start_);
+  }
+
   const Wal2jsonSettings settings_;
   JsonWriter json_;
 
@@ -167,6 +196,7 @@ class Wal2jsonPlugin : public OutputPlugin {
   }
 
   absl::flat_hash_map<Oid, TableLayout> layouts_;
+  OutputQueue message_start_{state_.environment.spill_directory};  // What precedes output_.
 };
 
 // Format 1: an object per transaction, with parallel arrays for the columns of each change.
@@ -189,11 +219,7 @@ class TransactionFormat final : public Wal2jsonPlugin {
     output_ += settings_.is_pretty ? "\t" : "";
     json_.end_array();
     json_.end_object();
-    if (message_start_.is_empty()) {
-      return send_output();
-    }
-    queue_output();
-    state_.sink.write_long_message(state_.change_lsn, state_.commit.xid, message_start_);
+    send_message();
   }
 
  private:
@@ -295,35 +321,15 @@ class TransactionFormat final : public Wal2jsonPlugin {
 
   void end_chunk() {
     if (is_chunked_) {
-      send_output();
+      send_message();
       return;
     }
     output_ += settings_.is_pretty ? "\n" : "";
-    if (output_.size() >= kBlockSize) {
+    if (output_.size() >= JsonWriter::kBlockSize) {
       queue_output();
     }
   }
 
-  void queue_output() {
-    for (size_t offset = 0; offset < output_.size(); offset += kBlockSize) {
-      message_start_.add_block(std::string_view(output_).substr(offset, kBlockSize));
-    }
-    output_.clear();
-    // A SQL function returns the message as one value, and the session copies that.
-    if (message_start_.get_size() > std::min(types::kMaxValueSize, get_work_memory_limit() / 2) ||
-        (message_start_.is_over_limit() && get_reserved_work_memory() > get_work_memory_limit())) {
-      throw Error(sql_state::kProgramLimitExceeded,
-                  "the transaction that ends at {} is too large for one wal2json message: "
-                  "it exceeds {} bytes",
-                  format_lsn(state_.end_lsn), message_start_.get_size())
-          .with_hint(
-              "Use the option write-in-chunks or format-version 2. The slot is still valid.");
-    }
-  }
-
-  static constexpr size_t kBlockSize = 32 << 10;
-
-  OutputQueue message_start_{state_.environment.spill_directory};  // What precedes output_.
   bool is_chunked_ = false;
   bool has_changes_ = false;
 };
@@ -419,7 +425,7 @@ class RowFormat final : public Wal2jsonPlugin {
 
   void end_action() {
     json_.end_object();
-    send_output();
+    send_message();
   }
 };
 

@@ -31,19 +31,24 @@ std::string_view describe_invalidation(slot::Invalidation invalidation) {
 }  // namespace
 
 void SlotEventLog::log_invalidations() {
-  const auto previous_invalidations = std::exchange(logged_invalidations_, {});
+  std::erase_if(logged_invalidations_, [this](const auto& entry) {
+    const auto& [scope, name, lsn] = entry;
+    const slot::Slot* slot = state_machine_.get_slot_set(scope).find_slot(name);
+    return slot == nullptr || slot->is_valid() || slot->invalidation_lsn != lsn;
+  });
   for (const slot::Scope scope : kScopes) {
     for (const auto& [name, slot] : state_machine_.get_slot_set(scope).get_slots()) {
-      if (slot.is_valid()) {
-        continue;
-      }
-      const auto entry = logged_invalidations_.emplace(scope, name, slot.invalidation_lsn).first;
-      if (!previous_invalidations.contains(*entry)) {
-        log_warning("slot \"{}\" was invalidated at LSN {} ({}): {}", name,
-                    format_lsn(slot.invalidation_lsn), get_invalidation_name(slot.invalidation),
-                    describe_invalidation(slot.invalidation));
-      }
+      log_invalidation(slot);
     }
+  }
+}
+
+void SlotEventLog::log_invalidation(const slot::Slot& slot) {
+  if (!slot.is_valid() &&
+      logged_invalidations_.emplace(slot.scope, slot.name, slot.invalidation_lsn).second) {
+    log_warning("slot \"{}\" was invalidated at LSN {} ({}): {}", slot.name,
+                format_lsn(slot.invalidation_lsn), get_invalidation_name(slot.invalidation),
+                describe_invalidation(slot.invalidation));
   }
 }
 
@@ -59,11 +64,9 @@ void SlotEventLog::track_valid_slot() {
     valid_slot_.reset();
   }
   for (const slot::Scope scope : kScopes) {
-    for (const auto& [name, slot] : state_machine_.get_slot_set(scope).get_slots()) {
-      if (slot.is_valid()) {
-        valid_slot_ = slot;
-        return;
-      }
+    if (const slot::Slot* slot = state_machine_.get_slot_set(scope).find_valid_slot()) {
+      valid_slot_ = *slot;
+      return;
     }
   }
 }

@@ -19,6 +19,9 @@ class SlotEventLog {
   // Logs the invalid slots that the previous call did not see. Linear in the number of slots.
   void log_invalidations();
 
+  // Logs `slot` if it is invalid and was not logged yet.
+  void log_invalidation(const slot::Slot& slot);
+
   // Call it after slots may have been added or removed.
   void track_valid_slot();
 

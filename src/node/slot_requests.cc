@@ -18,6 +18,9 @@ using slot::Scope;
 constexpr Duration kCommitTimeout = 10s;
 constexpr Duration kQuorumProbeInterval = 1s;
 
+// How long the login of a replication connection waits for the node to catch up.
+constexpr Duration kLoginTimeout = 5s;
+
 // How long a session waits for a release, which takes effect later if there is no quorum now.
 constexpr Duration kReleaseTimeout = 5s;
 constexpr Duration kReleaseTimeoutAfterError = 1s;
@@ -138,36 +141,41 @@ void SlotService::release_slot(Scope scope, slot::SessionId session, const std::
 
 // Other nodes do not know this node's local slots, and can give a cluster slot the same name.
 // Guessing which one a consumer means could skip transactions.
-Scope SlotService::resolve_scope(const std::string& name) const {
+Scope SlotService::resolve_scope(SlotUser user, const std::string& name) const {
   const std::lock_guard lock(mutex_);
   if (state_machine_.get_slot_set(Scope::kLocal).find_slot(name) == nullptr) {
     return Scope::kCluster;
   }
-  if (state_machine_.get_slot_set(Scope::kCluster).find_slot(name) != nullptr) {
+  if (state_machine_.get_slot_set(Scope::kCluster).find_slot(name) == nullptr) {
+    return Scope::kLocal;
+  }
+  if (!user.chosen_scope) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "both a local and a cluster replication slot are named \"{}\"", name)
-        .with_hint("Dropping the slot on this node drops the local one.");
+        .with_hint("Set logical_slot_scope in this session to select one.");
   }
-  return Scope::kLocal;
+  return *user.chosen_scope;
 }
 
 slot::Slot SlotService::create_slot(SlotUser user, const SlotCreation& creation) {
   slot::validate_slot_name(creation.name);
   const Scope scope =
-      creation.source_name.empty() ? creation.scope : resolve_scope(creation.source_name);
+      creation.source_name.empty() ? creation.scope : resolve_scope(user, creation.source_name);
   const slot::SessionId session{options_.node_id, user.process_id};
   if (creation.is_temporary) {
     const std::lock_guard lock(mutex_);
     temporary_slot_owners_.insert(user.process_id);
   }
+  std::shared_ptr<PendingResult> pending;
+  bool is_persisting = false;
   try {
-    const auto pending = submit_command(scope, {.operation = Operation::kCreate,
-                                                .session = session,
-                                                .name = creation.name,
-                                                .plugin = creation.plugin,
-                                                .source_name = creation.source_name,
-                                                .is_temporary = creation.is_temporary,
-                                                .role_oid = user.role_oid});
+    pending = submit_command(scope, {.operation = Operation::kCreate,
+                                     .session = session,
+                                     .name = creation.name,
+                                     .plugin = creation.plugin,
+                                     .source_name = creation.source_name,
+                                     .is_temporary = creation.is_temporary,
+                                     .role_oid = user.role_oid});
     runtime::pause_at_injection_point("creation_after_request");
     wait_for_start_position(*pending);
     slot::unwrap_result(pending->result);
@@ -176,27 +184,47 @@ slot::Slot SlotService::create_slot(SlotUser user, const SlotCreation& creation)
       creation.before_persist(pending->snapshot);
     }
     runtime::check_interrupts();
-    slot::Slot slot = slot::unwrap_result(commit_command(
-        scope, {.operation = Operation::kPersist, .session = session, .name = creation.name}));
+    is_persisting = true;
+    slot::Result result = commit_command(
+        scope, {.operation = Operation::kPersist, .session = session, .name = creation.name});
+    is_persisting = false;
+    slot::Slot slot = slot::unwrap_result(std::move(result));
     runtime::pause_at_injection_point("creation_after_persist");
     return slot;
   } catch (const std::exception&) {
-    release_slot(scope, session, creation.name, kReleaseTimeoutAfterError);
+    if (is_persisting) {
+      roll_back_creation(session, pending->result.slot);
+    }
+    // After a refusal, the release could only end this session's acquisition of an older slot.
+    if (pending == nullptr || !pending->is_complete ||
+        pending->result.outcome == Outcome::kSuccess) {
+      release_slot(scope, session, creation.name, kReleaseTimeoutAfterError);
+    }
     throw;
   }
 }
 
-void SlotService::drop_slot(int32_t process_id, const std::string& name, bool wait_if_active) {
-  const slot::SessionId session{options_.node_id, process_id};
+// The persist command can still take effect, and the node's next command follows it.
+void SlotService::roll_back_creation(slot::SessionId session, const slot::Slot& slot) {
+  if (slot.scope == Scope::kLocal || slot.create_record_lsn != kInvalidLsn) {
+    submit_command(slot.scope, {.operation = Operation::kDrop,
+                                .session = session,
+                                .name = slot.name,
+                                .confirmed_lsn = slot.create_record_lsn,
+                                .is_rollback = true});
+  }
+}
+
+void SlotService::drop_slot(SlotUser user, const std::string& name, bool wait_if_active) {
+  const slot::SessionId session{options_.node_id, user.process_id};
   while (true) {
-    std::unique_lock lock(mutex_);
-    const Scope scope = state_machine_.get_slot_set(Scope::kLocal).find_slot(name) != nullptr
-                            ? Scope::kLocal
-                            : Scope::kCluster;
-    lock.unlock();
+    const Scope scope = resolve_scope(user, name);
     runtime::check_interrupts();
     const slot::Result result =
         commit_command(scope, {.operation = Operation::kDrop, .session = session, .name = name});
+    if (result.outcome == Outcome::kOutdated) {
+      continue;  // This node had not applied the slot's creation.
+    }
     if (result.slot.holder == session || !wait_for_release(result, wait_if_active)) {
       slot::unwrap_result(result);
       return;
@@ -209,7 +237,8 @@ void SlotService::drop_slot(int32_t process_id, const std::string& name, bool wa
 // is about to be revoked, so that a consumer can continue in another session without retrying.
 bool SlotService::wait_for_release(const slot::Result& result, bool is_unlimited) {
   const auto is_unreachable_holder = [&](const replication::PeerStatus& peer) {
-    return peer.id == result.slot.get_active_session().node_id && !peer.is_reachable;
+    const std::lock_guard lock(mutex_);
+    return peer.id == result.slot.get_active_session().node_id && are_sessions_lost_unlocked(peer);
   };
   if (result.outcome != Outcome::kInUse) {
     return false;
@@ -281,6 +310,23 @@ void SlotService::synchronize_slots() {
   execute_command(Scope::kCluster, {.operation = Operation::kSync});
 }
 
+// A subscriber reads the published tables once, and would silently omit one that this node lacks.
+void SlotService::admit_consumer() {
+  if (replicator_.has_lease() ||
+      (!is_isolated() && wait_for_primary(make_deadline(kLoginTimeout)))) {
+    return;
+  }
+  if (const std::lock_guard lock(mutex_);
+      state_machine_.get_slot_set(Scope::kLocal).get_slots().empty()) {
+    throw Error(sql_state::kCannotConnectNow,
+                "cannot accept a replication connection: this node has no primary or lags behind "
+                "it, so it may lack commits")
+        .with_hint(
+            "Connect to another node. To save what this one has, stop it and run walshift backup "
+            "create --node-directory.");
+  }
+}
+
 void SlotService::end_session(int32_t process_id) {
   std::unique_lock lock(mutex_);
   if (temporary_slot_owners_.erase(process_id) == 0) {
@@ -331,8 +377,8 @@ SlotStatistics SlotService::get_statistics(const std::string& name) const {
              : SlotStatistics{entry->second->transaction_count, entry->second->byte_count};
 }
 
-slot::Slot SlotService::get_slot(const std::string& name) {
-  const Scope scope = resolve_scope(name);
+slot::Slot SlotService::get_slot(SlotUser user, const std::string& name) {
+  const Scope scope = resolve_scope(user, name);
   if (scope == Scope::kCluster) {
     synchronize_slots();
   }
@@ -347,7 +393,11 @@ slot::Slot SlotService::get_slot(const std::string& name) {
 SlotService::Acquisition::Acquisition(SlotService& service, SlotUser user, const std::string& name)
     : service_(service),
       session_{service.options_.node_id, user.process_id},
-      slot_{.name = name, .scope = service.resolve_scope(name)} {
+      slot_{.name = name, .scope = service.resolve_scope(user, name)} {
+  if (slot_.scope == Scope::kLocal) {
+    // No record orders the acquisition after an LSN that its client has from another node.
+    service_.wait_for_current_state();
+  }
   slot::Result result;
   do {
     try {
@@ -429,6 +479,16 @@ void SlotService::Acquisition::check_validity() {
     slot::unwrap_result({Outcome::kInvalidated, *slot});
   }
   checked_version_ = service_.version_;
+}
+
+void SlotService::Acquisition::check_primary_contact() const {
+  if (slot_.scope == Scope::kCluster && service_.is_isolated()) {
+    throw Error(sql_state::kCannotConnectNow,
+                "this session can no longer use replication slot \"{}\"", slot_.name)
+        .with_detail("This node has no primary, so other nodes may have later commits.")
+        .with_hint("Start the consumer again, on another node.")
+        .mark_fatal();
+  }
 }
 
 void SlotService::Acquisition::report_read_error(const Error& error) {

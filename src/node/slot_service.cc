@@ -20,6 +20,9 @@ constexpr Duration kCheckpointWaitTimeout = 5s;
 // How long a peer may be unreachable before its sessions lose their slots.
 constexpr Duration kRevocationTimeout = 1s;
 
+// After this time without a primary, the consumers of cluster slots must try another node.
+constexpr Duration kIsolationTimeout = 10s;
+
 // A longer time without a primary, or without running, restarts the idle timeout of each slot.
 constexpr Duration kMinimumOutageDuration = 2s;
 
@@ -112,7 +115,9 @@ void SlotService::apply_slot_record_unlocked(const wal::Record& record) {
     release_announcement_time_ = get_monotonic_time();
   }
   if (command.operation == Operation::kInvalidate) {
-    event_log_.log_invalidations();
+    if (const slot::Slot* slot = slots.find_slot(command.name)) {
+      event_log_.log_invalidation(*slot);
+    }
   } else if (command.target.node_id == options_.node_id && state_machine_.has_joined()) {
     const slot::Slot* slot = slots.find_slot(command.name);
     if (slot != nullptr && slot->get_active_session() == command.target) {
@@ -179,6 +184,9 @@ std::string SlotService::capture_state() const {
 void SlotService::on_checkpoint_durable() { save_local_slots(); }
 
 void SlotService::run_maintenance() {
+  isolation_time_ = has_primary(replicator_.get_status().leadership)
+                        ? kNoDeadline
+                        : std::min(isolation_time_.load(), make_deadline(kIsolationTimeout));
   const slot::Limits limits = compute_limits();
   {
     const std::lock_guard lock(mutex_);
@@ -233,7 +241,7 @@ slot::Limits SlotService::compute_limits() {
   const TimePoint now = get_monotonic_time();
   const std::lock_guard lock(mutex_);
   for (const replication::PeerStatus& peer : status.peers) {
-    if (peer.is_reachable || peer.id == options_.node_id) {
+    if (!are_sessions_lost_unlocked(peer) || peer.id == options_.node_id) {
       unreachable_since_.erase(peer.id);
     } else if (now - unreachable_since_.try_emplace(peer.id, now).first->second >=
                kRevocationTimeout) {
@@ -243,9 +251,20 @@ slot::Limits SlotService::compute_limits() {
   return limits;
 }
 
+// A peer that has restarted cannot log its join until it has caught up, which a reseed delays.
+bool SlotService::are_sessions_lost_unlocked(const replication::PeerStatus& peer) const {
+  return !peer.is_reachable || peer.incarnation != state_machine_.get_applied_incarnation(peer.id);
+}
+
+bool SlotService::has_primary(const replication::Leadership& leadership) const {
+  return leadership.is_primary ? replicator_.has_lease() : leadership.primary_id != kNoNode;
+}
+
+bool SlotService::is_isolated() const { return get_monotonic_time() >= isolation_time_.load(); }
+
 // Returns for how long consumers have been able to use the slots.
 Duration SlotService::update_available_duration(const replication::Leadership& leadership) {
-  if (leadership.is_primary ? !replicator_.has_lease() : leadership.primary_id == kNoNode) {
+  if (!has_primary(leadership)) {
     return 0s;
   }
   const std::lock_guard lock(mutex_);
@@ -292,8 +311,15 @@ void SlotService::save_local_slots() {
     if (auto bytes = state_machine_.begin_local_save()) {
       const std::string fallback_bytes = state_machine_.encode_local_fallback();
       lock.unlock();
-      wal_.wait_for_replayed_records();
-      local_file_.save_slots(*bytes, fallback_bytes);
+      try {
+        wal_.wait_for_replayed_records();
+        local_file_.save_slots(*bytes, fallback_bytes);
+      } catch (const Error&) {
+        lock.lock();
+        state_machine_.abort_local_save();
+        update_retention();
+        throw;
+      }
       lock.lock();
       state_machine_.finish_local_save(std::move(*bytes));
       update_retention();
@@ -302,7 +328,9 @@ void SlotService::save_local_slots() {
 }
 
 std::optional<Lsn> SlotService::append_status_record(Term term, bool is_on) {
-  if (!is_on) {
+  if (is_on) {
+    database_.announce_slot_creation(term);  // The requested slots start at this record.
+  } else {
     event_log_.start_switch_timer();
   }
   return get_end_lsn(wal_.append(wal::RecordType::kStatus, wal::encode_status(is_on), term));

@@ -55,6 +55,7 @@ struct SlotServiceOptions {
 struct SlotUser {
   int32_t process_id = 0;
   Oid role_oid = kInvalidOid;
+  std::optional<slot::Scope> chosen_scope;  // Selects between two slots of one name.
 };
 
 struct SlotCreation {
@@ -105,6 +106,10 @@ class SlotService final : private slot::Environment {
 
     // Throws 55000 if the slot was invalidated or the acquisition revoked. Usually lock-free.
     void check_validity();
+
+    // Throws a fatal 57P03 if the slot has cluster scope and the node has long been without a
+    // primary, because it then cannot replay a revocation.
+    void check_primary_contact() const;
 
     // Retains the WAL from `lsn` until release_wal. If the acquisition becomes invalid, the WAL
     // stays for a limited time, in which the consumer can finish its transaction.
@@ -197,7 +202,7 @@ class SlotService final : private slot::Environment {
 
   // Both block, also for a pending release, and omit slots whose creation has not finished.
   std::vector<slot::Slot> list_slots();
-  slot::Slot get_slot(const std::string& name);  // Throws 42704.
+  slot::Slot get_slot(SlotUser user, const std::string& name);  // Throws 42704.
 
   // Returns the applied LSN, and the restart_lsn of a slot that is confirmed up to it.
   slot::SlotPosition get_applied_position();
@@ -218,7 +223,7 @@ class SlotService final : private slot::Environment {
   // The remaining methods block the calling task. `process_id` identifies its session. If the
   // outcome cannot be learned, they throw a fatal 08007; any other error means no effect.
   slot::Slot create_slot(SlotUser user, const SlotCreation& creation);
-  void drop_slot(int32_t process_id, const std::string& name, bool wait_if_active);
+  void drop_slot(SlotUser user, const std::string& name, bool wait_if_active);
 
   // Sends `signal`, which is kCancel or kTerminate, to the active session of the cluster slot
   // `slot`. Returns false if that session no longer uses the slot.
@@ -226,6 +231,10 @@ class SlotService final : private slot::Environment {
 
   // Waits until this node has applied every slot change that was committed before the call.
   void synchronize_slots();
+
+  // For the login of a replication connection: waits until this node has applied every earlier
+  // commit. Throws 57P03 if that fails and the node has no local slot, so that clients try another.
+  void admit_consumer();
 
   // Drops the temporary slots of the session. Does not block.
   void end_session(int32_t process_id);
@@ -253,12 +262,16 @@ class SlotService final : private slot::Environment {
   slot::Result commit_command(slot::Scope scope, const slot::Command& command);
   void release_slot(slot::Scope scope, slot::SessionId session, const std::string& name,
                     Duration timeout);
-  slot::Scope resolve_scope(const std::string& name) const;
+  void roll_back_creation(slot::SessionId session, const slot::Slot& slot);
+  slot::Scope resolve_scope(SlotUser user, const std::string& name) const;
   bool wait_for_release(const slot::Result& result, bool is_unlimited);
   bool wait_for_primary(TimePoint deadline);
   void run_maintenance();
   void apply_slot_record_unlocked(const wal::Record& record);
   slot::Limits compute_limits();
+  bool are_sessions_lost_unlocked(const replication::PeerStatus& peer) const;
+  bool has_primary(const replication::Leadership& leadership) const;
+  bool is_isolated() const;
   Duration update_available_duration(const replication::Leadership& leadership);
   bool try_restore_slot_wal(const replication::Leadership& leadership, Duration available_duration);
   void remove_unused_counters_unlocked();
@@ -275,7 +288,8 @@ class SlotService final : private slot::Environment {
   std::atomic<bool> is_slot_wal_verified_ = false;
   std::atomic<bool> has_requested_reseed_ = false;
   std::atomic<bool> has_timed_out_ = false;  // A command has, and no record was applied since.
-  std::atomic<uint64_t> version_ = 1;        // Changes with each event that can end an acquisition.
+  std::atomic<TimePoint> isolation_time_ = kNoDeadline;  // Set while there is no primary.
+  std::atomic<uint64_t> version_ = 1;  // Changes with each event that can end an acquisition.
 
   std::mutex file_mutex_;  // Guards local_file_. Taken before mutex_.
   LocalSlotFile local_file_{options_.directory};

@@ -192,6 +192,9 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
   options.user_oid = user_oid;
   options.cancel_key = generate_random_bytes(request->cancel_key_size);
   authorize_connection(*server.node.get_database().get_catalog(), options);
+  if (options.is_replication) {
+    server.node.get_slot_service().admit_consumer();
+  }
   if (link == nullptr) {
     return run_direct_session(server, connection, std::move(options));
   }

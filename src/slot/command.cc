@@ -72,6 +72,7 @@ Slot unwrap_result(Result result) {
     case Outcome::kSuccess:
       break;
     case Outcome::kNotFound:
+    case Outcome::kOutdated:
       throw Error(sql_state::kUndefinedObject, "replication slot \"{}\" does not exist", slot.name);
     case Outcome::kDuplicateName:
       throw Error(sql_state::kDuplicateObject, "replication slot \"{}\" already exists", slot.name);

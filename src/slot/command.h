@@ -14,7 +14,7 @@ enum class Operation : uint8_t {
   kAcquire,     // Makes `session` the holder.
   kAdvance,     // Raises the positions if `session` is the holder.
   kRelease,     // Undoes a kAcquire or an unpersisted kCreate of `session`, if it took effect.
-  kDrop,        // Removes the slot unless another session uses it.
+  kDrop,        // Removes the slot unless it is in use, or was created after `confirmed_lsn`.
   kInvalidate,  // Applies `invalidation` unless the slot was used since the decision.
   kEndSession,  // Removes what `session` owns and releases what it holds.
   kRevokeNode,  // kEndSession for every session of `session.node_id`.
@@ -54,12 +54,13 @@ struct Command {
   // next other record or the release. Otherwise each confirmation would leave a record to confirm.
   bool is_caught_up = false;
   SessionId target;
+  bool is_rollback = false;  // kDrop: undoes a creation, unless the slot was acquired since.
 
   auto get_fields() {
     return std::tie(codec::version_1::kVarints, operation, session, name, plugin, source_name,
                     is_temporary, restart_lsn, confirmed_lsn, invalidation, time, sequence_number,
                     incarnation, previous_incarnation, codec::kSinceVersion2, role_oid,
-                    is_release_pending, is_caught_up, target);
+                    is_release_pending, is_caught_up, target, codec::kSinceVersion3, is_rollback);
   }
 };
 
@@ -78,6 +79,7 @@ enum class Outcome : uint8_t {
   kInvalidated,
   kLevelInsufficient,  // Local scope needs rich mode, which only a primary can turn on.
   kAborted,            // A term change or a revocation removed the unfinished slot.
+  kOutdated,           // kDrop: the slot is newer than the command.
 };
 
 struct Result {

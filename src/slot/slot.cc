@@ -37,13 +37,18 @@ void Slot::raise_positions(Lsn new_restart_lsn, Lsn new_confirmed_lsn) {
   }
 }
 
+void check_slot_name_length(std::string_view name) {
+  if (name.size() > kMaxNameLength) {
+    throw Error(sql_state::kNameTooLong, "replication slot name is too long: {} bytes, limit {}",
+                name.size(), kMaxNameLength);
+  }
+}
+
 void validate_slot_name(std::string_view name) {
   if (name.empty()) {
     throw Error(sql_state::kInvalidName, "replication slot name \"\" is too short");
   }
-  if (name.size() > kMaxNameLength) {
-    throw Error(sql_state::kNameTooLong, "replication slot name \"{}\" is too long", name);
-  }
+  check_slot_name_length(name);
   if (name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") != std::string_view::npos) {
     throw Error(sql_state::kInvalidName, "replication slot name \"{}\" contains invalid character",
                 name)

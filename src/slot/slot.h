@@ -77,10 +77,16 @@ struct Slot {
   // If set, the slot has advanced by itself over the slot records from here to confirmed_lsn.
   Lsn skip_start_lsn = kInvalidLsn;
 
+  // Both are kInvalidLsn for a slot from before cluster version 3.
+  Lsn create_record_lsn = kInvalidLsn;  // Its end. Distinguishes cluster slots of one name.
+  Lsn start_lsn = kInvalidLsn;          // The first confirmed_lsn; for a copy, its source's.
+  bool was_acquired = false;
+
   // Lower values have no effect.
   void raise_positions(Lsn new_restart_lsn, Lsn new_confirmed_lsn);
 
   bool is_valid() const { return invalidation == Invalidation::kNone; }
+  bool needs_wal() const { return is_valid() && state != State::kRequested; }
   SessionId get_active_session() const { return owner.is_set() ? owner : holder; }
   bool is_active() const { return get_active_session().is_set(); }
   bool operator==(const Slot&) const = default;
@@ -89,9 +95,13 @@ struct Slot {
   auto get_fields() {
     return std::tie(name, plugin, scope, state, is_temporary, owner, holder, activation_lsn,
                     restart_lsn, confirmed_lsn, invalidation, invalidation_lsn, inactive_since,
-                    codec::kSinceVersion2, role_oid, is_release_pending, skip_start_lsn);
+                    codec::kSinceVersion2, role_oid, is_release_pending, skip_start_lsn,
+                    codec::kSinceVersion3, create_record_lsn, start_lsn, was_acquired);
   }
 };
+
+// Throws 42622 if no slot can have a name as long as `name`.
+void check_slot_name_length(std::string_view name);
 
 // Throws 42602, 42622 or 42939 unless PostgreSQL accepts `name` for a new slot.
 void validate_slot_name(std::string_view name);

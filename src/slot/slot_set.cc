@@ -19,6 +19,7 @@ void start_slot(Slot& slot, SlotPosition position) {
   slot.activation_lsn = position.activation_lsn;
   slot.restart_lsn = position.restart_lsn;
   slot.confirmed_lsn = position.lsn;
+  slot.start_lsn = position.is_version_3 ? position.lsn : kInvalidLsn;
 }
 
 void invalidate_slot(Slot& slot, Invalidation invalidation, Lsn lsn) {
@@ -56,12 +57,22 @@ Outcome acquire_slot(Slot& slot, const Command& command) {
   }
   slot.holder = command.session;
   slot.role_oid = command.role_oid;
+  slot.was_acquired = slot.create_record_lsn != kInvalidLsn;
   return Outcome::kSuccess;
+}
+
+// A command can wait behind a partition for any time after its session has ended.
+Outcome check_drop(const Slot& slot, const Command& command) {
+  if (slot.create_record_lsn > command.confirmed_lsn ||
+      (command.is_rollback && slot.was_acquired)) {
+    return Outcome::kOutdated;
+  }
+  return is_available(slot, command.session) ? Outcome::kSuccess : Outcome::kInUse;
 }
 
 // Other commands can be logged between the decision to invalidate and its record.
 bool is_invalidation_current(const Slot& slot, const Command& command) {
-  if (!slot.is_valid() || slot.state == State::kRequested) {
+  if (!slot.needs_wal()) {
     return false;
   }
   if (command.invalidation == Invalidation::kIdleTimeout) {
@@ -122,8 +133,8 @@ Result SlotSet::update_slot(const Command& command, SlotPosition position) {
       }
       break;
     case Operation::kDrop:
-      is_removed = is_available(slot, command.session);
-      outcome = is_removed ? Outcome::kSuccess : Outcome::kInUse;
+      outcome = check_drop(slot, command);
+      is_removed = outcome == Outcome::kSuccess;
       break;
     case Operation::kInvalidate:
       if (is_invalidation_current(slot, command)) {
@@ -155,6 +166,9 @@ Result SlotSet::create_slot(const Command& command, SlotPosition position) {
             .is_temporary = command.is_temporary,
             .owner = command.session,
             .role_oid = command.role_oid};
+  if (position.is_version_3 && scope_ == Scope::kCluster) {
+    slot.create_record_lsn = position.lsn;
+  }
   if (slots_.contains(command.name)) {
     return {Outcome::kDuplicateName, slot};
   }
@@ -170,6 +184,7 @@ Result SlotSet::create_slot(const Command& command, SlotPosition position) {
       return {Outcome::kInvalidated, *source};
     }
     start_slot(slot, {source->confirmed_lsn, source->restart_lsn, source->activation_lsn});
+    slot.start_lsn = source->start_lsn;
   } else if (position.activation_lsn != kInvalidLsn) {
     start_slot(slot, position);
   }
@@ -257,14 +272,17 @@ const Slot* SlotSet::find_slot(std::string_view name) const {
   return entry == slots_.end() ? nullptr : &entry->second;
 }
 
-bool SlotSet::has_valid_slot() const {
-  return std::ranges::any_of(slots_, [](const auto& entry) { return entry.second.is_valid(); });
+// Backwards, because maintenance invalidates in name order and each of its records calls this.
+const Slot* SlotSet::find_valid_slot() const {
+  const auto entry = std::find_if(slots_.rbegin(), slots_.rend(),
+                                  [](const auto& entry) { return entry.second.is_valid(); });
+  return entry == slots_.rend() ? nullptr : &entry->second;
 }
 
 Lsn SlotSet::get_minimum_restart_lsn() const {
   Lsn minimum = kMaxLsn;
   for (const auto& [name, slot] : slots_) {
-    if (slot.is_valid() && slot.state != State::kRequested) {
+    if (slot.needs_wal()) {
       minimum = std::min(minimum, slot.restart_lsn);
     }
   }

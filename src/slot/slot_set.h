@@ -13,6 +13,7 @@ struct SlotPosition {
   Lsn lsn = kInvalidLsn;
   Lsn restart_lsn = kInvalidLsn;     // Of a slot that starts at `lsn`.
   Lsn activation_lsn = kInvalidLsn;  // kInvalidLsn while decoding is disabled.
+  bool is_version_3 = false;         // Whether the slot can store its fields of that version.
 };
 
 // The slots of one scope. Every transition is deterministic, so nodes that replay the same log
@@ -49,7 +50,8 @@ class SlotSet {
   const Map& get_slots() const { return slots_; }
 
   // Unfinished slots count.
-  bool has_valid_slot() const;
+  const Slot* find_valid_slot() const;
+  bool has_valid_slot() const { return find_valid_slot() != nullptr; }
 
   // Returns kMaxLsn if no slot needs WAL.
   Lsn get_minimum_restart_lsn() const;

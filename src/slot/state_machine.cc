@@ -21,7 +21,7 @@ std::vector<Command> make_maintenance_commands(const SlotSet& slots, const Limit
     }
   }
   for (const auto& [name, slot] : slots.get_slots()) {
-    if (!slot.is_valid() || slot.state == State::kRequested) {
+    if (!slot.needs_wal()) {
       continue;
     }
     const bool is_too_old = slot.restart_lsn < limits.minimum_restart_lsn;
@@ -37,6 +37,16 @@ std::vector<Command> make_maintenance_commands(const SlotSet& slots, const Limit
     }
   }
   return commands;
+}
+
+std::map<std::string, Lsn> get_restart_lsns(const SlotSet& slots) {
+  std::map<std::string, Lsn> lsns;
+  for (const auto& [name, slot] : slots.get_slots()) {
+    if (slot.needs_wal()) {
+      lsns.emplace(name, slot.restart_lsn);
+    }
+  }
+  return lsns;
 }
 
 }  // namespace
@@ -67,7 +77,8 @@ StateMachine::StateMachine(NodeId node_id, uint64_t incarnation, Environment& en
 void StateMachine::submit_command(Scope scope, Command command, Completion completion) {
   command.session.node_id = node_id_;
   command.time = environment_.get_current_time();
-  if (command.operation == Operation::kSync) {
+  if (command.operation == Operation::kSync ||
+      (command.operation == Operation::kDrop && !command.is_rollback)) {
     command.confirmed_lsn = applied_lsn_;
   }
   Request request{scope, command, std::move(completion)};
@@ -98,7 +109,8 @@ Lsn StateMachine::get_restart_lsn(Lsn applied_lsn) const {
 }
 
 SlotPosition StateMachine::make_position(Lsn lsn, bool is_decoding_enabled) const {
-  return {lsn, get_restart_lsn(lsn), is_decoding_enabled ? status_lsn_ : kInvalidLsn};
+  return {lsn, get_restart_lsn(lsn), is_decoding_enabled ? status_lsn_ : kInvalidLsn,
+          cluster_version_ >= kFormatVersion3};
 }
 
 void StateMachine::complete_request(Request request, const Result& result) {
@@ -125,9 +137,7 @@ void StateMachine::complete_creations() {
 
 void StateMachine::transmit_command(Command& command) {
   if (command.operation == Operation::kJoin) {
-    const auto channel = applied_channels_.find(node_id_);
-    command.previous_incarnation =
-        channel == applied_channels_.end() ? 0 : channel->second.incarnation;
+    command.previous_incarnation = get_applied_incarnation(node_id_);
     command.time = environment_.get_current_time();
   }
   if (primary_term_ != 0) {
@@ -453,14 +463,24 @@ std::optional<std::string> StateMachine::begin_local_save() {
   }
   // If the write fails, either version can be on disk.
   saved_local_slots_.clear();
-  saving_restart_lsn_ = local_slots_.get_minimum_restart_lsn();
-  saved_restart_lsn_ = std::min(saved_restart_lsn_, saving_restart_lsn_);
+  saving_restart_lsns_ = get_restart_lsns(local_slots_);
+  for (const auto& [name, lsn] : saving_restart_lsns_) {
+    Lsn& saved_lsn = saved_restart_lsns_.try_emplace(name, lsn).first->second;
+    saved_lsn = std::min(saved_lsn, lsn);
+  }
   return bytes;
 }
 
 void StateMachine::finish_local_save(std::string bytes) {
   saved_local_slots_ = std::move(bytes);
-  saved_restart_lsn_ = saving_restart_lsn_;
+  saved_restart_lsns_ = std::move(saving_restart_lsns_);
+}
+
+void StateMachine::abort_local_save() {
+  std::erase_if(saved_restart_lsns_, [this](const auto& entry) {
+    const Slot* slot = local_slots_.find_slot(entry.first);
+    return slot == nullptr || !slot->needs_wal();
+  });
 }
 
 void StateMachine::restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn) {
@@ -468,7 +488,7 @@ void StateMachine::restore_local_slots(std::string_view bytes, Lsn oldest_wal_ls
   restored_local_version_ =
       codec::decode_into(bytes, get_local_fields(*this, local_slots_), "the local slots");
   saved_local_slots_ = bytes;
-  saved_restart_lsn_ = local_slots_.get_minimum_restart_lsn();
+  saved_restart_lsns_ = get_restart_lsns(local_slots_);
   apply_local_command({.operation = Operation::kRevokeNode,
                        .session = {node_id_},
                        .time = environment_.get_current_time()});
@@ -490,9 +510,18 @@ bool StateMachine::has_joined() const {
          unapplied_requests_.front().command.operation != Operation::kJoin;
 }
 
+uint64_t StateMachine::get_applied_incarnation(NodeId node_id) const {
+  const auto channel = applied_channels_.find(node_id);
+  return channel == applied_channels_.end() ? 0 : channel->second.incarnation;
+}
+
 Lsn StateMachine::get_retained_lsn() const {
-  return std::min({cluster_slots_.get_minimum_restart_lsn(), local_slots_.get_minimum_restart_lsn(),
-                   saved_restart_lsn_, get_restart_lsn(kMaxLsn)});
+  Lsn minimum = std::min({cluster_slots_.get_minimum_restart_lsn(),
+                          local_slots_.get_minimum_restart_lsn(), get_restart_lsn(kMaxLsn)});
+  for (const auto& [name, lsn] : saved_restart_lsns_) {
+    minimum = std::min(minimum, lsn);
+  }
+  return minimum;
 }
 
 std::string StateMachine::encode_state_for_tests() const {

@@ -101,6 +101,10 @@ class StateMachine {
   std::optional<std::string> begin_local_save();
   void finish_local_save(std::string bytes);
 
+  // Call it instead if the write fails. Releases the WAL of dropped and invalidated slots, which
+  // may have filled the disk; restore_local_slots invalidates a stored slot without its WAL.
+  void abort_local_save();
+
   // Call after restore_replicated_state. Invalidates the slots that start before `oldest_wal_lsn`.
   void restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn);
 
@@ -110,6 +114,9 @@ class StateMachine {
 
   // Returns true once no slot refers to a session of this node's earlier runs.
   bool has_joined() const;
+
+  // Returns the incarnation of the last applied command of `node_id`, or 0.
+  uint64_t get_applied_incarnation(NodeId node_id) const;
 
   // Returns the start of the slot records that end at `applied_lsn`, or else `applied_lsn`.
   Lsn exclude_slot_records(Lsn applied_lsn) const {
@@ -210,8 +217,8 @@ class StateMachine {
   FormatVersion restored_local_version_ = kFormatVersion1;
   uint64_t local_history_epoch_ = 0;  // Of the valid local slots. Redo can be in an earlier one.
   std::string saved_local_slots_;
-  Lsn saved_restart_lsn_ = kMaxLsn;
-  Lsn saving_restart_lsn_ = kMaxLsn;
+  std::map<std::string, Lsn> saved_restart_lsns_;  // By slot name.
+  std::map<std::string, Lsn> saving_restart_lsns_;
 
   std::deque<Request> unapplied_requests_;
   std::vector<Request> waiting_creations_;  // Their slots are in state kRequested.

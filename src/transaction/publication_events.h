@@ -25,10 +25,11 @@ class PublicationEvents {
     ++event_count_;
   }
 
-  // Holds until the next event. Call it before needs_recording.
+  // Holds until the next event. Call it before the two functions below.
   wal::AppendCondition make_append_condition() const { return {&event_count_, event_count_}; }
 
-  bool needs_recording(uint64_t id) const { return id > unusable_id_ && id <= outdated_id_; }
+  bool is_outdated(uint64_t id) const { return id <= outdated_id_; }
+  bool has_later_slot(uint64_t id) const { return id <= unusable_id_; }
 
  private:
   std::atomic<uint64_t> outdated_id_ = 0;

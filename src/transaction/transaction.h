@@ -335,6 +335,7 @@ class Transaction {
   struct {
     uint64_t first_id = 0;
     uint64_t last_id = 0;
+    Lsn first_write_lsn = kInvalidLsn;
     catalog::CatalogPtr first_catalog;  // Null while committed_catalog_ has `first_id`.
     bool has_omitted_entry = false;     // The cluster version did not permit kLaterPublications.
   } publications_;

@@ -19,6 +19,20 @@ std::string encode_publications(const catalog::Catalog& catalog, FormatVersion v
   return encoded;
 }
 
+// Version 2 has no entry that applies to some slots only, and version 1 has none at all.
+void encode_first_entry(const catalog::Catalog& catalog, WritePublications publications,
+                        FormatVersion version, std::string& payload) {
+  const std::string changes = encode_publications(catalog, version);
+  publications.encoded_changes = changes;
+  if (version >= kFormatVersion3) {
+    encode_entry(
+        {.type = EntryType::kWritePublications, .value = encode_write_publications(publications)},
+        payload);
+  } else if (version == kFormatVersion2 && !publications.has_later_slot) {
+    encode_entry({.type = EntryType::kFirstPublications, .value = changes}, payload);
+  }
+}
+
 }  // namespace
 
 // As in PostgreSQL, the newest publications apply at every isolation level.
@@ -30,6 +44,8 @@ void Transaction::track_publications() {
   publications_.last_id = id;
   if (publications_.first_id == 0) {
     publications_.first_id = id;
+    // A standby can finish a slot's creation before this node has applied it.
+    publications_.first_write_lsn = database_.get_commit_lsn();
     if (committed_catalog_ == nullptr || id != committed_catalog_->get_publications_id()) {
       publications_.first_catalog = database_.get_catalog();
     }
@@ -74,13 +90,13 @@ Lsn Transaction::append_rich_record(wal::RecordType type, std::string_view prefi
         payload);
     payload += session_tag_entry_;
     const wal::AppendCondition condition = events.make_append_condition();
-    if (events.needs_recording(publications_.first_id) &&
-        database_.get_cluster_version() >= kFormatVersion2 && !publications_.has_omitted_entry) {
+    if (publications_.first_id != 0 && events.is_outdated(publications_.first_id) &&
+        !publications_.has_omitted_entry) {
       const catalog::CatalogPtr& first = publications_.first_catalog;
-      encode_entry({.type = EntryType::kFirstPublications,
-                    .value = encode_publications(first ? *first : *committed_catalog_,
-                                                 database_.get_cluster_version())},
-                   payload);
+      encode_first_entry(
+          first ? *first : *committed_catalog_,
+          {publications_.first_write_lsn, events.has_later_slot(publications_.first_id)},
+          database_.get_cluster_version(), payload);
     }
     if (type == wal::RecordType::kRichTransaction) {
       workspace_->get_write_set().encode_rich_entries(payload);

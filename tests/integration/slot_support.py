@@ -56,6 +56,13 @@ def capture_sql_state(target, statement, parameters=None):
     return SUCCESS
 
 
+def collect_notices(connection):
+    """Returns a list that receives the message of each later notice."""
+    messages = []
+    connection.add_notice_handler(lambda notice: messages.append(notice.message_primary))
+    return messages
+
+
 def list_slots(node):
     return {name for (name,) in node.execute("SELECT slot_name FROM pg_replication_slots")}
 

@@ -155,11 +155,13 @@ def test_existing_data_is_never_overwritten(shared_node, intact_backup, restore_
     assert "already has clusters" in restore_backup(intact_backup)[0].stderr
 
 
-def test_backup_needs_the_replication_attribute(shared_node, tmp_path):
+def test_backup_needs_a_superuser(shared_node, tmp_path):
     shared_node.execute("CREATE ROLE archiver LOGIN PASSWORD 'secret'")
     command = format_create_command(shared_node, tmp_path, " user=archiver password=secret")
     assert "permission denied" in run_command(*command, check=False).stderr
     shared_node.execute("ALTER ROLE archiver REPLICATION")
+    assert "permission denied to take a backup" in run_command(*command, check=False).stderr
+    shared_node.execute("ALTER ROLE archiver SUPERUSER")
     run_command(*command)
     assert tmp_path.stat().st_mode & 0o077 == 0
 

@@ -232,13 +232,13 @@ def test_every_plugin_returns_a_transaction_that_exceeds_work_memory(node):
     assert node.fetch_value(query, ["pgoutput", PGOUTPUT_OPTIONS]) == LARGE_ROW_COUNT + 3
 
 
-def test_row_filter_error_in_the_last_chunk_sends_no_message(node):
+def test_row_filter_error_in_the_last_chunk_keeps_the_transaction_whole(node):
     node.execute("SELECT pg_create_logical_replication_slot('orders', 'pgoutput')")
     node.execute(f"{format_insert(1, 5000)}; ALTER PUBLICATION p SET TABLE items"
                  " WHERE (10 / id > 0); INSERT INTO items VALUES (1, 0)")
-    with open_cursor(node) as stream, pytest.raises(psycopg2.Error, match="division by zero"):
-        stream.start_replication("orders", options={"proto_version": "1", "publication_names": "p"})
-        wait_until(stream.read_message, "the error")
+    rows = node.execute("SELECT data FROM pg_logical_slot_peek_binary_changes('orders', NULL, NULL,"
+                        " VARIADIC %s::text[])", [PGOUTPUT_OPTIONS])
+    assert bytes(data[0] for (data,) in rows) == b"BR" + b"I" * 5001 + b"C"
 
 
 def test_consumer_finishes_its_transaction_after_an_invalidation(node):

@@ -9,6 +9,10 @@ import pytest
 
 from bench.server import format_lsn, parse_lsn
 from bench.system import wait_until
+from tests.integration.slot_support import collect_notices
+from tests.integration.test_decoding import peek_changes
+
+OPTIONS = "proto_version=1 publication_names=p"
 
 
 @pytest.fixture
@@ -97,24 +101,77 @@ def test_reconnect_after_any_message_resends_the_unfinished_transaction(publishe
 
 
 @pytest.mark.parametrize("final_statement", ["", "ALTER PUBLICATION p SET TABLE t"])
-def test_transaction_that_sets_a_failing_row_filter_sends_no_message(publisher, final_statement):
+def test_transaction_that_sets_a_failing_row_filter_is_sent_whole(publisher, final_statement):
     publisher.execute(f"""
         INSERT INTO t SELECT generate_series(1, 10000);
         ALTER PUBLICATION p SET TABLE t WHERE (10 / id > 0);
-        INSERT INTO t VALUES (0); {final_statement}""")
-    with (open_stream(publisher) as stream,
-          pytest.raises(psycopg2.DatabaseError, match="division by zero")):
+        INSERT INTO t VALUES (0), (-1); {final_statement}""")
+    with open_stream(publisher) as stream:
+        assert len(read_transaction(stream)) == 10001 + 2
+
+
+@pytest.mark.parametrize("row_filter, expected", [
+    ("10 / id > 0", [b"BIIC", b"BDIC", b"BDC"]), ("id > 1 / 0", [b"BIIIC", b"BUUC", b"BDC"])])
+def test_row_for_which_the_filter_fails_is_published(publisher, row_filter, expected):
+    publisher.execute(f"ALTER PUBLICATION p SET TABLE t WHERE ({row_filter})")
+    publisher.execute("INSERT INTO t VALUES (2), (0), (-1)")
+    publisher.execute("UPDATE t SET id = -2 WHERE id = 0; UPDATE t SET id = 0 WHERE id = -1")
+    publisher.execute("DELETE FROM t WHERE id = 0")
+    with open_stream(publisher) as stream:
+        assert [bytes(payload[0] for _, payload in read_transaction(stream))
+                for _ in expected] == expected
+    with publisher.connect() as session:
+        notices = collect_notices(session)
+        wait_until(lambda: not publisher.fetch_value("SELECT active FROM pg_replication_slots"))
+        peek_changes(session, "s", OPTIONS)
+    assert notices == ['a row filter of table "public.t" failed: division by zero']
+
+
+def test_row_filter_without_memory_sends_no_part_of_its_transaction(start_cluster):
+    [node] = start_cluster(1, {"memory_budget": "64MB"}).nodes
+    node.execute("CREATE TABLE t (id int PRIMARY KEY);"
+                 "CREATE PUBLICATION p FOR TABLE t WHERE (repeat('x', id) <> '')")
+    create_slot(node, "s")
+    node.execute("INSERT INTO t VALUES (1), (60000000)")
+    with open_stream(node) as stream, pytest.raises(psycopg2.errors.OutOfMemory):
         read_message(stream)
 
 
-def test_row_filter_error_ends_the_stream_between_transactions(publisher):
-    publisher.execute("ALTER PUBLICATION p SET TABLE t WHERE (10 / id > 0)")
-    publisher.execute("INSERT INTO t VALUES (1)")
-    publisher.execute("INSERT INTO t VALUES (2), (0)")
-    with open_stream(publisher) as stream:
-        assert len(read_transaction(stream)) == 3
-        with pytest.raises(psycopg2.DatabaseError, match="division by zero"):
-            read_message(stream)
+@pytest.mark.parametrize("statement, expected", [
+    ("ALTER TABLE t ALTER version SET NOT NULL", b"YR"),
+    ("ALTER TABLE t ALTER document SET DEFAULT 'x'", b"YR"),
+    ("ALTER TYPE stage RENAME TO phase", b"YR"),
+    ("ALTER TABLE t DROP CONSTRAINT t_pkey", b"YR"),
+    ("CREATE TABLE other ()", b"")])
+def test_relation_is_described_again_after_a_change(publisher, statement, expected):
+    publisher.execute("CREATE TYPE stage AS ENUM ('new'); ALTER TABLE t ADD stage stage;"
+                      "ALTER TABLE t REPLICA IDENTITY FULL")
+    for step in "INSERT INTO t VALUES (1, 1)", statement, "INSERT INTO t VALUES (2, 1)":
+        publisher.execute(step)
+    messages = peek_changes(publisher, "s", OPTIONS)
+    assert bytes(message[0] for message in messages) == b"BYRICB" + expected + b"IC"
+
+
+def test_shared_output_keeps_restart_lsn_at_the_last_transaction(publisher):
+    publisher.execute("CREATE TABLE unpublished (id int)")
+    create_slot(publisher, "other")
+    with open_stream(publisher) as first, open_stream(publisher, "other") as second:
+        publisher.execute("INSERT INTO t VALUES (1)")
+        [commit_lsn] = {read_transaction(stream)[-1][0] for stream in (first, second)}
+        for row_id in range(20):
+            publisher.execute("INSERT INTO unpublished VALUES (%s)", [row_id])
+        end_lsn = publisher.fetch_value("SELECT pg_current_wal_lsn()")
+
+        def confirm_end_lsn():
+            for stream in first, second:
+                stream.read_message()
+                stream.send_feedback(flush_lsn=parse_lsn(end_lsn), force=True)
+            return publisher.fetch_value("SELECT min(confirmed_flush_lsn) >= %s FROM"
+                                         " pg_replication_slots", [end_lsn])
+
+        wait_until(confirm_end_lsn, "the confirmations")
+        restart_lsn = publisher.fetch_value("SELECT max(restart_lsn) FROM pg_replication_slots")
+    assert parse_lsn(restart_lsn) <= commit_lsn
 
 
 def test_termination_of_a_slow_consumer_ends_the_stream_between_transactions(publisher):

@@ -1,15 +1,15 @@
 """Publications that change while a transaction writes, and publications that disagree."""
 
 import itertools
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-import psycopg2
 import pytest
 
 from bench.system import wait_until
-from tests.integration.slot_support import (both_scopes, connect_with_scope, hold_injection_point,
-                                            open_cursor)
+from tests.integration.slot_support import (both_scopes, collect_notices, connect_with_scope,
+                                            hold_injection_point)
 from tests.integration.sql_outcome import capture_outcome
 from tests.integration.test_decoding import normalize_pgoutput, peek_changes
 from tests.integration.test_pgoutput_streams import open_stream, read_transaction
@@ -88,25 +88,47 @@ def test_change_applies_to_the_writes_after_it(publisher, postgres, begin, table
         assert run_steps(publisher, setup, steps) == run_steps(postgres, setup, steps), changes
 
 
-def test_column_lists_must_agree(publisher, postgres):
-    definitions = ["FOR TABLE shop.t (id, a)", "FOR TABLE shop.t (id, b) WITH (publish = 'delete')",
-                   "FOR TABLE shop.t (b, a, id)", "FOR TABLE shop.t", "FOR ALL TABLES",
-                   "FOR TABLES IN SCHEMA shop", "FOR TABLE shop.keyless (a)"]
+def test_differing_column_lists_publish_their_union(publisher, postgres):
+    """PostgreSQL cannot decode past such a row, so its reference has the union in both lists."""
+    definitions = {"FOR TABLE shop.t (id, a)": {"id", "a"},
+                   "FOR TABLE shop.t (id, b) WITH (publish = 'delete')": {"id", "b"},
+                   "FOR TABLE shop.t (b, a, id)": {"id", "a", "b"},
+                   "FOR TABLE shop.t": {"id", "a", "b"}, "FOR ALL TABLES": {"id", "a", "b"},
+                   "FOR TABLES IN SCHEMA shop": {"id", "a", "b"},
+                   "FOR TABLE shop.keyless (a)": set()}
     steps = [("writer", "INSERT INTO shop.t VALUES (1, 2, 3)")]
-    for first, second in itertools.product(definitions[:3], definitions):
+    for first, second in itertools.product(list(definitions)[:3], definitions):
         setup = f"DROP PUBLICATION q; CREATE PUBLICATION p {first}; CREATE PUBLICATION q {second}"
-        assert run_steps(publisher, setup, steps) == run_steps(postgres, setup, steps), setup
+        expected = run_steps(postgres, setup, steps)
+        if "0A000" in expected:
+            columns = ", ".join(definitions[first] | definitions[second])
+            expected = run_steps(postgres, re.sub(r"shop\.t\b( \(.*?\))?", f"shop.t ({columns})",
+                                                  setup), steps)
+        assert run_steps(publisher, setup, steps) == expected, setup
 
 
-def test_error_for_column_lists_precedes_the_transaction(publisher):
+def test_differing_column_lists_give_a_warning(publisher):
     publisher.execute(f"{SCHEMA}; CREATE PUBLICATION p FOR ALL TABLES;"
                       " ALTER PUBLICATION q ADD TABLE shop.t (id)")
-    with open_cursor(publisher) as stream, pytest.raises(psycopg2.Error, match="column lists"):
-        stream.execute("CREATE_REPLICATION_SLOT refused TEMPORARY LOGICAL pgoutput")
-        publisher.execute(
-            "INSERT INTO shop.keyless VALUES (1, 1); INSERT INTO shop.t VALUES (1, 1)")
-        stream.start_replication("refused", options=dict(o.split("=") for o in OPTIONS.split()))
-        wait_until(stream.read_message, "the error")
+    with publisher.connect() as session:
+        notices = collect_notices(session)
+        session.execute(CREATE_SLOT.format("merged"))
+        session.execute("INSERT INTO shop.keyless VALUES (1, 1); INSERT INTO shop.t VALUES (1, 1)")
+        assert bytes(data[0] for data in peek_changes(session, "merged", OPTIONS)) == b"BRIRIC"
+    assert notices == ['publications have different column lists for table "shop.t"']
+
+
+def test_first_slot_gets_the_rows_of_a_table_published_during_its_activation(node):
+    node.execute(f"{SCHEMA}; CREATE PUBLICATION p")
+    with node.connect() as admin, node.connect() as writer, ThreadPoolExecutor() as executor:
+        writer.execute("BEGIN; INSERT INTO shop.t VALUES (1, 1)")
+        with hold_injection_point(node, "activation_before_record") as wait_for_hits:
+            creation = executor.submit(admin.execute, CREATE_SLOT.format("first"))
+            wait_for_hits()
+            node.execute("ALTER PUBLICATION p ADD TABLE shop.t")
+        creation.result()
+        writer.execute("INSERT INTO shop.t VALUES (2, 1); COMMIT")
+        assert bytes(message[0] for message in peek_changes(admin, "first", OPTIONS)) == b"BRIIC"
 
 
 def test_change_between_encoding_and_append_is_noticed(node):
@@ -132,6 +154,44 @@ def test_new_slot_gets_the_rows_that_its_snapshot_lacks(publisher, scope):
             admin.execute("CREATE PUBLICATION p FOR ALL TABLES")
             admin.execute(CREATE_SLOT.format(scope))
         assert bytes(message[0] for message in peek_changes(admin, scope, OPTIONS)) == b"BRIRDC"
+
+
+@both_scopes
+@pytest.mark.parametrize("change, old_messages, new_messages", [
+    ("DROP TABLE shop.t", b"BRIC", b""),
+    ("SET TABLE shop.t (id, b) WHERE (id = 2)", b"BRIIC", b"BRIC"),
+    ("SET TABLE shop.keyless", b"BRIRIC", b"BRIC")])
+def test_slot_creation_takes_no_row_from_an_older_slot(publisher, scope, change, old_messages,
+                                                       new_messages):
+    publisher.execute(f"{SCHEMA}; CREATE PUBLICATION p FOR TABLE shop.t (id, a) WHERE (id = 1)")
+    with connect_with_scope(publisher, scope) as admin:
+        admin.execute(CREATE_SLOT.format("older"))
+        with publisher.connect(autocommit=False) as writer:
+            writer.execute("INSERT INTO shop.t VALUES (1, 0), (2, 0), (3, 0);"
+                           "INSERT INTO shop.keyless VALUES (1, 1)")
+            admin.execute(f"ALTER PUBLICATION p {change}")
+            admin.execute(CREATE_SLOT.format("newer"))
+            admin.execute("SELECT pg_copy_logical_replication_slot('older', 'duplicate')")
+        messages = []
+        for name in "older", "duplicate", "newer":
+            messages.append(bytes(message[0] for message in peek_changes(admin, name, OPTIONS)))
+            admin.execute("SELECT pg_drop_replication_slot(%s)", [name])
+    assert messages == [old_messages, old_messages, new_messages]
+
+
+def test_slot_of_a_standby_is_older_than_a_write_on_a_primary_that_lags(start_cluster):
+    cluster = start_cluster(2)
+    primary, [standby] = cluster.get_primary(), cluster.get_standbys()
+    primary.execute(f"{SCHEMA}; CREATE PUBLICATION p FOR TABLE shop.t")
+    with standby.connect() as consumer:
+        consumer.execute(CREATE_SLOT.format("activator"))
+        with primary.connect(autocommit=False) as writer:
+            with hold_injection_point(primary, "replay_before_slot"):
+                consumer.execute(CREATE_SLOT.format("older"))
+                writer.execute("INSERT INTO shop.t VALUES (1, 0)")
+            primary.execute("ALTER PUBLICATION p DROP TABLE shop.t")
+        cluster.wait_for_replay()
+        assert bytes(message[0] for message in peek_changes(consumer, "older", OPTIONS)) == b"BRIC"
 
 
 @pytest.mark.parametrize("scopes", itertools.permutations(["cluster", "local"]), ids="-".join)

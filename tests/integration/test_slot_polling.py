@@ -12,9 +12,9 @@ import pytest
 
 from bench.system import wait_until
 from tests.integration.slot_support import (CREATE_TABLE, DROP_SLOT, SUCCESS, both_scopes,
-                                            capture_sql_state, create_slot, get_slot_column,
-                                            hold_injection_point, insert_items, parse_item_ids,
-                                            peek_item_ids)
+                                            capture_sql_state, collect_notices, create_slot,
+                                            get_slot_column, hold_injection_point, insert_items,
+                                            parse_item_ids, peek_item_ids)
 
 CHANGES = "pg_logical_slot_get_changes('orders', NULL, NULL)"
 GET_CHANGES = f"SELECT data FROM {CHANGES}"
@@ -165,6 +165,50 @@ def test_copy_in_the_consuming_query_repeats_nothing(node, scope):
     assert peek_item_ids(node, "duplicate") == [3]
 
 
+@both_scopes
+@pytest.mark.parametrize("first_statement, last_statement, expected_ids", [
+    (STORE_CHANGES, "ROLLBACK", [1, 2]), (STORE_CHANGES, "COMMIT", []),
+    (f"{DECLARE}; FETCH 1 FROM changes", "COMMIT", [1, 2])])
+def test_copy_shares_the_outcome_of_a_deferred_advance(node, scope, first_statement, last_statement,
+                                                       expected_ids):
+    create_backlog(node, scope)
+    node.execute("CREATE TABLE copies (data text)")
+    with node.connect() as connection:
+        connection.execute(f"BEGIN; {first_statement}")
+        connection.execute("SELECT pg_copy_logical_replication_slot('orders', 'duplicate')")
+        connection.execute(last_statement)
+        assert [peek_item_ids(connection, name) for name in ("orders", "duplicate")] == [
+            expected_ids] * 2
+
+
+def test_advance_after_an_undone_call_takes_effect(node):
+    create_backlog(node)
+    node.execute("CREATE TABLE copies (data text)")
+    with node.connect() as connection:
+        connection.execute(f"BEGIN; {STORE_CHANGES}")
+        connection.execute(
+            "ROLLBACK; SELECT pg_replication_slot_advance('orders', pg_current_wal_lsn())")
+    assert peek_after_release(node) == []
+
+
+def test_local_peek_reaches_an_lsn_that_another_node_has_shown(start_cluster):
+    cluster = start_cluster(3)
+    primary, standby = cluster.get_primary(), cluster.get_standbys()[0]
+    create_backlog(primary, "local")
+    with primary.connect() as consumer, primary.connect() as admin:
+        consumer.execute("SET statement_timeout = 200")
+        admin.execute("SELECT injection_points_attach('replay_before_slot', 'hold')")
+        try:
+            create_slot(standby, "blocker")
+            lsn = standby.fetch_value("SELECT pg_last_wal_replay_lsn()")
+            # Each must wait for the replay, and so time out.
+            for call in ("pg_current_wal_lsn()", f"pg_replication_slot_advance('orders', '{lsn}')",
+                         f"pg_logical_slot_peek_changes('orders', '{lsn}', NULL)"):
+                assert capture_sql_state(consumer, f"SELECT {call}") == "57014", call
+        finally:
+            admin.execute("SELECT injection_points_detach('replay_before_slot')")
+
+
 def test_next_call_on_any_session_or_node_repeats_nothing(cluster):
     primary = cluster.get_primary()
     primary.execute(CREATE_TABLE)
@@ -200,3 +244,13 @@ def test_later_statements_of_one_query_see_the_consumption(node):
             + DROP_SLOT % "'orders'")
         assert cursor.nextset() and cursor.fetchall() == []
         assert cursor.nextset() and cursor.fetchall() == [(True, False)]
+
+
+def test_repeated_warning_is_sent_once_per_call(node):
+    node.execute("CREATE TABLE keyless AS SELECT generate_series(1, 1000) id")
+    node.execute("SELECT pg_create_logical_replication_slot('warnings', 'wal2json')")
+    node.execute("DELETE FROM keyless")
+    with node.connect() as session:
+        notices = collect_notices(session)
+        session.execute("SELECT FROM pg_logical_slot_peek_changes('warnings', NULL, NULL)")
+    assert notices == ['table "keyless" without primary key or replica identity is nothing']

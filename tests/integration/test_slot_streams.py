@@ -136,3 +136,42 @@ def test_off_record_ends_a_local_stream_with_its_reason(cluster):
         with pytest.raises(psycopg2.errors.ObjectNotInPrerequisiteState,
                            match="wal_level_insufficient"):
             wait_until(stream.read_message, "the error")
+
+
+def test_shared_output_has_the_type_names_of_each_role(node):
+    node.execute("""CREATE ROLE sales LOGIN REPLICATION PASSWORD 'example';
+                    CREATE SCHEMA sales AUTHORIZATION sales;
+                    CREATE TYPE sales.stage AS ENUM ('new');
+                    CREATE TABLE deals (stage sales.stage)""")
+    for name in "sales", "other":
+        create_slot(node, name)
+    with (open_cursor(node, user="sales", password="example") as sales,
+          open_cursor(node) as other):
+        expected_types = {sales: "stage[stage]", other: "stage[sales.stage]"}
+        sales.start_replication("sales", decode=True)
+        other.start_replication("other", decode=True)
+        for _ in range(30):
+            node.execute("INSERT INTO deals VALUES ('new')")
+        for stream, expected_type in expected_types.items():
+            lines = [wait_until(stream.read_message, "a message").payload for _ in range(90)]
+            assert set(lines[1::3]) == {f"table public.deals: INSERT: {expected_type}:'new'"}
+
+
+@pytest.mark.parametrize("change, sql_state", [("ALTER ROLE reader NOREPLICATION", "42501"),
+                                               ("ALTER ROLE reader NOLOGIN", "28000"),
+                                               ("DROP ROLE reader", "28000")])
+def test_stream_ends_with_the_attributes_of_its_role(node, change, sql_state):
+    node.execute("CREATE ROLE reader LOGIN REPLICATION PASSWORD 'example'")
+    create_slot(node, "orders")
+    with open_stream(node, user="reader", password="example") as stream:
+        node.execute(change)
+        with pytest.raises(psycopg2.Error) as error:
+            wait_until(lambda: stream.read_message() and None, "the error", timeout=10)
+    assert error.value.pgcode == sql_state
+
+
+def test_local_slot_refuses_a_position_beyond_the_wal(node):
+    create_slot(node, "orders", "local")
+    with (pytest.raises(psycopg2.errors.ObjectNotInPrerequisiteState, match="ahead of the end"),
+          open_stream(node, node.cluster.get_wal_lsn() + 100_000)):
+        pass

@@ -8,7 +8,7 @@ from tests.integration.slot_support import (CREATE_SLOT, CREATE_TABLE, DROP_SLOT
                                             both_scopes, capture_sql_state,
                                             check_lean_mode_and_wal_removal, connect_with_scope,
                                             create_slot, get_slot_column, hold_injection_point,
-                                            insert_items, list_slots, peek_item_ids)
+                                            insert_items, list_slots, parse_item_ids, peek_item_ids)
 
 
 def test_cluster_slot_is_usable_on_every_node(cluster):
@@ -120,7 +120,15 @@ def test_local_slot_needs_rich_mode_and_an_unambiguous_name(cluster):
     create_slot(primary, "orders", "local")
     create_slot(standby, "orders")
     wait_until(lambda: capture_sql_state(primary, PEEK_CHANGES, ["orders"]) == "55000")
-    primary.execute(DROP_SLOT, ["orders"])
+    assert capture_sql_state(primary, DROP_SLOT, ["orders"]) == "55000"
+    primary.execute(CREATE_TABLE)
+    insert_items(primary, 1)
+    for scope in "local", "cluster":
+        with connect_with_scope(primary, scope) as connection:
+            rows = connection.execute(PEEK_CHANGES.replace("peek", "get"), ["orders"])
+            assert parse_item_ids(rows) == [1]
+    with connect_with_scope(primary, "local") as connection:
+        connection.execute(DROP_SLOT, ["orders"])
     assert get_slot_column(primary, "orders", "failover")
 
 

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "node/node.h"
 #include "server/logical/registration.h"
 #include "server/logical/slot_reader.h"
@@ -154,6 +156,11 @@ class ChangeGenerator final : private decoding::MessageSink {
     }
   }
 
+  // A message is returned as one value, and the session copies that.
+  size_t get_max_message_size() const override {
+    return std::min(types::kMaxValueSize, get_work_memory_limit() / 2);
+  }
+
   void write_row_header(Lsn lsn, Xid xid, size_t data_size) {
     // Before the slot is advanced past the message.
     types::check_value_size(data_size);
@@ -169,8 +176,11 @@ class ChangeGenerator final : private decoding::MessageSink {
     write_block_.clear();
   }
 
+  // Notices are buffered until the batch ends, and a plugin can repeat one for each row.
   void report_warning(const Error& warning) override {
-    session_.send_notice(sql::NoticeSeverity::kWarning, warning);
+    if (sent_warnings_.insert(warning.get_message()).second) {
+      session_.send_notice(sql::NoticeSeverity::kWarning, warning);
+    }
   }
 
   Session& session_;
@@ -179,6 +189,7 @@ class ChangeGenerator final : private decoding::MessageSink {
   Lsn limit_lsn_ = kInvalidLsn;
   int64_t max_row_count_ = std::numeric_limits<int64_t>::max();
   int64_t row_count_ = 0;
+  std::set<std::string> sent_warnings_;
   // The LSN, xid, data size and data of each row. Long data has blocks of its own.
   decoding::OutputQueue batch_{&session_.get_node().get_database().get_spill_directory()};
   size_t block_size_ = 0;

@@ -6,6 +6,8 @@
 #include <array>
 #include <set>
 
+#include "slot/slot.h"
+
 namespace walshift::server {
 namespace {
 
@@ -217,6 +219,7 @@ ReplicationCommand parse_replication_command(std::string_view text) {
   }
   lexer.accept_symbol(';');
   lexer.check_syntax(lexer.is_at_end());
+  slot::check_slot_name_length(command.slot_name);
   return command;
 }
 

@@ -25,6 +25,7 @@ void write_single_row(Session& session, const std::vector<protocol::FieldDescrip
 
 // Committed WAL never forks, so there is only one timeline.
 void identify_system(Session& session) {
+  session.get_node().get_slot_service().wait_for_current_state();
   const Lsn applied_lsn = session.get_node().get_database().get_applied_watermark().get_lsn();
   write_single_row(session,
                    {{"systemid", types::kText},
@@ -70,7 +71,8 @@ void execute_create_slot(Session& session, const ReplicationCommand& command) {
 
 // A slot's scope decides whether it fails over, so the command only has options to check.
 void alter_slot(Session& session, const ReplicationCommand& command) {
-  const slot::Slot slot = session.get_node().get_slot_service().get_slot(command.slot_name);
+  const slot::Slot slot =
+      session.get_node().get_slot_service().get_slot(session.get_slot_user(), command.slot_name);
   check_slot_options(slot.scope, slot.is_temporary, {command.is_two_phase, command.is_failover});
 }
 
@@ -99,7 +101,7 @@ std::string_view dispatch_command(Session& session, const ReplicationCommand& co
       return "ALTER_REPLICATION_SLOT";
     case Kind::kDropSlot:
       session.get_deferred_advances().discard_advance(command.slot_name);
-      session.get_node().get_slot_service().drop_slot(session.get_process_id(), command.slot_name,
+      session.get_node().get_slot_service().drop_slot(session.get_slot_user(), command.slot_name,
                                                       command.wait_if_active);
       return "DROP_REPLICATION_SLOT";
     case Kind::kReadSlot:
@@ -111,6 +113,10 @@ std::string_view dispatch_command(Session& session, const ReplicationCommand& co
       protocol::write_command_complete(session.get_connection().get_output(), "COPY 0");
       return "START_REPLICATION";
     case Kind::kBackup:
+      // A backup has the password verifiers.
+      sql::Authorizer(*session.get_node().get_database().get_catalog(),
+                      session.get_status().user_oid)
+          .check_superuser("take a backup");
       send_backup(session);
       return "WALSHIFT_BACKUP";
     case Kind::kIdentifySystem:

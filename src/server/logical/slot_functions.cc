@@ -42,19 +42,16 @@ Row copy_logical_slot(const FunctionCall& call) {
     throw Error(sql_state::kInvalidParameterValue, "cannot copy replication slot \"{}\" to itself",
                 call[0].get_text());
   }
-  const slot::Slot source = get_slot_service(call).get_slot(get_string(call, 0));
+  const slot::Slot source = get_slot_service(call).get_slot(
+      get_session(call.session).get_slot_user(), get_string(call, 0));
   const slot::Slot slot = create_slot(
       get_session(call.session),
       {.name = get_string(call, 1),
        .plugin = call.arguments.size() > 3 ? get_string(call, 3) : source.plugin,
        .source_name = source.name,
        .is_temporary = call.arguments.size() > 2 ? call[2].get_bool() : source.is_temporary});
-  // The copy also passes what this session has consumed from the source with a deferred advance.
-  Session& session = get_session(call.session);
-  const Lsn consumed_lsn = session.get_deferred_advances().preview_slot(source).confirmed_lsn;
-  return {call[1], Value::from_lsn(consumed_lsn > slot.confirmed_lsn
-                                       ? advance_slot(session, slot.name, consumed_lsn)
-                                       : slot.confirmed_lsn)};
+  DeferredAdvances& advances = get_session(call.session).get_deferred_advances();
+  return {call[1], Value::from_lsn(advances.copy_advances(source.name, slot))};
 }
 
 Row advance_logical_slot(const FunctionCall& call) {
@@ -69,7 +66,8 @@ Row reject_physical_slot(const FunctionCall&) { throw_unsupported("a physical re
 
 Value drop_slot(const FunctionCall& call) {
   get_session(call.session).get_deferred_advances().discard_advance(get_string(call, 0));
-  get_slot_service(call).drop_slot(call.session.get_process_id(), get_string(call, 0), false);
+  get_slot_service(call).drop_slot(get_session(call.session).get_slot_user(), get_string(call, 0),
+                                   false);
   get_session(call.session).disable_cancellation();
   return Value::from_text("");
 }

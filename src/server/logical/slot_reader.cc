@@ -48,9 +48,10 @@ SlotReader::SlotReader(Session& session, node::SlotService::Acquisition& acquisi
       cursor_(session.get_node().get_wal(), acquisition_),
       decoder_(session.get_node().get_database().get_catalog_history(),
                acquisition_.get_slot().plugin, options, sink, make_environment(session)) {
-  // The acquire record of a cluster slot follows each LSN that any node has given to a client.
+  // The acquire record of a cluster slot follows each LSN that any node has given to a client. For
+  // a local slot, a client has only LSNs of this node.
   const Lsn applied_lsn = session.get_node().get_database().get_applied_watermark().get_lsn();
-  if (acquisition_.get_slot().scope == slot::Scope::kCluster && start_lsn > applied_lsn) {
+  if (start_lsn > applied_lsn) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "requested starting point {} is ahead of the end of the WAL, {}",
                 format_lsn(start_lsn), format_lsn(applied_lsn))
@@ -70,6 +71,7 @@ decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
           .compile_row_filter = sql::make_row_filter_compiler(session),
           .wal = &session.get_node().get_wal(),
           .is_cluster_slot = acquisition_.get_slot().scope == slot::Scope::kCluster,
+          .slot_start_lsn = acquisition_.get_slot().start_lsn,
           .read_limiter = &cursor_.get_memory(),
           .spill_directory = &session.get_node().get_database().get_spill_directory(),
           .search_path = session.get_search_path(),

@@ -12,6 +12,7 @@
 #include "server/logical/slot_reader.h"
 #include "server/session/queued_output.h"
 #include "server/session/session.h"
+#include "sql/access/privileges.h"
 #include "transaction/database.h"
 
 namespace walshift::server {
@@ -75,10 +76,13 @@ void send_final_output(runtime::Transport& transport, QueuedOutput& output, cons
 
 std::vector<std::string> describe_output_format(const std::string& plugin_name,
                                                 const decoding::PluginOptions& options,
-                                                const Settings& settings) {
-  std::vector<std::string> format = {plugin_name, settings.get_text(Setting::kTimeZone),
-                                     settings.get_text(Setting::kExtraFloatDigits),
-                                     settings.get_text(Setting::kSearchPath)};
+                                                Session& session) {
+  const Settings& settings = session.get_settings();
+  // The text of search_path can contain "$user".
+  std::vector<std::string> format = session.get_search_path();
+  format.insert(format.begin(),
+                {plugin_name, settings.get_text(Setting::kTimeZone),
+                 settings.get_text(Setting::kExtraFloatDigits), std::to_string(format.size())});
   for (const auto& [name, value] : options) {
     format.push_back(name);
     format.push_back(value ? "=" + *value : "");
@@ -99,8 +103,7 @@ class WalSender final : private decoding::MessageSink {
                      command.slot_name),
         reader_(session, acquisition_, command.start_lsn, kMaxLsn, command.plugin_options, *this),
         slot_(acquisition_.get_slot()),
-        output_cache_(
-            describe_output_format(slot_.plugin, command.plugin_options, session.get_settings())),
+        output_cache_(describe_output_format(slot_.plugin, command.plugin_options, session)),
         restart_points_{reader_.get_position()},
         confirmed_lsn_(slot_.confirmed_lsn) {
     status_.is_streaming = true;
@@ -125,8 +128,12 @@ class WalSender final : private decoding::MessageSink {
     while (is_transaction_partly_sent() || !has_received_copy_done_) {
       if (!is_transaction_partly_sent()) {
         runtime::check_interrupts();
+        check_role();
       }
       const bool is_caught_up = decode_batch();
+      if (is_caught_up && !is_transaction_partly_sent() && output_.get_unsent_size() == 0) {
+        acquisition_.check_primary_contact();
+      }
       // The client cannot answer a keepalive before it has read the queue.
       if (output_.is_backlogged()) {
         flush_output();
@@ -145,6 +152,18 @@ class WalSender final : private decoding::MessageSink {
 
  private:
   bool is_transaction_partly_sent() const { return last_message_position_ == reader_.get_lsn(); }
+
+  // A stream can run for months, so it must not outlive the attributes that its login needed.
+  void check_role() {
+    const catalog::CatalogPtr catalog = session_.get_node().get_database().get_catalog();
+    const Oid role_oid = session_.get_status().user_oid;
+    if (const catalog::Role* role = sql::find_role(*catalog, role_oid);
+        role == nullptr || !role->can_login) {
+      throw Error(sql_state::kInvalidAuthorizationSpecification,
+                  "the role of this stream is no longer permitted to log in");
+    }
+    sql::Authorizer(*catalog, role_oid).check_replication("stream changes");
+  }
 
   void write_message(Lsn lsn, Xid, std::string_view bytes, bool is_metadata) override {
     write_header(is_metadata ? kInvalidLsn : lsn, bytes.size());
@@ -355,8 +374,9 @@ class WalSender final : private decoding::MessageSink {
     std::string& output = output_.get_buffer();
     if (const OutputCache::Entry* entry = output_cache_.find_entry(record.start_lsn, batch_time_);
         entry != nullptr && decoder.can_reuse_output(entry->dependencies)) {
+      const bool has_output = !entry->bytes.empty();
       write_message_end(entry->bytes);
-      has_transaction_output_ = true;
+      has_transaction_output_ |= has_output;
       return;
     }
     const size_t start_offset = output.size();

@@ -43,10 +43,36 @@ void DeferredAdvances::advance_slot(const AcquisitionPtr& acquisition, slot::Slo
     // A client that has vanished must not keep the slot.
     session_.get_connection().get_transport().set_output_timeout(
         session_.get_settings().get_duration(Setting::kWalSenderTimeout));
-  } else if (!acquisitions_.contains(name)) {
+  } else if (list_calls(name).empty()) {
     acquisition->commit_advance();
     session_.disable_cancellation();
   }
+}
+
+std::vector<DeferredAdvances::Call> DeferredAdvances::list_calls(const std::string& name) const {
+  std::vector<Call> calls;
+  std::ranges::copy_if(calls_, std::back_inserter(calls),
+                       [&](const Call& call) { return call.previous_slot.name == name; });
+  return calls;
+}
+
+Lsn DeferredAdvances::copy_advances(const std::string& source_name, const slot::Slot& copy) {
+  undo_calls_of_closed_portals();
+  std::vector<Call> calls = list_calls(source_name);
+  if (calls.empty()) {
+    return copy.confirmed_lsn;
+  }
+  const AcquisitionPtr acquisition = acquire_slot(copy.name);
+  acquisitions_[copy.name] = acquisition;
+  for (Call& call : calls) {
+    acquisition->set_position(call.previous_slot.restart_lsn, call.previous_slot.confirmed_lsn,
+                              /*is_caught_up=*/false);
+    call.previous_slot = acquisition->get_slot();
+    calls_.push_back(std::move(call));
+  }
+  const slot::Slot& source = acquisitions_.at(source_name)->get_slot();
+  acquisition->set_position(source.restart_lsn, source.confirmed_lsn, /*is_caught_up=*/false);
+  return acquisition->get_slot().confirmed_lsn;
 }
 
 void DeferredAdvances::discard_advance(const std::string& name) {

@@ -34,6 +34,10 @@ class DeferredAdvances {
   void advance_slot(const AcquisitionPtr& acquisition, slot::SlotPosition position,
                     bool is_caught_up, bool has_rows);
 
+  // Gives the new slot `copy` the deferred advances of its source, which are then committed or
+  // undone for both. Returns its deferred confirmed_lsn.
+  Lsn copy_advances(const std::string& source_name, const slot::Slot& copy);
+
   void discard_advance(const std::string& name);
 
   // Returns `slot` as it will be after commit_advances.
@@ -75,6 +79,7 @@ class DeferredAdvances {
     bool has_unfetched_rows() const;
   };
 
+  std::vector<Call> list_calls(const std::string& name) const;
   void update_write_counts();
   void undo_calls(const auto& is_lost);
   void undo_calls_of_closed_portals();

@@ -45,7 +45,15 @@ Session::~Session() {
   server_.sessions.remove_session(status_);
 }
 
-node::SlotUser Session::get_slot_user() const { return {status_.process_id, status_.user_oid}; }
+node::SlotUser Session::get_slot_user() const {
+  node::SlotUser user{status_.process_id, status_.user_oid};
+  if (!settings_.get_session_source(Setting::kLogicalSlotScope).empty()) {
+    user.chosen_scope = settings_.get_text(Setting::kLogicalSlotScope) == "local"
+                            ? slot::Scope::kLocal
+                            : slot::Scope::kCluster;
+  }
+  return user;
+}
 
 DeferredAdvances& Session::get_deferred_advances() {
   if (deferred_advances_ == nullptr) {

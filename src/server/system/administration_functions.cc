@@ -29,7 +29,11 @@ bool is_in_recovery(const FunctionCall& call) {
 Lsn get_applied_lsn(node::Node& node) {
   return node.get_database().get_applied_watermark().get_lsn();
 }
-Lsn get_commit_lsn(node::Node& node) { return node.get_database().get_commit_lsn(); }
+// A standby can apply a commit before the primary does.
+Lsn wait_for_current_lsn(node::Node& node) {
+  node.get_slot_service().wait_for_current_state();
+  return get_applied_lsn(node);
+}
 Lsn get_flush_lsn(node::Node& node) { return node.get_wal().get_flush_watermark().get_lsn(); }
 Lsn get_insert_lsn(node::Node& node) { return node.get_wal().get_insert_watermark().get_lsn(); }
 
@@ -46,8 +50,8 @@ void register_wal_functions(sql::FunctionRegistry& functions) {
     functions.add_scalar(name, {}, types::kPgLsn, evaluate, kVolatile);
   };
   // Clients wait for consumers to reach this position, so it must survive a failover.
-  add_primary_function("pg_current_wal_lsn", get_commit_lsn);
-  add_primary_function("pg_current_wal_flush_lsn", get_commit_lsn);
+  add_primary_function("pg_current_wal_lsn", wait_for_current_lsn);
+  add_primary_function("pg_current_wal_flush_lsn", wait_for_current_lsn);
   add_primary_function("pg_current_wal_insert_lsn", get_insert_lsn);
 
   functions.add_scalar(

@@ -24,6 +24,7 @@ unsigned get_field_mask(EntryType type) {
     case EntryType::kFirstPublications:
     case EntryType::kLaterPublications:
     case EntryType::kSessionTag:
+    case EntryType::kWritePublications:
       return kValue;
     case EntryType::kInsert:
       return kTableOid | kKey | kValue;
@@ -58,6 +59,7 @@ std::optional<storage::MutationType> get_mutation_type(EntryType type) {
     case EntryType::kFirstPublications:
     case EntryType::kLaterPublications:
     case EntryType::kSessionTag:
+    case EntryType::kWritePublications:
       break;
   }
   return std::nullopt;
@@ -115,6 +117,20 @@ std::string encode_message(const LogicalMessage& message) {
 LogicalMessage decode_message(std::string_view value) {
   ByteReader reader(value);
   return {reader.read_fixed<bool>(), reader.read_string(), reader.get_remaining()};
+}
+
+std::string encode_write_publications(const WritePublications& publications) {
+  std::string value;
+  ByteWriter writer(value);
+  writer.write_varint(publications.write_lsn);
+  writer.write_fixed(publications.has_later_slot);
+  writer.write_bytes(publications.encoded_changes);
+  return value;
+}
+
+WritePublications decode_write_publications(std::string_view value) {
+  ByteReader reader(value);
+  return {reader.read_varint(), reader.read_fixed<uint8_t>() != 0, reader.get_remaining()};
 }
 
 CommitRecordReader::CommitRecordReader(std::string_view payload, bool is_rich) : reader_(payload) {

@@ -44,6 +44,9 @@ enum class EntryType : uint8_t {
   // From format 2, in both kinds of record, before all other entries. Its value is opaque here, and
   // CommitRecordReader::read_entry omits it.
   kSessionTag,
+
+  // From format 3, in place of kFirstPublications.
+  kWritePublications,  // value (see decode_write_publications)
 };
 
 // Returns nullopt for an entry that changes no key.
@@ -74,12 +77,22 @@ struct LogicalMessage {
   std::string_view content;
 };
 
+// The publications at a transaction's first write (journal/publications-of-open-writes.md).
+struct WritePublications {
+  Lsn write_lsn = kInvalidLsn;  // The end of the committed WAL at that write.
+  // A cluster slot has started since the publications changed, possibly to copy a table.
+  bool has_later_slot = false;
+  std::string_view encoded_changes;  // From catalog::encode_changes.
+};
+
 void encode_header(const CommitHeader& header, std::string& output);
 void encode_entry(const Entry& entry, std::string& output);
 std::string encode_truncation(const Truncation& truncation);
 Truncation decode_truncation(std::string_view value);
 std::string encode_message(const LogicalMessage& message);
 LogicalMessage decode_message(std::string_view value);
+std::string encode_write_publications(const WritePublications& publications);
+WritePublications decode_write_publications(std::string_view value);
 
 // Parses a payload without allocating. Views point into `payload`. Throws XX001 if it is malformed.
 // A copy continues from the same entry.

@@ -90,14 +90,15 @@ TEST_F(DecoderTest, RepeatsRelationOnlyIfItChanged) {
   EXPECT_EQ(message_types, "BRICBICBRIC");
 }
 
-TEST_F(DecoderTest, RejectsDifferentColumnLists) {
+TEST_F(DecoderTest, MergesDifferentColumnLists) {
   put_object(2, catalog::Publication{.oid = 1, .name = "a", .tables = {{0, kTableOid, {1}}}});
   put_object(3, catalog::Publication{.oid = 2, .name = "b", .tables = {{0, kTableOid, {2}}}});
   Decoder decoder(history, "pgoutput", {{"proto_version", "1"}, {"publication_names", "a,b"}},
                   *this);
-  EXPECT_EQ(capture_sql_state([&] { decoder.decode_record(make_insert_record(1000, 1)); }),
-            "0A000");
-  EXPECT_TRUE(messages.empty());
+  decoder.decode_record(make_insert_record(1000, 1));
+  ASSERT_EQ(message_types, "BRIC");
+  EXPECT_TRUE(messages[2].ends_with(std::string("N\0\2t\0\0\0\0011t\0\0\0\6placed", 20)));
+  EXPECT_EQ(warning_count, 1);
 }
 
 TEST_F(DecoderTest, RejectsLeanTransaction) {
