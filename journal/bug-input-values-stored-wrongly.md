@@ -1,8 +1,20 @@
 # Bug: input values stored wrongly
 
-Wrong values are stored for a time zone abbreviation, for CSV input with an empty header line, and for the
-default of an `interval day` column.
+Three inputs were stored differently than in PostgreSQL 18.
 
-Found on the release build of 0.2.0 by an independent tester (a model).
+Found on the release build of 0.2.0 by an independent tester of queries (a model).
 
-The bug is open. The case `input-values-stored-wrongly` in `tests/known_issues` shows it.
+| Input | Cause | Fix |
+|---|---|---|
+| `CST` in `Asia/Shanghai` | A fixed table of abbreviations | The session zone's own come first |
+| An empty header line | It was skipped, so the first row was the header | The first line is the header |
+| `interval day DEFAULT '3'` | A type change cast it to plain `interval` | The cast keeps the field |
+
+The plan cache took a literal with an abbreviation for one with an offset, and shared it between zones. It no
+longer does.
+
+**Test.** `test_abbreviation_has_the_offset_of_the_session_zone`, `test_copy_drops_no_row` and
+`test_interval_default_keeps_its_value_in_a_type_change` in `tests/integration/test_text_values.py`.
+
+`AT TIME ZONE 'CST'` still ignores the session's zone, unlike in PostgreSQL 18. It is immutable, so stored
+indexes and checks depend on its result.

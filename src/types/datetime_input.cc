@@ -6,6 +6,7 @@
 
 #include "common/error.h"
 #include "types/datetime.h"
+#include "types/zone_history.h"
 
 namespace walshift::types {
 namespace {
@@ -42,9 +43,10 @@ int64_t parse_fraction(std::string_view digits) {
 // missing. An ambiguous date is month, day, year (DateStyle MDY).
 class DatetimeParser {
  public:
-  DatetimeParser(std::string_view text, Oid type) : text_(text), type_(type), scanner_(text) {}
+  DatetimeParser(std::string_view text, Oid type, const TimeZone& session_zone)
+      : text_(text), type_(type), session_zone_(session_zone), scanner_(text) {}
 
-  int64_t parse_value(const TimeZone& session_zone) {
+  int64_t parse_value() {
     while (!scanner_.is_at_end()) {
       read_token();
     }
@@ -69,7 +71,15 @@ class DatetimeParser {
       return make_timestamp(*day, time_ - *offset_seconds_ * kMicrosecondsPerSecond);
     }
     const int64_t time = make_timestamp(*day, time_);
-    return type_ == kTimestamp ? time : zone_.value_or(session_zone).convert_to_utc(time);
+    if (type_ == kTimestamp) {
+      return time;
+    }
+    const TimeZone zone = zone_.value_or(session_zone_);
+    const WallTime utc_time = zone.convert_to_utc(time);
+    const std::optional<int> offset = abbreviation_.empty()
+                                          ? std::nullopt
+                                          : find_abbreviation_offset(zone, abbreviation_, utc_time);
+    return offset ? make_timestamp(*day, time_ - *offset * kMicrosecondsPerSecond) : utc_time;
   }
 
  private:
@@ -310,6 +320,9 @@ class DatetimeParser {
       check_syntax(prefix_ == Prefix::kNone &&
                    (word != "t" || type_ == kTime || has_fields(kWholeDate)));
       prefix_ = word == "t" ? Prefix::kTime : Prefix::kJulianDay;
+    } else if (is_session_abbreviation(word)) {
+      add_fields(kZone);
+      abbreviation_ = word;
     } else if (const auto abbreviation = find_zone_abbreviation(word)) {
       add_fields(abbreviation->is_daylight_saving ? kZone | kDaylightSaving : kZone);
       offset_seconds_ = abbreviation->offset_minutes * 60;
@@ -341,10 +354,26 @@ class DatetimeParser {
     } else if (find_name(kWeekdayNames, word) != 0) {
       add_fields(kWeekday);
     } else if (word != "at" && word != "on") {
-      zone_ = TimeZone::find_by_name(word);
+      zone_ = find_defining_zone(word);
+      if (zone_) {
+        abbreviation_ = word;
+      } else {
+        zone_ = TimeZone::find_by_name(word);
+      }
       check_syntax(zone_.has_value());
       add_fields(kZone);
     }
+  }
+
+  // As in PostgreSQL 18, the session's zone overrides the usual meaning of an abbreviation.
+  bool is_session_abbreviation(std::string_view word) const {
+    if (type_ != kTimestamptz) {
+      return false;
+    }
+    const std::optional<int> first = find_abbreviation_offset(session_zone_, word, INT64_MIN);
+    const std::optional<ZoneAbbreviation> usual = find_zone_abbreviation(word);
+    return first && !(usual && usual->offset_minutes * 60 == first &&
+                      find_abbreviation_offset(session_zone_, word, INT64_MAX) == first);
   }
 
   // Validates the given fields even if the date is incomplete.
@@ -365,6 +394,7 @@ class DatetimeParser {
 
   std::string_view text_;
   Oid type_;
+  const TimeZone& session_zone_;
   Scanner scanner_;
   unsigned fields_ = 0;
   Prefix prefix_ = Prefix::kNone;
@@ -380,6 +410,7 @@ class DatetimeParser {
   bool is_pm_ = false;
   std::optional<int64_t> offset_seconds_;
   std::optional<TimeZone> zone_;
+  std::string abbreviation_;  // If zone_, or else the session's zone, determines its offset.
 };
 
 }  // namespace
@@ -447,7 +478,7 @@ int64_t parse_datetime(std::string_view text, Oid type, const TimeZone& zone) {
   if (special != special_values.end() && type != kTime) {
     return type == kDate ? convert_timestamp_to_date(special->second) : special->second;
   }
-  return DatetimeParser(text, type).parse_value(zone);
+  return DatetimeParser(text, type, zone).parse_value();
 }
 
 }  // namespace walshift::types

@@ -1,6 +1,7 @@
 #include "types/time_zone.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <cmath>
 #include <filesystem>
@@ -14,6 +15,67 @@ namespace {
 constexpr absl::Time kEpochTime = absl::FromUnixSeconds(kPostgresEpochOffset.count());
 // absl::FixedTimeZone returns UTC for a larger offset.
 constexpr int64_t kMaxOffsetSeconds = 24h / 1s;
+
+// The abbreviations with a fixed offset that PostgreSQL accepts by default.
+constexpr std::pair<ZoneAbbreviation, const char*> kFixedAbbreviations[] = {
+    {{-600}, "hst taht"},
+    {{-570}, "mart"},
+    {{-540}, "akst gamt"},
+    {{-480}, "pst"},
+    {{-480, true}, "akdt"},
+    {{-420}, "mst"},
+    {{-420, true}, "pdt"},
+    {{-360}, "cst galt"},
+    {{-360, true}, "mdt"},
+    {{-300}, "act cot est pet"},
+    {{-300, true}, "cdt"},
+    {{-240}, "amt ast bot"},
+    {{-240, true}, "edt"},
+    {{-210}, "nft nst"},
+    {{-180}, "bra brt gft pmst uyt wgt"},
+    {{-180, true}, "adt clst pyst"},
+    {{-150, true}, "ndt"},
+    {{-120}, "fnt"},
+    {{-120, true}, "brst pmdt uyst wgst"},
+    {{-60}, "azot egt"},
+    {{-60, true}, "fnst"},
+    {{0}, "gmt uct ut utc wet z zulu"},
+    {{0, true}, "azost egst"},
+    {{60}, "cet met mez wat"},
+    {{60, true}, "bst wetdst"},
+    {{120}, "eet ist sast"},
+    {{120, true}, "bdst cest cetdst mest mesz metdst"},
+    {{180}, "eat fet"},
+    {{180, true}, "eest eetdst idt"},
+    {{210}, "irt"},
+    {{240}, "mut ret sct"},
+    {{240, true}, "msd"},
+    {{270}, "aft"},
+    {{300}, "mvt pkt tft tjt uzt"},
+    {{300, true}, "must"},
+    {{345}, "npt"},
+    {{360}, "almt bdt btt xjt"},
+    {{360, true}, "kgst pkst uzst yekst"},
+    {{390}, "mmt"},
+    {{420}, "cxt ict wast"},
+    {{420, true}, "almst"},
+    {{480}, "awst bnt bort cct hkt myt pht"},
+    {{480, true}, "wadt"},
+    {{525}, "acwst"},
+    {{540}, "jayt jst kst pwt"},
+    {{540, true}, "awsst ulast wdt"},
+    {{570}, "acst cast"},
+    {{600}, "aest chut ddut ligt mpt pgt trut yapt"},
+    {{600, true}, "kdt"},
+    {{630}, "lhst"},
+    {{630, true}, "acdt acsst cadt sadt"},
+    {{660}, "pont vut"},
+    {{660, true}, "aedt aesst"},
+    {{720}, "fjt gilt mht nzst nzt tvt wakt wft"},
+    {{765}, "chast"},
+    {{780}, "tot"},
+    {{780, true}, "fjst nzdt"},
+    {{825, true}, "chadt"}};
 
 // Maps lower-case names to file names. Abseil treats a name as a path, so only these reach it.
 std::map<std::string, std::string> list_zone_names() {
@@ -72,37 +134,15 @@ std::optional<TimeZone> TimeZone::find_by_name(std::string_view name) {
 }
 
 std::optional<ZoneAbbreviation> find_zone_abbreviation(std::string_view name) {
-  static const std::map<std::string_view, ZoneAbbreviation> abbreviations = {{"z", {0}},
-                                                                             {"zulu", {0}},
-                                                                             {"ut", {0}},
-                                                                             {"utc", {0}},
-                                                                             {"uct", {0}},
-                                                                             {"gmt", {0}},
-                                                                             {"wet", {0}},
-                                                                             {"bst", {60, true}},
-                                                                             {"cet", {60}},
-                                                                             {"met", {60}},
-                                                                             {"mez", {60}},
-                                                                             {"cest", {120, true}},
-                                                                             {"mest", {120, true}},
-                                                                             {"mesz", {120, true}},
-                                                                             {"eet", {120}},
-                                                                             {"eest", {180, true}},
-                                                                             {"jst", {540}},
-                                                                             {"acst", {570}},
-                                                                             {"aest", {600}},
-                                                                             {"aedt", {660, true}},
-                                                                             {"nzst", {720}},
-                                                                             {"nzdt", {780, true}},
-                                                                             {"edt", {-240, true}},
-                                                                             {"est", {-300}},
-                                                                             {"cdt", {-300, true}},
-                                                                             {"cst", {-360}},
-                                                                             {"mdt", {-360, true}},
-                                                                             {"mst", {-420}},
-                                                                             {"pdt", {-420, true}},
-                                                                             {"pst", {-480}},
-                                                                             {"hst", {-600}}};
+  static const auto abbreviations = [] {
+    std::map<std::string, ZoneAbbreviation, std::less<>> result;
+    for (const auto& [abbreviation, names] : kFixedAbbreviations) {
+      for (const absl::string_view each : absl::StrSplit(names, ' ')) {
+        result.emplace(each, abbreviation);
+      }
+    }
+    return result;
+  }();
   const auto entry = abbreviations.find(name);
   return entry == abbreviations.end() ? std::nullopt : std::optional(entry->second);
 }

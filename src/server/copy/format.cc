@@ -43,8 +43,8 @@ size_t get_plain_prefix_size(std::string_view text, std::same_as<char> auto... c
 
 void append_text_field(std::string& output, std::string_view text, char delimiter) {
   if (text.starts_with(kByteOrderMark)) {
-    output += "\\357";  // Its first byte, so that CopyReader keeps the character.
-    text.remove_prefix(1);
+    output += R"(\357\273\277)";  // So that CopyReader keeps the character.
+    text.remove_prefix(kByteOrderMark.size());
   }
   const size_t plain_size = get_plain_prefix_size<'\b'>(text, '\\', delimiter);
   output += text.substr(0, plain_size);
@@ -293,10 +293,15 @@ void CopyReader::consume_line_end() {
 }
 
 bool CopyReader::read_data_line() {
+  const bool is_header = line_number_ == 0 && options_.header != CopyHeader::kNone;
+  // With one column, an empty line is a value, and in CSV so is the end marker.
+  const bool skips_empty_lines = fields_.size() > 1 && !is_header;
+  if (options_.format == CopyFormat::kCsv && fields_.size() == 1) {
+    return read_line();
+  }
   bool has_end_marker = false;
   while (read_line()) {
-    // With one column, an empty line is a value.
-    if (line_.empty() && (has_end_marker || fields_.size() > 1)) {
+    if (line_.empty() && (has_end_marker || skips_empty_lines)) {
       continue;
     }
     if (has_end_marker && line_ != kEndMarker) {

@@ -7,6 +7,7 @@
 #include "server/session/session.h"
 #include "sql/functions/registry.h"
 #include "transaction/database.h"
+#include "types/invalid_text.h"
 
 // pg_logical_slot_{get,peek}_[binary_]changes.
 namespace walshift::server {
@@ -72,6 +73,10 @@ class ChangeGenerator final : private decoding::MessageSink {
           .with_hint(
               "Use pg_logical_slot_get_binary_changes or pg_logical_slot_peek_binary_changes.");
     }
+    // A message can have any bytes, and an error would block the slot.
+    if (!variant.is_binary) {
+      escape_prefix_ = acquisition_->get_slot().plugin == "wal2json" ? R"(\\x)" : R"(\x)";
+    }
     limit_lsn_ = session_.get_node().get_database().get_applied_watermark().get_lsn();
   }
 
@@ -102,6 +107,9 @@ class ChangeGenerator final : private decoding::MessageSink {
     row[2] = size <= unread_rows_.get_remaining().size()
                  ? Value::from_bytes(unread_rows_.read_bytes(size))
                  : read_long_data(size);
+    if (!escape_prefix_.empty()) {
+      row[2] = types::escape_invalid_text(std::move(row[2]), escape_prefix_);
+    }
     return true;
   }
 
@@ -185,6 +193,7 @@ class ChangeGenerator final : private decoding::MessageSink {
 
   Session& session_;
   const bool is_consuming_;
+  std::string_view escape_prefix_;  // Empty if the result is binary.
   Lsn start_lsn_ = kInvalidLsn;
   Lsn limit_lsn_ = kInvalidLsn;
   int64_t max_row_count_ = std::numeric_limits<int64_t>::max();

@@ -382,7 +382,7 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
   if (!column.default_expression.empty() &&
       (*parse_expression(column.default_expression))["sval"]) {
     column.default_expression +=
-        "::" + (types::is_user_type(column.type.oid)
+        "::" + (types::is_user_type(column.type.oid) || column.type.oid == types::kInterval
                     ? context_.get_catalog().format_type(column.type)
                     : types::quote_identifier(types::get_type_info(column.type.oid).name));
   }

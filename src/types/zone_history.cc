@@ -1,0 +1,122 @@
+#include "types/zone_history.h"
+
+#include <map>
+#include <vector>
+
+#include "types/datetime.h"
+#include "types/text.h"
+
+namespace walshift::types {
+namespace {
+
+constexpr std::pair<std::string_view, std::string_view> kDefiningZones[] = {
+    {"amst", "Asia/Yerevan"},
+    {"anast", "Asia/Anadyr"},
+    {"anat", "Asia/Anadyr"},
+    {"arst", "America/Argentina/Buenos_Aires"},
+    {"art", "America/Argentina/Buenos_Aires"},
+    {"azst", "Asia/Baku"},
+    {"azt", "Asia/Baku"},
+    {"ckt", "Pacific/Rarotonga"},
+    {"clt", "America/Santiago"},
+    {"davt", "Antarctica/Davis"},
+    {"easst", "Pacific/Easter"},
+    {"east", "Pacific/Easter"},
+    {"fkst", "Atlantic/Stanley"},
+    {"fkt", "Atlantic/Stanley"},
+    {"gest", "Asia/Tbilisi"},
+    {"get", "Asia/Tbilisi"},
+    {"gyt", "America/Guyana"},
+    {"iot", "Indian/Chagos"},
+    {"irkst", "Asia/Irkutsk"},
+    {"irkt", "Asia/Irkutsk"},
+    {"kgt", "Asia/Bishkek"},
+    {"kost", "Pacific/Kosrae"},
+    {"krast", "Asia/Krasnoyarsk"},
+    {"krat", "Asia/Krasnoyarsk"},
+    {"lhdt", "Australia/Lord_Howe"},
+    {"lint", "Pacific/Kiritimati"},
+    {"lkt", "Asia/Colombo"},
+    {"magst", "Asia/Magadan"},
+    {"magt", "Asia/Magadan"},
+    {"mawt", "Antarctica/Mawson"},
+    {"msk", "Europe/Moscow"},
+    {"novst", "Asia/Novosibirsk"},
+    {"novt", "Asia/Novosibirsk"},
+    {"nut", "Pacific/Niue"},
+    {"omsst", "Asia/Omsk"},
+    {"omst", "Asia/Omsk"},
+    {"petst", "Asia/Kamchatka"},
+    {"pett", "Asia/Kamchatka"},
+    {"pyt", "America/Asuncion"},
+    {"sgt", "Asia/Singapore"},
+    {"tkt", "Pacific/Fakaofo"},
+    {"tmt", "Asia/Ashgabat"},
+    {"ulat", "Asia/Ulaanbaatar"},
+    {"vet", "America/Caracas"},
+    {"vlast", "Asia/Vladivostok"},
+    {"vlat", "Asia/Vladivostok"},
+    {"volt", "Europe/Volgograd"},
+    {"yakst", "Asia/Yakutsk"},
+    {"yakt", "Asia/Yakutsk"},
+    {"yekt", "Asia/Yekaterinburg"}};
+
+struct OffsetChange {
+  int64_t unix_time;
+  int offset_seconds;
+};
+// For each abbreviation, the times at which it got another offset.
+using ZoneHistory = std::map<std::string, std::vector<OffsetChange>, std::less<>>;
+
+ZoneHistory read_history(const TimeZone& source) {
+  // Later transitions only repeat a yearly rule.
+  constexpr absl::Time kEndTime = absl::FromUnixSeconds(INT32_MAX);
+  absl::TimeZone zone;
+  absl::LoadTimeZone(source.get_internal_name(), &zone);
+  ZoneHistory history;
+  absl::TimeZone::CivilTransition transition;
+  for (absl::Time time = absl::FromUnixSeconds(int64_t{INT32_MIN} * 4); time < kEndTime;
+       time = zone.At(transition.to).trans) {
+    const absl::TimeZone::CivilInfo info = zone.At(time);
+    std::vector<OffsetChange>& changes = history[convert_to_lower(info.zone_abbr)];
+    if (changes.empty() || changes.back().offset_seconds != info.offset) {
+      changes.push_back({absl::ToUnixSeconds(time), info.offset});
+    }
+    if (!zone.NextTransition(time, &transition) || zone.At(transition.to).trans <= time) {
+      break;
+    }
+  }
+  return history;
+}
+
+}  // namespace
+
+std::optional<TimeZone> find_defining_zone(std::string_view abbreviation) {
+  for (const auto& [name, zone_name] : kDefiningZones) {
+    if (name == abbreviation) {
+      return TimeZone::find_by_name(zone_name);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<int> find_abbreviation_offset(const TimeZone& zone, std::string_view abbreviation,
+                                            WallTime time) {
+  constexpr size_t kMaxCachedZoneCount = 16;
+  thread_local std::vector<std::pair<TimeZone, ZoneHistory>> cache;
+  auto cached = std::ranges::find_if(cache, [&](const auto& each) { return each.first == zone; });
+  if (cached == cache.end()) {
+    cache.resize(std::min(cache.size(), kMaxCachedZoneCount - 1));
+    cached = cache.emplace(cache.begin(), zone, read_history(zone));
+  }
+  const auto entry = cached->second.find(abbreviation);
+  if (entry == cached->second.end()) {
+    return std::nullopt;
+  }
+  const int64_t unix_time = time / kMicrosecondsPerSecond + kPostgresEpochOffset / 1s;
+  const auto next =
+      std::ranges::upper_bound(entry->second, unix_time, {}, &OffsetChange::unix_time);
+  return (next == entry->second.begin() ? next : next - 1)->offset_seconds;
+}
+
+}  // namespace walshift::types

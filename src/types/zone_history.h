@@ -1,0 +1,19 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "types/time_zone.h"
+
+// The abbreviations whose offset depends on a zone and a time. Names are in lower case.
+namespace walshift::types {
+
+// Returns the zone that defines `abbreviation`, if it is one like MSK, whose offset has changed.
+std::optional<TimeZone> find_defining_zone(std::string_view abbreviation);
+
+// Returns the offset in seconds with which `zone` last used `abbreviation` at `time`, or else first
+// used it, or nullopt if it never has.
+std::optional<int> find_abbreviation_offset(const TimeZone& zone, std::string_view abbreviation,
+                                            WallTime time);
+
+}  // namespace walshift::types
