@@ -1,8 +1,11 @@
 # Bug: cancellation ignored
 
 Cancellation does not free a regular expression's thread or end a commit's or message's wait for memory. Parsing
-can exceed a timeout by 0.8 s.
+and the compilation of a pattern could exceed a timeout by 0.8 s.
 
 Listed by a review (a model) of the project's manual, journal and earlier work.
 
-The bug is open. It has no expected-failure test yet.
+**Fixed.** A pattern above 64 KiB is compiled on another thread, and an interrupt ends the wait for it.
+
+**Still open.** RE2 and libpg_query have no way to stop a call, so a cancelled search keeps its thread and
+parsing overruns a timeout. The waits for memory are unchanged.

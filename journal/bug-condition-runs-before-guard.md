@@ -1,8 +1,18 @@
 # Bug: condition runs before guard
 
-A condition can raise an error on rows that an earlier condition excludes.
+`a / b > 1 AND b <> 0` got 22012 in `ON` or in parentheses, and `n.kind = o.kind AND n.reference::int = o.id`
+got 22P02.
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/sql/planner/pushdown.cc`, `src/sql/planner/join_planner.cc`.
+Found on the release build of 0.2.0 by an independent tester of queries (a model).
 
-The bug is open. The case `condition-runs-before-guard` in `tests/known_issues` shows it.
+**Cause.** Only the top `AND` of `WHERE` and `HAVING` was reordered, and hash tables computed their keys for all
+rows.
+
+**Fix.** Conjunctions are flattened, and the planner orders the conditions of each step, from whichever clause
+they come. If a hash key or probe raises a data exception, the join evaluates its whole condition on each pair
+of rows instead. Hashing only infallible keys would have made every join on `a.x + 1 = b.y` quadratic.
+
+**Test.** `tests/integration/sql_cases/condition_order.sql`.
+
+**Cost.** A join that used to fail on a key now takes quadratic time. The key of an index lookup, and a hash key
+with a subquery, are still computed before other conditions on that table, as in PostgreSQL.

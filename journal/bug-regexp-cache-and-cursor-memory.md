@@ -1,8 +1,17 @@
 # Bug: regexp cache and cursor memory
 
-The memory budget omits each thread's regular expression cache (32 entries of up to 8 MiB) and the buffers of
+The memory budget omitted each thread's cache of 32 regular expressions of up to 8 MiB, and the buffers of
 suspended cursors.
 
 Listed by a review (a model) of the project's manual, journal and earlier work.
 
-The bug is open. It has no expected-failure test yet.
+**Cause.** RE2 caches automaton states up to its `max_mem`, which was 8 MiB for every pattern.
+
+**Fix.** A pattern gets the lowest of 256 KiB, 2 MiB and 8 MiB that suits its program. Each thread caches
+patterns up to its share of a sixteenth of `memory_budget`, but at least 8 MiB.
+
+**Test.** `test_cached_regular_expressions_share_a_limit` in `tests/integration/test_expansion_limits.py`.
+
+**Cost.** A short pattern with thousands of states reaches RE2's slower search earlier.
+
+**Still open.** The current row and the scan blocks of a suspended cursor are not charged.

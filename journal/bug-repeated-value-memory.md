@@ -1,8 +1,13 @@
 # Bug: repeated value memory
 
-A row with many copies of a large value exceeds `memory_budget`.
+A row with 100 references to one 10 MB value, or an `ARRAY` of many values below 64 KiB, took more than 1 GiB.
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/transaction/transaction_rows.cc`, `src/server/session/request_memory.cc`, `src/sql/executor/evaluator.cc`.
+Found on the release build of 0.2.0 by an independent tester of queries (a model).
 
-The bug is open. It has no expected-failure test yet.
+**Cause.** Rows and keys were encoded, and array elements collected, before any check.
+
+**Fix.** The row encoder checks the size of the further copies of a shared value. A stored row has none, so it
+stays readable and writable with any budget. The keys of sorts, groups and joins, and the elements of an array,
+are checked as they grow.
+
+**Test.** The cases `inserted row` to `list` in `tests/integration/test_expansion_limits.py`.

@@ -1,8 +1,23 @@
 # Bug: unconfirmed commit revealed
 
-A row count, or `nextval` inside `CASE`, can depend on a commit that a failover then discards.
+`UPDATE ... WHERE id = 1 AND amount = 12` could report `UPDATE 1`, and `nextval` under `CASE` could run, because
+of a commit that a failover could still discard.
 
-Listed by a review (a model) of the project's manual, journal and earlier work. The suspected cause is in
-`src/sql/functions/registry.cc`.
+Listed by a review (a model) of the project's manual, journal and earlier work.
 
-The bug is open. It has no expected-failure test yet.
+**Cause.** A writer builds on an unconfirmed row version. It waited before it reported a failed condition, but
+not a passed one. `nextval` was exempt from the wait before side effects.
+
+**Fix.** A primary key lookup with further conditions, and `ON CONFLICT DO UPDATE ... WHERE`, wait for the
+version that they tested. Other scans test the confirmed version first. `nextval` waits in a statement that
+locks existing rows, so a plain `INSERT` after an update of a contended row still does not.
+
+**Test.** Four new cases of `test_result_that_reveals_a_commit_waits_for_it` in
+`tests/integration/test_unconfirmed_commits.py`. One case of `test_writes_of_a_contended_row_do_not_wait`
+asserted the old behavior and is gone.
+
+**Cost.** Those statements wait for up to one commit.
+
+**Still open.** An `UPDATE` that succeeds shows that its expressions and checks did not fail on the unconfirmed
+version. Closing that needs a wait in nearly every update of a contended row, which is the end of early lock
+release. The write itself counts only if its `COMMIT` succeeds, and then the earlier commit is confirmed.

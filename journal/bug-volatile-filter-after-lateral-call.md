@@ -1,8 +1,19 @@
 # Bug: volatile filter after lateral call
 
-A query that advances or drops slots in a lateral call does so for all slots if its filter is volatile.
+A query that advanced or dropped slots in a lateral call did so for all slots if its filter was volatile, as one
+with `pg_current_wal_lsn()` is.
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/sql/planner/conditions.cc`.
+Found on the release build of 0.2.0 by an independent tester of the slots (a model).
 
-The bug is open. The case `volatile-filter-after-lateral-call` in `tests/known_issues` shows it.
+**Cause.** The planner kept every volatile condition until all inputs were joined.
+
+**Fix.** A volatile condition runs as soon as the inputs that it reads are joined, as in PostgreSQL. One that
+reads no input still runs for each joined row. Two related orders had the same effect: a volatile lateral item
+could be joined before a table that removes its rows, and a volatile condition ran before a cheaper one that was
+written after it. Both now come later.
+
+**Test.** `test_lateral_call_drops_only_the_selected_slots` and `test_call_counts_match_postgresql` in
+`tests/integration/test_volatile_calls.py`. `test_planner_uses_the_index` relied on the old order of conditions,
+and now uses a volatile condition that no other is cheaper than.
+
+A filter outside a subquery or view does not limit the calls inside it, unless it cannot fail.

@@ -1,8 +1,13 @@
 # Bug: volatile lateral subquery runs once
 
-`nextval` or `gen_random_uuid` in a lateral subquery can give every row the same value.
+`CROSS JOIN LATERAL (SELECT o.id, nextval(...))` gave every row the same value if the outer query did not read
+the subquery's `o.id`.
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/sql/planner/rewriter.cc`, `src/sql/planner/join_planner.cc`.
+Found on the release build of 0.2.0 by an independent tester of queries (a model).
 
-The bug is open. The case `volatile-lateral-subquery-runs-once` in `tests/known_issues` shows it.
+**Cause.** The rewriter replaced the unused column with NULL, so the planner saw no lateral reference.
+
+**Fix.** Before any rewriting, a volatile item records the columns of other items that it reads. Keeping the
+column instead would evaluate unused expressions that can fail, and would miss unused aggregates and windows.
+
+**Test.** `test_call_counts_match_postgresql` in `tests/integration/test_volatile_calls.py`.

@@ -1,8 +1,12 @@
 # Bug: window calls disagree on order
 
-Window functions that share a window can number its rows differently.
+Two calls over one window saw different orders of tied rows, or different values of a volatile key, and so
+combined columns of different rows.
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/sql/planner/planner.cc`, `src/sql/executor/window.cc`.
+Found on the release build of 0.2.0 by an independent tester of queries (a model).
 
-The bug is open. The case `window-calls-disagree-on-order` in `tests/known_issues` shows it.
+**Cause.** Each call had its own sort.
+
+**Fix.** All calls with equal `PARTITION BY` and `ORDER BY` share one `Window` operator, whatever their frames.
+
+**Test.** `tests/integration/sql_cases/condition_order.sql`.

@@ -56,7 +56,5 @@ Another session committed and grouped rows throughout, without an error.
 
 - A view with a row comparison, field selection or join alias is shown as it was written, even after
   a rename. Its rows stay right.
-- A `nextval` under `CASE` shows which branch an unconfirmed value took. `UPDATE 1` shows as much,
-  and waiting would delay every insert with a serial key after an update of a hot row.
 - `'schema.table'::regclass` needs no `USAGE` on the schema. `pg_class` shows the same names.
 - Comparing a timestamp with a date beyond the timestamp range gets 22008.

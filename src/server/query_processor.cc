@@ -398,6 +398,7 @@ class QueryProcessor {
     }
     check_format_count(parameter_formats_, parameter_count, "parameters");
     types::Row parameters(parameter_count);
+    size_t growth = 0;  // As of numbers with an exponent.
     for (size_t index = 0; index < parameter_count; ++index) {
       const auto size = reader.read_big_endian<int32_t>();
       if (size == -1) {
@@ -408,6 +409,8 @@ class QueryProcessor {
           get_format(parameter_formats_, index) == Format::kText
               ? types::parse_text(bytes, parameter_types[index], session_.get_format_options())
               : types::parse_binary(bytes, parameter_types[index], session_.get_format_options());
+      growth += std::max(types::get_expanded_size(parameters[index]), bytes.size()) - bytes.size();
+      types::check_new_value_size(growth);
     }
     return parameters;
   }

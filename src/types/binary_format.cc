@@ -54,11 +54,11 @@ Value read_array(ByteReader& reader, Oid element_type, const FormatOptions& opti
   const auto element_count = reader.read_big_endian<uint32_t>();
   const auto lower_bound = reader.read_big_endian<int32_t>();
   std::vector<Value> elements;
-  while (elements.size() < element_count) {
-    continue_building_value(elements.size() * sizeof(Value));
+  for (size_t total_size = 0; elements.size() < element_count;) {
     const auto size = reader.read_big_endian<int32_t>();
     elements.push_back(
         size == kNullSize ? Value() : parse_binary(reader.read_bytes(size), element_type, options));
+    continue_building_value(total_size += sizeof(Value) + elements.back().get_shared_size());
   }
   return Value::from_array(std::move(elements), lower_bound);
 }

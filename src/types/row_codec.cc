@@ -1,6 +1,9 @@
 #include "types/row_codec.h"
 
+#include <set>
+
 #include "common/bytes.h"
+#include "types/input_memory.h"
 
 namespace walshift::types {
 namespace {
@@ -128,6 +131,33 @@ class FieldCursor {
   std::string_view field_;
 };
 
+// A row can refer to one value many times, and its encoding has a copy for each. Only those further
+// copies count, so that a stored row passes with any memory budget.
+void check_repeated_values(std::span<const Value> values) {
+  const auto get_size = [](const Value& value) {
+    return value.get_kind() >= Value::Kind::kArray ? get_expanded_size(value)
+                                                   : value.get_shared_size();
+  };
+  size_t size = 0;
+  for (const Value& value : values) {
+    size += get_size(value);
+  }
+  if (size <= kUnchargedInputSize) [[likely]] {
+    return;
+  }
+  std::set<const void*> addresses;
+  for (const Value& value : values) {
+    const Value::Kind kind = value.get_kind();
+    const void* address = kind == Value::Kind::kArray ? static_cast<const void*>(&value.get_array())
+                          : kind == Value::Kind::kRecord
+                              ? static_cast<const void*>(&value.get_record())
+                          : kind == Value::Kind::kBytes ? value.get_bytes().data()
+                                                        : nullptr;
+    size -= addresses.insert(address).second ? get_size(value) : 0;
+  }
+  check_new_value_size(size);
+}
+
 }  // namespace
 
 void append_field(std::string& output, AttributeNumber attribute_number, const Value& value) {
@@ -182,6 +212,7 @@ void append_row(std::string& output, std::span<const Value> values) {
   if (values.size() > std::numeric_limits<AttributeNumber>::max()) [[unlikely]] {
     throw Error(sql_state::kTooManyColumns, "cannot encode a row of {} columns", values.size());
   }
+  check_repeated_values(values);
   AttributeNumber attribute_number = 0;
   for (const Value& value : values) {
     append_field(output, ++attribute_number, value);
@@ -194,6 +225,7 @@ std::string encode_row(std::span<const Value> values) {
   for (const Value& value : values) {
     size += value.get_kind() == Value::Kind::kBytes ? value.get_bytes().size() : 0;
   }
+  check_repeated_values(values);
   std::string row;
   row.reserve(size);
   append_row(row, values);

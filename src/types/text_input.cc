@@ -163,10 +163,11 @@ class ArrayParser {
     reject_dimension('{');
     std::vector<Value> elements;
     if (!consume_token('}')) {
+      size_t size = 0;
       do {
-        continue_building_value(elements.size() * sizeof(Value));
         const auto element = read_element();
         elements.push_back(element ? parse_text(*element, element_type, options) : Value());
+        continue_building_value(size += sizeof(Value) + elements.back().get_shared_size());
       } while (consume_token(','));
       check_syntax(consume_token('}'));
     }

@@ -53,14 +53,14 @@ def test_queries_match_a_table_without_indexes(connection):
     ("(name DESC, id)", "ORDER BY name DESC, id LIMIT 1"),
 ])
 def test_planner_uses_the_index(connection, definition, clauses):
-    """Only a scan that skips the first row avoids the division by zero."""
-    # The volatile call keeps the conditions in their written order.
-    query = f"SELECT id FROM items WHERE 1 / (id - 1) > random() {clauses}"
+    """Only a scan that skips the first row avoids a value below the sequence's minimum."""
+    # No other condition is cheaper than the volatile one, so it stays the first.
+    query = f"SELECT id FROM items WHERE setval('steps', step) IS NOT NULL {clauses}"
     connection.execute("""
-        DROP TABLE IF EXISTS items;
-        CREATE TABLE items (id int PRIMARY KEY, name text, amount int);
-        INSERT INTO items VALUES (1, 'A', 0), (2, 'B', 1)""")
-    with pytest.raises(errors.DivisionByZero):
+        DROP TABLE IF EXISTS items; CREATE SEQUENCE IF NOT EXISTS steps;
+        CREATE TABLE items (id int PRIMARY KEY, name text, amount int, step bigint);
+        INSERT INTO items VALUES (1, 'A', 0, 0), (2, 'B', 1, 1)""")
+    with pytest.raises(errors.NumericValueOutOfRange):
         connection.execute(query)
     connection.execute(f"CREATE INDEX ON items {definition}")
     assert connection.execute(query).fetchall() == [(2,)]

@@ -106,6 +106,29 @@ def test_hidden_rows_change_no_outcome(servers, connection, view):
 
 
 @pytest.mark.parametrize("view", VIEWS)
+def test_hidden_rows_cause_no_size_error(servers, connection, view):
+    copies = ", ".join(["$1"] * 1100)
+    query = f"SELECT id FROM {view} WHERE CASE WHEN secret = 'hidden' THEN {{}} END IS NULL"
+    for condition in f"ARRAY[{copies}]", f"secret > ANY (ARRAY[{copies}])":
+        with connection.transaction(force_rollback=True):
+            connection.execute(f"{HIDDEN_ROWS}; SET LOCAL ROLE reader")
+            result = connection.pgconn.exec_params(query.format(condition).encode(), [b"x" * 10**6])
+            assert (result.error_message, result.ntuples) == (b"", 1), condition[:20]
+
+
+@pytest.mark.parametrize("view", ["filtered", "joined", "common"])
+def test_hidden_rows_cause_no_memory_error(start_cluster, view):
+    node = start_cluster(1, {"memory_budget": "64MB"}).nodes[0]
+    node.execute(f"{SCHEMA}; {HIDDEN_ROWS}; CREATE VIEW target AS {VIEWS[view]}")
+    with node.connect() as session:
+        for condition, parameter in [
+                (" OR ".join(["lower($1) BETWEEN 'a' AND 'b'"] * 18), b"x" * 4_000_000),
+                ("-1 = ANY ($1)", ("{" + ",".join(map(str, range(400_000))) + "}").encode())]:
+            query = f"SELECT FROM target WHERE id = 1 AND (secret <> 'hidden' OR {condition})"
+            assert session.pgconn.exec_params(query.encode(), [parameter]).error_message == b""
+
+
+@pytest.mark.parametrize("view", VIEWS)
 @pytest.mark.parametrize("output_format", ["TEXT", "JSON"])
 def test_hidden_rows_change_no_row_count_of_a_plan(servers, connection, view, output_format):
     for condition in "secret > 'h'", "id = 1", "grade = 3":
@@ -194,6 +217,29 @@ def test_nextval_needs_a_grant_but_an_identity_column_does_not(servers):
         "CREATE TABLE receipts (id bigint DEFAULT nextval('tickets_id_seq'))",
         "GRANT INSERT, UPDATE ON tickets, receipts TO reader", *uses,
         "GRANT USAGE ON tickets_id_seq, tickets_code_seq TO reader", *uses])
+
+
+def test_name_of_a_sequence_needs_usage_on_its_schema(servers):
+    name = "'billing.invoices_id_seq'"
+    uses = ["SET ROLE reader", f"SELECT nextval({name})", f"SELECT currval({name})",
+            f"SELECT setval({name}, 50)", f"SELECT nextval({name}::text)",
+            f"SELECT nextval({name}) -- {'A long text keeps its literals. ' * 70}",
+            "SELECT nextval(pg_get_serial_sequence('billing.invoices', 'id'))",
+            "INSERT INTO drafts DEFAULT VALUES RETURNING id", "RESET ROLE"]
+    check_outcomes_match(servers, [
+        f"""CREATE SCHEMA billing; CREATE TABLE billing.invoices (id serial);
+            CREATE TABLE drafts (id int DEFAULT nextval({name}));
+            GRANT ALL ON billing.invoices_id_seq, drafts TO reader""", *uses,
+        "GRANT USAGE ON SCHEMA billing TO reader", *uses,
+        "REVOKE USAGE ON SCHEMA billing FROM reader", *uses])
+
+
+def test_table_that_a_view_also_reads_needs_no_select_for_an_insert(servers):
+    check_outcomes_match(servers, [
+        """CREATE TABLE entries (id int); CREATE VIEW entry_ids AS TABLE entries;
+           GRANT INSERT ON entries TO reader; GRANT SELECT ON entry_ids TO reader""",
+        "SET ROLE reader", "WITH old AS (TABLE entry_ids) INSERT INTO entries TABLE old",
+        "WITH old AS (TABLE entries) INSERT INTO entries TABLE old"])
 
 
 def list_visible_columns(session, relation, columns, condition):

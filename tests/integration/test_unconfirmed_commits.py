@@ -62,6 +62,13 @@ def session(connection):
     (["INSERT INTO notes SELECT amount FROM items WHERE id = 1 FOR UPDATE"], "INSERT 0 1"),
     (["DELETE FROM items WHERE id = 2"], "DELETE 0"),
     ([INCREMENT, "DELETE FROM items WHERE id = 1 AND amount = 11"], "DELETE 0"),
+    ([INCREMENT, "UPDATE items SET label = '' WHERE id = 1 AND amount = 12"], "UPDATE 1"),
+    (["INSERT INTO items VALUES (1) ON CONFLICT (id) DO UPDATE SET amount = 0 "
+      "WHERE items.amount = 11"], "INSERT 0 1"),
+    (["UPDATE items SET label = CASE amount WHEN 11 THEN nextval('notes_id_seq') END WHERE id = 1"],
+     "UPDATE 1"),
+    (["INSERT INTO items VALUES (1) ON CONFLICT (id) DO UPDATE SET label = "
+      "CASE items.amount WHEN 11 THEN nextval('notes_id_seq') END"], "INSERT 0 1"),
 ])
 def test_result_that_reveals_a_commit_waits_for_it(shared_node, session, executor, statements,
                                                    expected_tag):
@@ -90,7 +97,6 @@ def test_writes_of_a_contended_row_do_not_wait(shared_node, session, executor):
         for statement, expected_tag in [
             ("INSERT INTO items VALUES (1) ON CONFLICT (id) DO NOTHING", "INSERT 0 0"),
             (INCREMENT, "UPDATE 1"),
-            (INCREMENT + " AND amount > 0", "UPDATE 1"),
             ("UPDATE items SET label = clock_timestamp() WHERE id = 1", "UPDATE 1"),
             ("INSERT INTO notes (item_id) VALUES (1) RETURNING id", "INSERT 0 1"),
             ("UPDATE items SET amount = 0 WHERE id = 4 AND amount < 0", "UPDATE 0"),

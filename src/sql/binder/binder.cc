@@ -35,6 +35,7 @@ BoundStatement bind_statement(const Node& statement, const BindEnvironment& envi
   result.parameter_types = std::move(state.parameter_types);
   result.variable_types = std::move(state.variable_types);
   result.tables = std::move(state.tables);
+  result.named_sequence_oids = std::move(state.named_sequence_oids);
   result.needs_literals = state.needs_literals;
   result.literal_zone = state.literal_zone;
   result.enclosing_view_oids = std::move(state.enclosing_view_oids);

@@ -10,7 +10,8 @@
 #include "sql/parser/node.h"
 #include "types/format.h"
 
-// Resolves names and types. The functions are thread-safe and never block.
+// Resolves names and types. The functions are thread-safe. Some statements make them yield and
+// throw interrupts.
 namespace walshift::sql {
 
 class FunctionRegistry;

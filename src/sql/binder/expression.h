@@ -73,7 +73,11 @@ struct Expression {
   const Node* source = nullptr;  // Valid only during binding.
 };
 
-// Compares structurally. Subqueries are equal only if they are the same object.
+// True for a kAnyElement over a kArray whose elements need neither memory nor a conversion that can
+// fail, as in `a IN (1, $1)`. That array is never built.
+bool is_list_test(const Expression& node);
+
+// Compares structurally, including subqueries. See also equality.h.
 bool are_expressions_equal(const Expression& left, const Expression& right);
 
 // Returns whether `predicate` holds for any node of `expression`, without entering subqueries.

@@ -5,6 +5,7 @@
 
 #include <unordered_map>
 
+#include "runtime/task.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/column_name.h"
 #include "sql/binder/index_binder.h"
@@ -20,7 +21,7 @@ using types::Value;
 
 constexpr int64_t kMaxParameterCount = 65535;
 
-Expression bind_constant(const Node& node, Scope&) {
+Expression bind_constant(const Node& node, Scope& scope) {
   if (node["ival"]) {
     return make_integer(node["ival"]["ival"].get_integer());
   }
@@ -36,7 +37,9 @@ Expression bind_constant(const Node& node, Scope&) {
       return make_constant(std::in_range<int32_t>(value) ? types::kInt4 : types::kInt8,
                            Value::from_integer(value));
     }
-    return make_constant(types::kNumeric, types::parse_text(text, types::kNumeric));
+    Value number = types::parse_text(text, types::kNumeric);
+    scope.charge_growth(number.get_shared_size());  // An exponent stands for many digits.
+    return make_constant(types::kNumeric, std::move(number));
   }
   if (node["bsval"]) {
     throw_unsupported("a bit string constant");
@@ -386,6 +389,10 @@ Expression bind_expression(const Node& node, Scope& scope) {
       {"TypeCast", bind_cast},
   };
   scope.check_stack_depth();
+  if (scope.state.is_rebinding) {
+    scope.charge_growth(sizeof(Expression) + (node.has_type("SubLink") ? sizeof(Query) : 0));
+    runtime::yield_if_due();
+  }
   const auto entry = kBinders.find(node.get_type());
   const auto bind = entry == kBinders.end() ? reject_expression : entry->second;
   const size_t sibling_depth = std::exchange(scope.state.added_depth, 0);

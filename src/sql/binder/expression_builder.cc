@@ -2,6 +2,8 @@
 
 #include "sql/binder/collation.h"
 #include "types/compare.h"
+#include "types/input_memory.h"
+#include "types/text.h"
 #include "types/typmod.h"
 
 namespace walshift::sql {
@@ -34,6 +36,14 @@ void infer_parameter_type(Expression& parameter, Oid type, CastContext context, 
 // True if `literal` has the same value in every time zone.
 bool has_explicit_zone(std::string_view literal, Oid type) {
   static const types::FormatOptions shifted{*types::TimeZone::parse_setting("1")};
+  // Any other word can be an abbreviation that some zone defines in its own way.
+  constexpr std::string_view kPlainWords[] = {"t", "z", "utc", "bc", "epoch", "infinity", "null"};
+  for (types::Scanner scanner(literal); !scanner.is_at_end(); scanner.read_character()) {
+    const std::string word = types::convert_to_lower(scanner.read_while(absl::ascii_isalpha));
+    if (!word.empty() && std::ranges::count(kPlainWords, word) == 0) {
+      return false;
+    }
+  }
   try {
     return types::compare_values(types::parse_text(literal, type),
                                  types::parse_text(literal, type, shifted), type) == 0;
@@ -71,6 +81,13 @@ void fold_cast(Expression& constant, types::Type type, CastContext context, Bind
          .object_names = environment.object_names,
          .enums = environment.enums != nullptr ? environment.enums : &environment.catalog});
     constant.type = type;
+    if (is_literal && type.oid == types::kRegclass && !constant.value.is_null() &&
+        state.expanding_views.empty()) {
+      const auto oid = static_cast<Oid>(constant.value.get_integer());
+      if (environment.catalog.find_sequence(oid) != nullptr) {
+        state.named_sequence_oids.push_back(oid);
+      }
+    }
   } catch (const Error&) {
     // An invalid literal is always an error, a failing cast only if it is evaluated.
     if (is_literal) {
@@ -204,7 +221,9 @@ void coerce_expression(Expression& expression, types::Type type, Scope& scope,
   }
   if (expression.kind == ExpressionKind::kConstant) {
     inherit_collation(expression, expression);  // Keeps the collation that the type `name` implies.
+    const size_t old_size = types::get_expanded_size(expression.value);
     fold_cast(expression, type, context, scope.state);
+    scope.charge_growth(std::max(types::get_expanded_size(expression.value), old_size) - old_size);
   }
   if (expression.type != type) {
     expression = make_expression(ExpressionKind::kCast, type, std::move(expression));

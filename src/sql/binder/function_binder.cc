@@ -1,9 +1,12 @@
 #include <algorithm>
 
+#include "runtime/task.h"
 #include "sql/binder/column_name.h"
+#include "sql/binder/equality.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/grouping.h"
 #include "sql/binder/record.h"
+#include "sql/binder/traversal.h"
 #include "types/compare.h"
 
 namespace walshift::sql {
@@ -96,32 +99,17 @@ Expression bind_aggregate_function(const Node& node, Scope& scope) {
   return call;
 }
 
-bool are_optional_expressions_equal(const std::optional<Expression>& left,
-                                    const std::optional<Expression>& right) {
-  return left && right ? are_expressions_equal(*left, *right) : !left && !right;
-}
-
-// Compares the members that AggregateCall and WindowCall have in common.
-template <typename Call>
-bool are_calls_equal(const Call& left, const Call& right) {
-  return are_expressions_equal(left.call, right.call) &&
-         are_optional_expressions_equal(left.filter, right.filter) &&
-         std::ranges::equal(left.order_by, right.order_by, [](auto& first, auto& second) {
-           return first.is_descending == second.is_descending &&
-                  first.nulls_first == second.nulls_first &&
-                  are_expressions_equal(first.expression, second.expression);
-         });
-}
-
-bool are_windows_equal(const WindowCall& left, const WindowCall& right) {
-  const auto are_bounds_equal = [](const FrameBound& first, const FrameBound& second) {
-    return first.kind == second.kind && are_optional_expressions_equal(first.offset, second.offset);
-  };
-  return left.function == right.function && are_calls_equal(left, right) &&
-         std::ranges::equal(left.partition_by, right.partition_by, are_expressions_equal) &&
-         left.is_rows_mode == right.is_rows_mode &&
-         are_bounds_equal(left.frame_start, right.frame_start) &&
-         are_bounds_equal(left.frame_end, right.frame_end);
+// Unlike is_volatile, this enters subqueries.
+bool has_volatile_call(const Expression& expression) {
+  return contains_node(expression, [](const Expression& node) {
+    bool is_found = node.function != nullptr && node.function->volatility == Volatility::kVolatile;
+    if (node.query) {
+      visit_query_expressions(get_mutable_query(node.query), [&](const Expression& root) {
+        is_found = is_found || has_volatile_call(root);
+      });
+    }
+    return is_found;
+  });
 }
 
 // Not inlined, because bind_function_call recurses and its stack frame must stay small.
@@ -165,8 +153,8 @@ bool are_windows_equal(const WindowCall& left, const WindowCall& right) {
   }
   std::vector<AggregateCall>& aggregates = scope.query->aggregates;
   for (const AggregateCall& other : aggregates) {
-    if (are_calls_equal(other, aggregate) && other.is_distinct == aggregate.is_distinct &&
-        std::ranges::none_of(inputs, is_volatile)) {
+    runtime::yield_if_due();
+    if (are_calls_equal(other, aggregate) && std::ranges::none_of(inputs, has_volatile_call)) {
       return make_variable_for(other.call, other.variable);
     }
   }
@@ -201,7 +189,9 @@ bool are_windows_equal(const WindowCall& left, const WindowCall& right) {
   }
   bind_window_definition(node["over"], window, scope);
   for (const WindowCall& other : scope.query->windows) {
-    if (are_windows_equal(other, window) && !is_volatile(window.call)) {
+    runtime::yield_if_due();
+    if (are_calls_equal(other, window) && !has_volatile_call(window.call) &&
+        !(window.filter && has_volatile_call(*window.filter))) {
       return make_variable_for(other.call, other.variable);
     }
   }
@@ -217,15 +207,17 @@ bool are_windows_equal(const WindowCall& left, const WindowCall& right) {
   }
   std::vector<RowFunction>& functions = scope.query->row_functions;
   for (const RowFunction& other : functions) {
+    runtime::yield_if_due();
     if (reads_variables(call, other.variables)) {
       throw_unsupported("a set-returning function in the arguments of another");
     }
+    // Parameters in place of equal literals would make equal calls differ.
+    scope.state.needs_literals |= other.call.function == call.function && has_volatile_call(call);
   }
   std::vector<OutputColumn> columns = describe_function_columns(call, {});
   const VariableRange variables = scope.allocate_columns(columns, /*is_from_item=*/false);
-  const auto equal = std::ranges::find_if(functions, [&](const RowFunction& other) {
-    return are_expressions_equal(other.call, call) && !is_volatile(call);
-  });
+  const auto equal = std::ranges::find_if(
+      functions, [&](const RowFunction& other) { return are_expressions_equal(other.call, call); });
   if (equal == functions.end()) {
     functions.push_back({std::move(call), variables});
   } else {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/task.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/traversal.h"
 #include "sql/binder/view_binder.h"
@@ -50,6 +51,7 @@ void replace_group_keys(Expression& expression, Scope& scope) {
     return;
   }
   for (const GroupKey& key : query.group_keys) {
+    runtime::yield_if_due();
     if (are_expressions_equal(expression, key.expression)) {
       expression = make_variable_for(expression, key.variable);
       return;

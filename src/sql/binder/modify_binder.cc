@@ -22,6 +22,8 @@ const Column& get_inserted_column(const Table& table, const Node& target) {
 }
 
 Expression bind_stored_default(const Column& column, Scope& scope) {
+  const ScopedValue names(scope.state.named_sequence_oids,
+                          {});  // The statement has not named them.
   return column.default_expression.empty()
              ? make_constant(column.type)
              : bind_column_default(*parse_expression(column.default_expression), column,
@@ -75,6 +77,7 @@ std::optional<FromItem> bind_joined_relations(const Node& list, Scope& scope) {
 void bind_new_row(ModifyTarget& target, Scope& scope) {
   const Table& table = *target.table;
   scope.relations[0].columns = allocate_table_row(table, target.new_row, scope);
+  const ScopedValue names(scope.state.named_sequence_oids, {});
   Scope check_scope(scope.state);
   check_scope.add_relation({.name = table.name, .columns = scope.relations[0].columns});
   for (const catalog::CheckConstraint& check : table.checks) {
@@ -211,6 +214,9 @@ class InsertRowBuilder {
       }
       if (!defaults_[index]) {
         defaults_[index] = bind_stored_default(table_.columns[index], scope_);
+      }
+      for (const Expression& argument : defaults_[index]->arguments) {
+        visit_nodes(argument, [&](const Expression&) { scope_.charge_growth(sizeof(Expression)); });
       }
       row.push_back(*defaults_[index]);
     }

@@ -139,13 +139,17 @@ void Scope::charge_expansion(std::span<const OutputColumn> columns) const {
 }
 
 void Scope::charge_expansion(const Expression& expression, size_t copy_count) const {
+  size_t node_count = 0;
+  visit_nodes(expression, [&](const Expression&) { ++node_count; });
   // A growing vector has its old and its new elements at once.
-  visit_nodes(expression, [&](const Expression&) {
-    state.expansion_size += 2 * copy_count * sizeof(OutputColumn);
-  });
+  charge_growth(2 * node_count * copy_count * sizeof(OutputColumn));
+}
+
+void Scope::charge_growth(size_t size) const {
+  state.expansion_size += size;
   const size_t covered_size = types::kUnchargedInputSize + state.expansion_memory.get_size();
   if (state.expansion_size > covered_size) {
-    state.expansion_memory.add_bytes(state.expansion_size - covered_size, "expanded columns");
+    state.expansion_memory.add_bytes(state.expansion_size - covered_size, "an expanded statement");
   }
 }
 

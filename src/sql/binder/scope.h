@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <utility>
 
 #include "common/error.h"
@@ -33,6 +34,8 @@ struct BindState {
   size_t added_depth = 0;  // The most that Scope::add_depth has added to a path in an expression.
   size_t expansion_size = 0;
   MemoryReservation expansion_memory;
+  bool is_rebinding = false;  // The current parse nodes have been bound before.
+  std::vector<Oid> named_sequence_oids;
 };
 
 // The part of a statement that is being bound, and what it may contain.
@@ -102,6 +105,8 @@ struct Scope {
   // not bound. Throws 53200.
   void charge_expansion(std::span<const OutputColumn> columns) const;
   void charge_expansion(const Expression& expression, size_t copy_count) const;
+  // Likewise for `size` bytes of any other growth.
+  void charge_growth(size_t size) const;
   // Throws 54001 if the binder has used half of a session's stack.
   void check_stack_depth() const;
 
@@ -119,6 +124,7 @@ struct Scope {
   // Both are null outside a SELECT. `query` collects aggregate, window and set-returning calls.
   Query* query = nullptr;
   const Node* select = nullptr;
+  std::set<const Node*> bound_windows;  // Those of its WINDOW clause.
 };
 
 // Returns the element of `columns` named `name`, or nullptr. Throws 42702 if there are several.

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <set>
 
+#include "runtime/task.h"
 #include "sql/binder/grouping.h"
 #include "sql/binder/query_binder.h"
 #include "types/compare.h"
@@ -58,6 +59,7 @@ size_t bind_output_key(const Node& node, std::string_view clause_name, Scope& sc
   }
   Expression key = bind_typed_expression(node, scope);
   for (size_t index = 0; index < outputs.size(); ++index) {
+    runtime::yield_if_due();
     if (are_expressions_equal(outputs[index].expression, key)) {
       return index;
     }
@@ -69,7 +71,10 @@ size_t bind_output_key(const Node& node, std::string_view clause_name, Scope& sc
 }
 
 void check_group_key(const Expression& key, const Query& query) {
-  const auto is_read = [&](const auto& call) { return reads_variables(key, {call.variable, 1}); };
+  const auto is_read = [&](const auto& call) {
+    runtime::yield_if_due();
+    return reads_variables(key, {call.variable, 1});
+  };
   if (std::ranges::any_of(query.aggregates, is_read)) {
     throw Error(sql_state::kGroupingError, "aggregate functions are not allowed in GROUP BY");
   }
@@ -117,6 +122,7 @@ Expression bind_group_key(const Node& node, Scope& scope) {
   Expression& key = query.outputs[*index].expression;
   check_group_key(key, query);
   coerce_unknown_to_text(key, scope);
+  scope.charge_expansion(key, 1);
   return key;
 }
 
@@ -205,6 +211,32 @@ void check_locking_clauses(const Node& node, const Scope& scope) {
   }
 }
 
+// Equal set-returning calls share their rows. PostgreSQL makes an exception if every such call is a
+// whole element of the select list, which shows when they are volatile.
+[[gnu::noinline]] void separate_volatile_row_functions(Scope& scope) {
+  std::vector<RowFunction>& functions = scope.query->row_functions;
+  std::vector<std::pair<Expression*, size_t>> repeated_calls;
+  for (size_t index = 0; index < functions.size(); ++index) {
+    size_t read_count = 0;
+    for (OutputColumn& output : scope.query->outputs) {
+      if (!reads_variables(output.expression, functions[index].variables)) {
+        continue;
+      }
+      if (output.expression.kind != ExpressionKind::kVariable ||
+          functions[index].variables.count > 1) {
+        return;
+      }
+      if (++read_count > 1 && is_volatile(functions[index].call)) {
+        repeated_calls.emplace_back(&output.expression, index);
+      }
+    }
+  }
+  for (const auto& [variable, index] : repeated_calls) {
+    variable->index = scope.allocate_variable(variable->type);
+    functions.push_back({functions[index].call, {variable->index, 1}});
+  }
+}
+
 // This and the next two functions are not inlined, so that a chain of set operations recurses
 // through small stack frames.
 [[gnu::noinline]] void bind_values(const Node& rows, Scope& scope) {
@@ -235,6 +267,7 @@ void check_locking_clauses(const Node& node, const Scope& scope) {
   Query& query = *scope.query;
   query.from = bind_from_clause(node["fromClause"], scope);
   query.outputs = bind_target_list(node["targetList"], scope);
+  separate_volatile_row_functions(scope);
   query.where = bind_clause(node["whereClause"], {"WHERE"}, scope);
   query.having =
       bind_clause(node["havingClause"], {.name = "HAVING", .allows_aggregates = true}, scope);

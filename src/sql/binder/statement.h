@@ -91,6 +91,9 @@ struct FromItem {
   std::vector<FromItem> children;
   JoinKind join_kind = JoinKind::kInner;
   std::optional<Expression> condition;
+  // The columns of other items that a volatile item read before it was rewritten. They are never
+  // evaluated, but make it run again for each of their rows.
+  std::vector<Expression> lateral_references;
 
   // True if an outer join can produce NULL in place of a row of children[`index`].
   bool is_nullable_child(size_t index) const {
@@ -256,6 +259,8 @@ struct BoundStatement {
   std::vector<std::shared_ptr<const catalog::Table>> tables;
   // Parallel to `tables`: the view whose query names the table, or kInvalidOid.
   std::vector<Oid> enclosing_view_oids;
+  // The regclass literals of the statement's own text that are sequences.
+  std::vector<Oid> named_sequence_oids;
   // A constant in place of a parameter could have another value, or could match the definition of
   // an index.
   bool needs_literals = false;

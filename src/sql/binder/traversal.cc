@@ -32,6 +32,7 @@ void visit_from_item(FromItem& item, const ExpressionVisitor& visit) {
     visit_from_item(child, visit);
   }
   visit_optional(item.condition, visit);
+  std::ranges::for_each(item.lateral_references, visit);
 }
 
 void visit_projected_expressions(Query& query, const ExpressionVisitor& visit) {

@@ -1,5 +1,6 @@
 #include <map>
 
+#include "runtime/task.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/query_binder.h"
 #include "types/compare.h"
@@ -36,6 +37,7 @@ const std::map<std::string_view, std::optional<WindowFunction>> kWindowFunctions
 const Node& get_named_window(const std::string& name, const Node& referrer, const Scope& scope) {
   const Node* match = nullptr;
   for (const Node& definition : (*scope.select)["windowClause"]) {
+    runtime::yield_if_due();
     if (&definition == &referrer) {
       break;
     }
@@ -73,8 +75,15 @@ void bind_frame(const Node& definition, WindowCall& call, Scope& scope) {
 // Binds the clauses of `definition` and of the windows that it extends.
 void bind_window_clauses(const Node& definition, WindowCall& call, Scope& scope) {
   const Node* window = &definition;
-  bind_frame(*window, call, scope);
+  const ScopedValue rebinding(scope.state.is_rebinding, scope.state.is_rebinding);
   while (true) {
+    // Nested subqueries that each use a named window twice grow exponentially.
+    if ((*window)["name"] && !scope.bound_windows.insert(window).second) {
+      scope.state.is_rebinding = true;
+    }
+    if (window == &definition) {
+      bind_frame(*window, call, scope);
+    }
     for (const Node& expression : (*window)["partitionClause"]) {
       call.partition_by.push_back(bind_typed_expression(expression, scope));
       types::check_comparable_type(call.partition_by.back().type.oid);
@@ -141,8 +150,9 @@ void bind_window_definition(const Node& definition, WindowCall& call, Scope& sco
 void check_window_clause(const Node& definitions, Scope& scope) {
   const ScopedValue clause(scope.clause, {.name = "window definitions", .allows_aggregates = true});
   for (const Node& definition : definitions) {
-    WindowCall unused_call;
-    bind_window_clauses(definition, unused_call, scope);
+    if (WindowCall unused_call; !scope.bound_windows.contains(&definition)) {
+      bind_window_clauses(definition, unused_call, scope);
+    }
   }
 }
 

@@ -4,11 +4,13 @@
 
 #include "common/check.h"
 #include "common/memory_budget.h"
+#include "runtime/interruptible_job.h"
 #include "runtime/task.h"
 #include "sql/ddl/ddl.h"
 #include "sql/engine/literal_extraction.h"
 #include "sql/engine/plan_cache.h"
 #include "sql/engine/saved_plan.h"
+#include "sql/functions/object_names.h"
 #include "sql/functions/registry.h"
 #include "sql/session_context.h"
 #include "sql/system/system_catalog.h"
@@ -23,13 +25,14 @@ constexpr size_t kMaxCachedTextSize = 4096;
 
 std::atomic<size_t> resident_plan_size = 0;
 
-// The parser and the binder cannot yield, so a long text would hold a thread of the event loop.
+// The parser cannot yield and the binder rarely does, so a long text would hold a thread of the
+// event loop.
 void process_text(std::string_view text, const auto& function) {
   constexpr size_t kMaxInlineTextSize = size_t{128} << 10;
   if (text.size() <= kMaxInlineTextSize) {
     function();
   } else {
-    runtime::run_blocking(function);
+    runtime::run_interruptible(function);
     runtime::check_interrupts();
   }
 }
@@ -166,12 +169,14 @@ PlanPtr Engine::acquire_plan(const Statement& statement, std::span<const Oid> pa
   while (!plan || plan->get_literal_zone().value_or(zone) != zone ||
          !validate_plan(*plan, session)) {
     const catalog::CatalogPtr catalog = session.get_transaction().get_catalog();
+    // Roles share the plan, so it checks its names at each execution.
+    const CatalogNameResolver object_names(session, /*checks_schema_usage=*/false);
     process_text(statement.text, [&] {
       // With make_shared, a SavedPlan would keep the allocation.
       plan = std::make_unique<const StatementPlan>(
           statement, parameter_oids,
           BindEnvironment{*catalog, *functions_, &virtual_tables_, session.get_search_path(),
-                          options.object_names, options.enums, zone});
+                          &object_names, options.enums, zone});
     });
     if (is_cached_by_default(*plan)) {
       plan_cache_->add_plan(plan);

@@ -27,7 +27,9 @@ std::vector<RequiredPrivilege> list_required_privileges(const BoundStatement& st
   const auto add_target = [&](const ModifyTarget& target, Privileges privilege, bool is_read) {
     // Each reference to a table has its own entry, so any other reference still needs SELECT.
     if (!is_read) {
-      required.erase(std::ranges::find(required, target.table->oid, &RequiredPrivilege::table_oid));
+      required.erase(std::ranges::find_if(required, [&](const RequiredPrivilege& each) {
+        return each.table_oid == target.table->oid && each.view_oid == kInvalidOid;
+      }));
     }
     required.push_back({target.table->oid, privilege});
   };
@@ -44,6 +46,9 @@ std::vector<RequiredPrivilege> list_required_privileges(const BoundStatement& st
   } else if (const auto* deletion = std::get_if<Delete>(&statement.body)) {
     add_target(deletion->target, privilege::kDelete,
                reads_target(deletion->target, deletion->where));
+  }
+  for (const Oid oid : statement.named_sequence_oids) {
+    required.push_back({oid, privilege::kNone});
   }
   for (const Oid oid : usage.row_locked_tables) {
     required.push_back({oid, privilege::kUpdate});

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "runtime/task.h"
+#include "sql/executor/computed_key.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/parallel_scan.h"
 #include "sql/executor/sorter.h"
-#include "types/key_codec.h"
 
 namespace walshift::sql {
 namespace {
@@ -105,7 +105,7 @@ class AggregateState {
     std::string distinct_key;
     if (seen_arguments_) {
       for (size_t i = 0; i < values.size(); ++i) {
-        types::append_key(distinct_key, values[i], aggregate_.call.arguments[i].type.oid);
+        append_computed_key(distinct_key, values[i], aggregate_.call.arguments[i].type.oid);
       }
       if (!seen_arguments_->insert_key(distinct_key).second) {
         return;
@@ -189,7 +189,7 @@ class GroupTable {
     }
     key_.clear();
     for (size_t i = 0; i < key_values.size(); ++i) {
-      types::append_key(key_, key_values[i], aggregate_.group_keys[i].expression.type.oid);
+      append_computed_key(key_, key_values[i], aggregate_.group_keys[i].expression.type.oid);
     }
     auto [group_index, is_new] = group_indexes_.insert_key(key_);
     if (is_new) {

@@ -6,11 +6,11 @@
 
 #include "common/log.h"
 #include "runtime/memory_pool.h"
+#include "sql/executor/computed_key.h"
 #include "sql/executor/subquery.h"
 #include "types/cast.h"
 #include "types/compare.h"
 #include "types/input_memory.h"
-#include "types/key_codec.h"
 
 namespace walshift::sql {
 namespace {
@@ -58,6 +58,12 @@ template <typename Compute>
 
 [[gnu::noinline]] Value evaluate_call(const Expression& expression, Execution& execution) {
   const CallArguments arguments(expression, execution);
+  // Other sessions can see whether it was called. Unlike other functions with side effects, it
+  // does not wait by itself, which would delay every INSERT after an update of a contended row.
+  if (expression.function->volatility == Volatility::kVolatile &&
+      execution.get_subplans().locks_rows && expression.function->name == "nextval") {
+    execution.get_transaction().wait_for_dependencies();
+  }
   return arguments.skips_call() ? Value()
                                 : call_function(*expression.function, arguments.get_call());
 }
@@ -137,8 +143,12 @@ template <typename Compute>
 types::Row evaluate_arguments(const Expression& expression, Execution& execution) {
   types::Row values;
   values.reserve(expression.arguments.size());
+  size_t small_value_size = 0;  // Large values have a limit of their own.
   for (const Expression& argument : expression.arguments) {
-    values.push_back(evaluate_expression(argument, execution));
+    const Value& value = values.emplace_back(evaluate_expression(argument, execution));
+    if (value.get_shared_size() < types::kLargeValueSize) {
+      types::check_new_value_size(small_value_size += value.get_shared_size());
+    }
   }
   return values;
 }
@@ -230,7 +240,7 @@ bool evaluate_key(const Expressions& expressions, Execution& execution, std::str
     if (value.is_null()) {
       return false;
     }
-    types::append_key(key, value, expression->type.oid);
+    append_computed_key(key, value, expression->type.oid);
   }
   return true;
 }

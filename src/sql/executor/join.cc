@@ -47,7 +47,7 @@ const LookupState& advance_lookup_state(const CachedLookup& lookup, Execution& e
   constexpr size_t kHashedRowsPerLookup = 4;
   LookupState& state = execution.get_state(&lookup, [] { return LookupState(); });
   if (state.scan_count++ == (lookup.index_lookup ? kUncachedLookupCount : kUncachedScanCount)) {
-    state.table.emplace(lookup.keys, lookup.saved_variables, execution);
+    state.table.emplace(lookup.keys, lookup.saved_variables, execution, lookup.defers_key_errors);
     state.unhashed_rows = lookup.input.open_stream(execution);
   }
   state.hash_rows(lookup.index_lookup ? kHashedRowsPerLookup : SIZE_MAX);
@@ -61,7 +61,8 @@ const JoinTable& prepare_table(const HashJoin& join, Execution& execution,
   if (execution.get_leader() != nullptr) {
     return parallel_scan->get_table(join);
   }
-  JoinTable& table = own_table.emplace(join.right_keys, join.right_variables, execution);
+  JoinTable& table = own_table.emplace(join.right_keys, join.right_variables, execution,
+                                       !join.unhashed_conditions.empty());
   for (RowStream rows = join.right.open_stream(execution); rows.advance();) {
     table.add_row();
   }
@@ -104,7 +105,7 @@ RowStream HashJoin::open_stream(Execution& execution) const {
     for (Chain chain = table.find_rows(left_keys, execution, key); chain.has_rows();) {
       const size_t index = table.pop_row(chain);
       table.restore_row(index, execution);
-      if (evaluate_conditions(conditions, execution)) {
+      if (evaluate_conditions(chain.has_all_rows ? unhashed_conditions : conditions, execution)) {
         has_match = true;
         if (kind == JoinKind::kFull) {
           is_matched[index] = true;

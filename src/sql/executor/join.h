@@ -26,6 +26,9 @@ struct HashJoin {
   Expressions conditions;
   Variables left_variables;
   Variables right_variables;
+  // Unless it is empty: the whole join condition. It replaces the keys where one of them raises a
+  // data exception, which an earlier operand of the condition may prevent.
+  Expressions unhashed_conditions;
 
   RowStream open_stream(Execution& execution) const;
   void describe_step(Explainer& explainer, PlanNode& node) const;
@@ -45,6 +48,7 @@ struct CachedLookup {
   Expressions keys;
   Variables saved_variables;
   Operator index_lookup;
+  bool defers_key_errors = false;  // See JoinTable.
 
   RowStream open_stream(Execution& execution) const;
   void describe_step(Explainer& explainer, PlanNode& node) const;

@@ -5,10 +5,12 @@
 
 namespace walshift::sql {
 
-JoinTable::JoinTable(const Expressions& keys, const Variables& variables, Execution& execution)
+JoinTable::JoinTable(const Expressions& keys, const Variables& variables, Execution& execution,
+                     bool defers_key_errors)
     : keys_(keys),
       variables_(variables),
       execution_(execution),
+      defers_key_errors_(defers_key_errors),
       memory_(execution, "a hash join"),
       rows_(execution, "a hash join"),
       chains_(execution) {}
@@ -18,10 +20,28 @@ bool JoinTable::is_too_large() const {
   return size > get_statement_memory_limit() / 4 || memory_.is_scarce();
 }
 
+std::optional<bool> JoinTable::try_evaluate_key(const Expressions& expressions,
+                                                Execution& execution, std::string& key) const {
+  if (has_failed_key_) {
+    return std::nullopt;
+  }
+  try {
+    return evaluate_key(expressions, execution, key);
+  } catch (const Error& error) {
+    if (!defers_key_errors_ ||
+        !error.get_state().starts_with(sql_state::kDataException.substr(0, 2))) {
+      throw;
+    }
+    return std::nullopt;
+  }
+}
+
 void JoinTable::add_row() {
   memory_.add_bytes(2 * sizeof(size_t));
   next_indexes_.push_back(kNoRow);
-  if (evaluate_key(keys_, execution_, key_)) {
+  const std::optional<bool> has_key = try_evaluate_key(keys_, execution_, key_);
+  has_failed_key_ = !has_key.has_value();
+  if (has_key.value_or(false)) {
     const auto [chain, is_new] = chains_.insert_key(key_);
     (is_new ? chain.first_index : next_indexes_[chain.last_index]) = rows_.size();
     chain.last_index = rows_.size();
@@ -31,8 +51,11 @@ void JoinTable::add_row() {
 
 JoinTable::Chain JoinTable::find_rows(const Expressions& probes, Execution& execution,
                                       std::string& key_buffer) const {
-  const Chain* chain =
-      evaluate_key(probes, execution, key_buffer) ? chains_.find_key(key_buffer) : nullptr;
+  const std::optional<bool> has_key = try_evaluate_key(probes, execution, key_buffer);
+  if (!has_key.has_value()) {
+    return rows_.size() == 0 ? Chain() : Chain{0, rows_.size() - 1, /*has_all_rows=*/true};
+  }
+  const Chain* chain = *has_key ? chains_.find_key(key_buffer) : nullptr;
   return chain != nullptr ? *chain : Chain();
 }
 

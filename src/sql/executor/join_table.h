@@ -14,11 +14,14 @@ class JoinTable {
   struct Chain {
     size_t first_index = kNoRow;
     size_t last_index = kNoRow;
+    bool has_all_rows = false;  // Instead, because a key or a probe has failed.
 
     bool has_rows() const { return first_index != kNoRow; }
   };
 
-  JoinTable(const Expressions& keys, const Variables& variables, Execution& execution);
+  // With `defers_key_errors`, a data exception in a key or a probe makes find_rows return all rows.
+  JoinTable(const Expressions& keys, const Variables& variables, Execution& execution,
+            bool defers_key_errors);
 
   size_t get_row_count() const { return rows_.size(); }
 
@@ -34,16 +37,24 @@ class JoinTable {
   // Removes the first row from `chain`, and returns its index.
   size_t pop_row(Chain& chain) const {
     const size_t index = chain.first_index;
-    chain.first_index = index == chain.last_index ? kNoRow : next_indexes_[index];
+    chain.first_index = index == chain.last_index ? kNoRow
+                        : chain.has_all_rows      ? index + 1
+                                                  : next_indexes_[index];
     return index;
   }
 
   void restore_row(size_t index, Execution& execution) const;
 
  private:
+  // Like evaluate_key, but returns nullopt for a deferred error.
+  std::optional<bool> try_evaluate_key(const Expressions& expressions, Execution& execution,
+                                       std::string& key) const;
+
   const Expressions& keys_;
   const Variables& variables_;
   Execution& execution_;
+  const bool defers_key_errors_;
+  bool has_failed_key_ = false;
   OperatorMemory memory_;
   RowBuffer rows_;
   KeyMap<Chain> chains_;

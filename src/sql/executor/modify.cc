@@ -116,10 +116,11 @@ bool TableWriter::resolve_conflict(const OnConflict& on_conflict) {
     }
     execution_.move_to_variables(on_conflict.excluded_row, new_values_);
     execution_.copy_to_variables(target_.old_row, row->values);
+    if (on_conflict.where) {
+      transaction_.reveal_row(*row);
+    }
     if (evaluate_condition(on_conflict.where, execution_)) {
       update_row(*row, on_conflict.assignments);
-    } else {
-      transaction_.reveal_row(*row);
     }
     return true;
   }

@@ -62,7 +62,7 @@ bool NestedLoopJoin::extend_pipeline(Pipeline& pipeline) const {
 bool HashJoin::extend_pipeline(Pipeline& pipeline) const {
   pipeline.hash_joins.push_back(this);
   return kind != JoinKind::kFull && are_parallel_safe(left_keys) && are_parallel_safe(conditions) &&
-         left.extend_pipeline(pipeline);
+         are_parallel_safe(unhashed_conditions) && left.extend_pipeline(pipeline);
 }
 
 // `probes` are among the expressions of `index_lookup`.

@@ -1,6 +1,7 @@
 #include "sql/executor/relational.h"
 
 #include "runtime/task.h"
+#include "sql/executor/computed_key.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/parallel_scan.h"
 #include "sql/executor/sorter.h"
@@ -117,7 +118,7 @@ const std::string& encode_key(const std::vector<KeyColumn>& columns, Execution& 
                               std::string& key) {
   key.clear();
   for (const KeyColumn& column : columns) {
-    types::append_key(key, execution.get_variable(column.variable), column.type, column.order);
+    append_computed_key(key, execution.get_variable(column.variable), column.type, column.order);
   }
   return key;
 }

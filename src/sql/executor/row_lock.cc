@@ -37,6 +37,10 @@ RowStream open_key_stream(const LockByKey& step, Execution& execution) {
     co_return;
   }
   execution.copy_to_variables(item->variables, row->values);
+  // The confirmed version may fail the conditions, so the row count tells about this one.
+  if (!step.conditions.empty()) {
+    execution.get_transaction().reveal_row(*row);
+  }
   if (keep_row_if(evaluate_conditions(step.conditions, execution), row, execution)) {
     co_yield RowReady{};
   }

@@ -4,16 +4,17 @@
 #include <tuple>
 
 #include "runtime/task.h"
+#include "sql/executor/computed_key.h"
 #include "sql/executor/evaluator.h"
-#include "types/key_codec.h"
 
 namespace walshift::sql {
 
 void append_sort_key(std::string& key, const std::vector<SortKey>& sort_keys,
                      Execution& execution) {
   for (const SortKey& sort_key : sort_keys) {
-    types::append_key(key, evaluate_expression(sort_key.expression, execution),
-                      sort_key.expression.type.oid, {sort_key.is_descending, sort_key.nulls_first});
+    append_computed_key(key, evaluate_expression(sort_key.expression, execution),
+                        sort_key.expression.type.oid,
+                        {sort_key.is_descending, sort_key.nulls_first});
   }
 }
 

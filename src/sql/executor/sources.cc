@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "runtime/task.h"
 #include "sql/executor/evaluator.h"
+#include "sql/executor/spill_queue.h"
 #include "sql/virtual_table.h"
 
 namespace walshift::sql {
@@ -75,6 +76,37 @@ RowStream FunctionScan::open_stream(Execution& execution) const {
     if (ordinality_variable) {
       execution.get_variable(*ordinality_variable) = types::Value::from_integer(row_number);
     }
+    co_yield RowReady{};
+  }
+}
+
+RowStream StoredScan::open_stream(Execution& execution) const {
+  types::Row values;
+  // Reading consumes a queue, so each scan has a copy.
+  SpillQueue queue = execution.get_state(item, [&] {
+    SpillQueue result;
+    for (RowStream rows = input.open_stream(execution); rows.advance();) {
+      result.add_values(execution.save_variables(saved_variables, values), execution);
+    }
+    return result;
+  });
+  while (queue.has_rows()) {
+    runtime::yield_if_due();
+    queue.read_row().unpack_values(values);
+    execution.restore_variables(saved_variables, values);
+    co_yield RowReady{};
+  }
+}
+
+RowStream StoredScanScope::open_stream(Execution& execution) const {
+  const auto discard_rows_if = [&](bool is_due) {
+    for (size_t i = 0; is_due && i < items.size(); ++i) {
+      execution.discard_state(items[i]);
+    }
+  };
+  discard_rows_if(!is_per_row);
+  for (RowStream rows = input.open_stream(execution); rows.advance();) {
+    discard_rows_if(is_per_row);
     co_yield RowReady{};
   }
 }

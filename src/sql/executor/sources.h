@@ -37,4 +37,26 @@ struct FunctionScan {
   void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
+// Reads all of `input`, which is the plan of `item`, in its first scan. Later scans repeat those
+// rows, until a StoredScanScope discards them. The rows spill to disk.
+struct StoredScan {
+  Operator input;
+  const FromItem* item;
+  Variables saved_variables;
+
+  RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
+};
+
+// Discards the rows of the StoredScan of each of `items`: when `input` starts, or if `is_per_row`,
+// with each row of `input`.
+struct StoredScanScope {
+  Operator input;
+  std::vector<const FromItem*> items;
+  bool is_per_row = false;
+
+  RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
+};
+
 }  // namespace walshift::sql

@@ -46,6 +46,15 @@ RowStream open_element_stream(Value array, VariableIndex variable, Execution& ex
   }
 }
 
+// Requires is_list_test.
+RowStream open_list_stream(const Expression& test, Execution& execution) {
+  for (const Expression& element : test.arguments[0].arguments) {
+    runtime::yield_if_due();
+    execution.get_variable(test.index) = evaluate_expression(element, execution);
+    co_yield RowReady{};
+  }
+}
+
 // Rows that are computed on demand and kept for later readers.
 struct Spool {
   RowStream source;
@@ -101,21 +110,35 @@ struct CandidateSet {
   bool has_null = false;
 };
 
-// Returns nullopt if the result depends on a comparison with each candidate.
-std::optional<Value> probe_candidates(const Expression& expression, const HashedAnyPlan& plan,
-                                      Execution& execution) {
+// Returns an empty set if the elements of an array do not fit, since the planner counts on such a
+// test not to fail.
+CandidateSet hash_candidates(const Expression& expression, const HashedAnyPlan& plan,
+                             Execution& execution) {
+  CandidateSet result{KeySet(execution)};
   std::string key;
-  CandidateSet& candidates = execution.get_state(&plan, [&] {
-    CandidateSet result{KeySet(execution)};
-    for (RowStream rows = open_candidate_stream(expression, execution); rows.advance();) {
+  for (RowStream rows = open_candidate_stream(expression, execution); rows.advance();) {
+    try {
       if (evaluate_key(plan.candidates, execution, key)) {
         result.keys.insert_key(key);
       } else {
         result.has_null = true;
       }
+    } catch (const Error& error) {
+      if (expression.query || error.get_state() != sql_state::kOutOfMemory) {
+        throw;
+      }
+      return {KeySet(execution)};
     }
-    return result;
-  });
+  }
+  return result;
+}
+
+// Returns nullopt if the result depends on a comparison with each candidate.
+std::optional<Value> probe_candidates(const Expression& expression, const HashedAnyPlan& plan,
+                                      Execution& execution) {
+  std::string key;
+  CandidateSet& candidates =
+      execution.get_state(&plan, [&] { return hash_candidates(expression, plan, execution); });
   if (candidates.keys.empty() && !candidates.has_null) {
     return std::nullopt;  // False for an empty array, but NULL for a NULL array.
   }
@@ -175,8 +198,8 @@ Value evaluate_any(const Expression& expression, Execution& execution) {
     }
   }
   const Expression& test = expression.arguments.back();
-  if (expression.kind == ExpressionKind::kAnyRow) {
-    return test_candidates(open_subquery_stream(expression, execution), test, execution);
+  if (expression.kind == ExpressionKind::kAnyRow || is_list_test(expression)) {
+    return test_candidates(open_candidate_stream(expression, execution), test, execution);
   }
   Value array = evaluate_expression(expression.arguments[0], execution);
   if (array.is_null()) {
@@ -189,6 +212,9 @@ Value evaluate_any(const Expression& expression, Execution& execution) {
 RowStream open_candidate_stream(const Expression& expression, Execution& execution) {
   if (expression.kind == ExpressionKind::kAnyRow) {
     return open_subquery_stream(expression, execution);
+  }
+  if (is_list_test(expression)) {
+    return open_list_stream(expression, execution);
   }
   return open_element_stream(evaluate_expression(expression.arguments[0], execution),
                              expression.index, execution);

@@ -31,6 +31,8 @@ struct Subplans {
   absl::flat_hash_map<const Query*, SubqueryPlan> subqueries;
   absl::flat_hash_map<const CommonTable*, CommonTablePlan> common_tables;
   absl::flat_hash_map<const Expression*, HashedAnyPlan> hashed_tests;
+  // The statement locks existing rows, and so can read the versions of unconfirmed commits.
+  bool locks_rows = false;
 };
 
 // For kScalarSubquery, kExists and kArraySubquery.

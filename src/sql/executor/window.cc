@@ -4,9 +4,9 @@
 
 #include "common/log.h"
 #include "runtime/task.h"
+#include "sql/executor/computed_key.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/sorter.h"
-#include "types/key_codec.h"
 
 namespace walshift::sql {
 namespace {
@@ -16,7 +16,7 @@ using types::Value;
 std::string evaluate_partition_key(const WindowCall& call, Execution& execution) {
   std::string key;
   for (const Expression& expression : call.partition_by) {
-    types::append_key(key, evaluate_expression(expression, execution), expression.type.oid);
+    append_computed_key(key, evaluate_expression(expression, execution), expression.type.oid);
   }
   return key;
 }
@@ -61,20 +61,19 @@ struct Partition {
 // Computes one window call for the rows of one partition, in order.
 class PartitionEvaluator {
  public:
-  PartitionEvaluator(const Window& window, const Partition& partition, Execution& execution)
+  PartitionEvaluator(const Window& window, const WindowCall& call, const Partition& partition,
+                     Execution& execution)
       : window_(window),
-        call_(*window.call),
+        call_(call),
         rows_(partition.rows),
         is_peer_(partition.is_peer),
         execution_(execution),
         start_offset_(evaluate_frame_offset(call_.frame_start, "starting", execution)),
         end_offset_(evaluate_frame_offset(call_.frame_end, "ending", execution)) {}
 
-  // Stores the next row with its result in the frame. Returns false at the end of the partition.
-  bool advance() {
-    if (++current_ == std::ssize(rows_)) {
-      return false;
-    }
+  // Stores the next row with its result in the frame.
+  void advance() {
+    ++current_;
     if (current_ == peer_end_) {
       peer_begin_ = current_;
       ++peer_group_count_;
@@ -84,7 +83,6 @@ class PartitionEvaluator {
     }
     execution_.get_variable(call_.variable) = compute_result();
     load_row(current_);
-    return true;
   }
 
  private:
@@ -155,6 +153,7 @@ class PartitionEvaluator {
   Value aggregate_rows(int64_t begin, int64_t end) {
     if (!accumulator_ || begin != aggregated_begin_) {
       accumulator_ = call_.call.function->make_accumulator();
+      accumulator_memory_.release_all();
       aggregated_begin_ = aggregated_end_ = begin;
     } else if (end == aggregated_end_) {
       return aggregate_result_;
@@ -163,7 +162,11 @@ class PartitionEvaluator {
       load_row(aggregated_end_);
       if (evaluate_condition(call_.filter, execution_)) {
         if (const CallArguments arguments(call_.call, execution_); !arguments.skips_call()) {
+          if (accumulator_->retains_rows()) {
+            accumulator_memory_.add_row(arguments.get_values());
+          }
           accumulator_->add_row(arguments.get_call());
+          accumulator_memory_.add_bytes(accumulator_->take_size_increase());
         }
       }
     }
@@ -182,6 +185,7 @@ class PartitionEvaluator {
   int64_t peer_begin_ = 0;
   int64_t peer_end_ = 0;
   int64_t peer_group_count_ = 0;
+  OperatorMemory accumulator_memory_{execution_, "a window aggregate"};
   std::unique_ptr<Accumulator> accumulator_;
   int64_t aggregated_begin_ = 0;
   int64_t aggregated_end_ = 0;
@@ -192,6 +196,7 @@ class PartitionEvaluator {
 
 RowStream Window::open_stream(Execution& execution) const {
   execution.check_stack_depth();
+  const WindowCall* call = calls.front();
   Sorter sorter(execution);
   types::Row values;
   for (RowStream rows = input.open_stream(execution); rows.advance();) {
@@ -208,7 +213,13 @@ RowStream Window::open_stream(Execution& execution) const {
       partition.is_peer.push_back(row->get_key() == key);
       key = row->get_key();
     }
-    for (PartitionEvaluator evaluator(*this, partition, execution); evaluator.advance();) {
+    std::vector<PartitionEvaluator> evaluators;
+    evaluators.reserve(calls.size());
+    for (const WindowCall* each : calls) {
+      evaluators.emplace_back(*this, *each, partition, execution);
+    }
+    for (size_t i = 0; i < partition.rows.size(); ++i) {
+      std::ranges::for_each(evaluators, &PartitionEvaluator::advance);
       co_yield RowReady{};
     }
   }

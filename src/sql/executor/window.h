@@ -4,10 +4,11 @@
 
 namespace walshift::sql {
 
-// Sorts its input by the window's partition and order, and adds the result of `call` to each row.
+// Sorts its input by the partition and order that `calls` have in common, and adds their results to
+// each row.
 struct Window {
   Operator input;
-  const WindowCall* call;
+  std::vector<const WindowCall*> calls;
   Variables saved_variables;
 
   RowStream open_stream(Execution& execution) const;

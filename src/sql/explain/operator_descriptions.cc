@@ -131,6 +131,14 @@ void FunctionScan::describe_step(Explainer& explainer, PlanNode& node) const {
   }
 }
 
+void StoredScan::describe_step(Explainer& explainer, PlanNode& node) const {
+  node = explainer.describe_parent("Materialize", input);
+}
+
+void StoredScanScope::describe_step(Explainer& explainer, PlanNode& node) const {
+  node = explainer.describe_operator(input);
+}
+
 void CommonTableScope::describe_step(Explainer& explainer, PlanNode& node) const {
   node = explainer.describe_operator(input);
 }
@@ -200,7 +208,9 @@ void Aggregate::describe_step(Explainer& explainer, PlanNode& node) const {
 
 void Window::describe_step(Explainer& explainer, PlanNode& node) const {
   node = explainer.describe_parent("WindowAgg", input);
-  explainer.name_variable(call->variable, "(window result)");
+  for (const WindowCall* call : calls) {
+    explainer.name_variable(call->variable, "(window result)");
+  }
 }
 
 void NestedLoopJoin::describe_step(Explainer& explainer, PlanNode& node) const {

@@ -194,23 +194,36 @@ Value join_elements(const FunctionCall& call) {
   return Value::from_text(text);
 }
 
-Value split_into_array(const FunctionCall& call) {
-  if (call[0].is_null()) {
-    return {};
-  }
-  std::string_view text = call[0].get_text();
-  const std::string_view delimiter = call[1].is_null() ? "" : call[1].get_text();
-  std::vector<Value> elements;
-  for (bool has_more = !text.empty(); has_more;) {
-    const std::string_view part = call[1].is_null() ? get_character_prefix(text, 1)
+// For string_to_array and string_to_table.
+RowGenerator generate_split_parts(const FunctionCall& call) {
+  return [input = call[0], separator = call[1], null_text = call[2], offset = size_t{0},
+          has_more = !call[0].is_null() && !call[0].get_text().empty()](Row& row) mutable {
+    if (!has_more) {
+      return false;
+    }
+    const std::string_view text = input.get_text().substr(offset);
+    const std::string_view delimiter = separator.is_null() ? "" : separator.get_text();
+    const std::string_view part = separator.is_null() ? get_character_prefix(text, 1)
                                   : delimiter.empty()
                                       ? text
                                       : text.substr(0, find_substring(text, delimiter));
     const Value element = Value::from_text(part);
-    elements.push_back(element == call[2] ? Value() : element);
-    continue_building_value(elements.size() * sizeof(Value));
+    row = {element == null_text ? Value() : element};
     has_more = part.size() < text.size();
-    text.remove_prefix(has_more ? part.size() + delimiter.size() : 0);
+    offset += part.size() + delimiter.size();
+    return true;
+  };
+}
+
+Value split_into_array(const FunctionCall& call) {
+  if (call[0].is_null()) {
+    return {};
+  }
+  std::vector<Value> elements;
+  const RowGenerator generate_row = generate_split_parts(call);
+  for (Row row; generate_row(row);) {
+    elements.push_back(std::move(row[0]));
+    continue_building_value(elements.size() * sizeof(Value));
   }
   return Value::from_array(std::move(elements));
 }
@@ -318,9 +331,7 @@ void add_set_returning_functions(FunctionRegistry& registry) {
                          .parameters = {kText, kText, kNullString},
                          .result_type = kText,
                          .is_strict = false,
-                         .generate = [](const FunctionCall& call) {
-                           return generate_elements(split_into_array(call));
-                         }});
+                         .generate = generate_split_parts});
   registry.add_function({.name = "generate_subscripts",
                          .parameters = {kAnyArray, kInt4},
                          .result_type = kInt4,

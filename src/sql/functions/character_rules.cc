@@ -8,6 +8,7 @@
 #include <numeric>
 #include <vector>
 
+#include "common/error.h"
 #include "types/byte_loops.h"
 
 namespace walshift::sql {
@@ -48,6 +49,17 @@ bool append_with_ascii_case(std::string& output, std::string_view text, char fir
 
 }  // namespace
 
+char32_t take_code_point(std::string_view& text) {
+  auto position = text.begin();
+  const char32_t character = Utf8::decode(position, text.end());
+  if (character == boost::locale::utf::illegal || character == boost::locale::utf::incomplete) {
+    throw Error(sql_state::kCharacterNotInRepertoire,
+                "invalid byte sequence for encoding \"UTF8\"");
+  }
+  text = {position, text.end()};
+  return character;
+}
+
 char32_t map_to_lower(char32_t character, CharacterRules rules) {
   return character < 0x80                  ? absl::ascii_tolower(character)
          : rules == CharacterRules::kAscii ? character
@@ -70,8 +82,8 @@ std::string convert_case(std::string_view text, LetterCase letter_case, Characte
   }
   result.clear();
   types::YieldCounter counter;
-  for (auto position = text.begin(); position != text.end(); counter.count_iteration()) {
-    const char32_t character = Utf8::decode_valid(position);
+  for (; !text.empty(); counter.count_iteration()) {
+    const char32_t character = take_code_point(text);
     Utf8::encode(is_upper ? map_to_upper(character, rules) : map_to_lower(character, rules),
                  std::back_inserter(result));
     if (capitalizes) {

@@ -15,6 +15,10 @@ enum class LetterCase { kLower, kUpper, kCapitalized };
 // Maps each character to one character. Throws interrupts.
 std::string convert_case(std::string_view text, LetterCase letter_case, CharacterRules rules);
 
+// Removes and returns the first character of `text`. Throws 22021 if it is not valid UTF-8, which
+// release 0.2.0 could store.
+char32_t take_code_point(std::string_view& text);
+
 char32_t map_to_lower(char32_t character, CharacterRules rules);
 char32_t map_to_upper(char32_t character, CharacterRules rules);
 

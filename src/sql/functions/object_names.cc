@@ -1,6 +1,7 @@
 #include "sql/functions/object_names.h"
 
 #include "catalog/catalog.h"
+#include "sql/access/privileges.h"
 #include "sql/functions/function_oids.h"
 #include "sql/session_context.h"
 #include "sql/virtual_table.h"
@@ -33,6 +34,10 @@ Oid CatalogNameResolver::resolve_object_name(Oid alias_type, std::string_view na
   }
   if (alias_type == types::kRegclass && names.size() <= 2) {
     if (const Oid oid = find_relation_oid(names.size() == 2 ? names[0] : "", names.back())) {
+      if (checks_schema_usage_ &&
+          session_.get_transaction().get_catalog()->find_sequence(oid) != nullptr) {
+        Authorizer(session_).check_relation_access(oid, privilege::kNone);
+      }
       return oid;
     }
     throw Error(sql_state::kUndefinedTable, "relation \"{}\" does not exist", name);

@@ -10,7 +10,10 @@ class SessionContext;
 // path of `session`, which must outlive it. For the session's own task only.
 class CatalogNameResolver : public types::ObjectNameResolver, public types::EnumResolver {
  public:
-  explicit CatalogNameResolver(SessionContext& session) : session_(session) {}
+  // With `checks_schema_usage`, the name of a sequence gets 42501 unless the current role has USAGE
+  // on its schema.
+  explicit CatalogNameResolver(SessionContext& session, bool checks_schema_usage = true)
+      : session_(session), checks_schema_usage_(checks_schema_usage) {}
 
   Oid resolve_object_name(Oid alias_type, std::string_view name) const override;
   std::optional<std::string> find_object_name(Oid alias_type, Oid oid) const override;
@@ -22,6 +25,7 @@ class CatalogNameResolver : public types::ObjectNameResolver, public types::Enum
   Oid find_relation_oid(std::string_view schema_name, std::string_view name) const;
 
   SessionContext& session_;
+  bool checks_schema_usage_;
 };
 
 }  // namespace walshift::sql

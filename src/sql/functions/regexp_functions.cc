@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "common/error.h"
 #include "sql/functions/builtins.h"
 #include "sql/functions/regular_expression.h"
@@ -38,16 +40,50 @@ Value make_group_array(const Match& match) {
   return Value::from_array(std::move(groups));
 }
 
+// Collects rows of one column. They count against the work memory until the generator is destroyed.
+class RowCollector {
+ public:
+  void add_value(Value value) {
+    constexpr size_t kAllocationOverhead = 96;
+    const size_t size = get_expanded_size(value);
+    size_ += sizeof(Value) + (size == 0 ? 0 : kAllocationOverhead + size);
+    if (const size_t covered_size = kUnchargedSize + state_->memory.get_size();
+        size_ > covered_size) {
+      state_->memory.add_bytes(size_ - covered_size, "the matches of a regular expression");
+    }
+    state_->values.push_back(std::move(value));
+  }
+
+  RowGenerator make_generator() const {
+    return [state = state_](Row& row) {
+      const bool has_row = !state->values.empty();
+      if (has_row) {
+        row = {std::move(state->values.front())};
+        state->values.pop_front();
+      }
+      return has_row;
+    };
+  }
+
+ private:
+  // So that a short text succeeds while others hold all work memory.
+  static constexpr size_t kUnchargedSize = size_t{256} << 10;
+
+  struct State {
+    std::deque<Value> values;
+    MemoryReservation memory;
+  };
+
+  std::shared_ptr<State> state_ = std::make_shared<State>();
+  size_t size_ = 0;
+};
+
 RowGenerator generate_matches(const FunctionCall& call, CharacterRules rules) {
-  constexpr size_t kRowOverhead = 128;
-  std::vector<Row> rows;
-  size_t size = 0;
+  RowCollector rows;
   compile_argument(call, rules, call[2].get_text(), true)
-      .visit_matches(call[0], has_global_flag(call[2]), true, [&](const Match& match) {
-        rows.push_back({make_group_array(match)});
-        check_new_value_size(size += kRowOverhead + get_expanded_size(rows.back()[0]));
-      });
-  return make_row_generator(std::move(rows));
+      .visit_matches(call[0], has_global_flag(call[2]), true,
+                     [&](const Match& match) { rows.add_value(make_group_array(match)); });
+  return rows.make_generator();
 }
 
 bool is_group_number(char character) { return character >= '1' && character <= '9'; }
@@ -90,31 +126,33 @@ Value replace_matches(const FunctionCall& call, CharacterRules rules) {
   return Value::from_text(output.append(position, text.end()));
 }
 
-Row split_at_matches(const FunctionCall& call, CharacterRules rules) {
+void visit_parts(const FunctionCall& call, CharacterRules rules,
+                 const std::function<void(Value)>& visit) {
   const std::string_view text = call[0].get_text();
-  Row parts;
   auto position = text.begin();
   compile_argument(call, rules, call[2].get_text())
       .visit_matches(call[0], true, false, [&](const Match& match) {
         // An empty match does not split at either end of `text` or directly after another match.
         if (match[0].begin() < text.end() && match[0].end() > position) {
-          check_new_value_size(parts.size() * sizeof(Value));
-          parts.push_back(
-              Value::from_text({std::exchange(position, match[0].end()), match[0].begin()}));
+          visit(Value::from_text({std::exchange(position, match[0].end()), match[0].begin()}));
         }
       });
-  parts.push_back(Value::from_text({position, text.end()}));
+  visit(Value::from_text({position, text.end()}));
+}
+
+Row split_at_matches(const FunctionCall& call, CharacterRules rules) {
+  Row parts;
+  visit_parts(call, rules, [&](Value part) {
+    check_new_value_size(parts.size() * sizeof(Value));
+    parts.push_back(std::move(part));
+  });
   return parts;
 }
 
 RowGenerator generate_parts(const FunctionCall& call, CharacterRules rules) {
-  return [parts = split_at_matches(call, rules), index = size_t{0}](Row& row) mutable {
-    const bool has_row = index < parts.size();
-    if (has_row) {
-      row = {parts[index++]};
-    }
-    return has_row;
-  };
+  RowCollector rows;
+  visit_parts(call, rules, [&](Value part) { rows.add_value(std::move(part)); });
+  return rows.make_generator();
 }
 
 }  // namespace

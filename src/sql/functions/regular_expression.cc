@@ -2,10 +2,9 @@
 
 #include <re2/re2.h>
 
-#include <boost/locale/utf.hpp>
-#include <map>
-
+#include "common/core_count.h"
 #include "common/error.h"
+#include "common/memory_budget.h"
 #include "runtime/task.h"
 #include "types/datetime.h"
 #include "types/text.h"
@@ -258,8 +257,8 @@ class PatternTranslator {
     }
     const std::string bytes =
         first + std::string(scanner_.read_while([](char byte) { return (byte & 0xC0) == 0x80; }));
-    auto position = bytes.begin();
-    return boost::locale::utf::utf_traits<char>::decode_valid(position);
+    std::string_view text = bytes;
+    return take_code_point(text);
   }
 
   types::Scanner scanner_;
@@ -267,11 +266,79 @@ class PatternTranslator {
   bool follows_group_ = false;
 };
 
+// Values of RE2's max_mem, which bounds a program with the states that its searches cache.
+constexpr size_t kProgramSizeLimits[] = {size_t{256} << 10, size_t{2} << 20, size_t{8} << 20};
+
+// Uses the lowest limit that leaves room for those states.
+std::shared_ptr<const RE2> compile_with_lowest_limit(const std::string& pattern) {
+  constexpr size_t kSizePerInstruction = 512;
+  std::shared_ptr<const RE2> program;
+  for (const size_t limit : kProgramSizeLimits) {
+    RE2::Options options(RE2::Quiet);
+    options.set_dot_nl(true);
+    options.set_longest_match(true);
+    options.set_max_mem(static_cast<int64_t>(limit));
+    program = std::make_shared<RE2>(pattern, options);
+    if (program->ok() ? program->ProgramSize() * kSizePerInstruction <= limit
+                      : program->error_code() != RE2::ErrorPatternTooLarge) {
+      break;
+    }
+  }
+  return program;
+}
+
+std::shared_ptr<const RE2> compile_program(const std::string& pattern) {
+  constexpr size_t kMaxInlineSize = size_t{64} << 10;
+  const auto result = std::make_shared<std::shared_ptr<const RE2>>();
+  const auto compile = [result, pattern] { *result = compile_with_lowest_limit(pattern); };
+  if (pattern.size() <= kMaxInlineSize) {
+    compile();
+  } else {
+    runtime::run_abandonable(compile);
+  }
+  if (const RE2& program = **result; !program.ok()) {
+    // The rest of the message quotes the translated pattern.
+    throw_invalid_pattern(program.error().substr(0, program.error().find(':')));
+  }
+  return *result;
+}
+
+// The caches of all threads share a sixteenth of the memory budget, but any one program fits.
+class ExpressionCache {
+ public:
+  using Key = std::pair<std::string, TranslationOptions>;
+
+  const RegularExpression* find_expression(const Key& key) const {
+    const auto entry = expressions_.find(key);
+    return entry == expressions_.end() ? nullptr : &entry->second;
+  }
+
+  void add_expression(const Key& key, const RegularExpression& expression, size_t size) {
+    constexpr size_t kMaxExpressionCount = 32;
+    const size_t max_size =
+        std::max(get_memory_budget() / 16 / get_core_count(), std::end(kProgramSizeLimits)[-1]);
+    if (expressions_.size() == kMaxExpressionCount || size_ + size > max_size) {
+      expressions_.clear();
+      size_ = 0;
+    }
+    size_ += expressions_.emplace(key, expression).second ? size : 0;
+  }
+
+ private:
+  std::map<Key, RegularExpression> expressions_;
+  size_t size_ = 0;
+};
+
+// Not inlined, because a coroutine must not keep the address across a wait.
+[[gnu::noinline]] ExpressionCache& get_cache() {
+  thread_local ExpressionCache cache;
+  return cache;
+}
+
 }  // namespace
 
 RegularExpression RegularExpression::compile_pattern(std::string_view pattern, bool ignores_case,
                                                      CharacterRules rules, std::string_view text) {
-  constexpr size_t kMaxCachedExpressions = 32;
   constexpr size_t kMaxPatternSize = 1 << 20;
   if (pattern.size() > kMaxPatternSize) {
     throw_invalid_pattern("pattern is longer than 1 MiB");
@@ -279,26 +346,17 @@ RegularExpression RegularExpression::compile_pattern(std::string_view pattern, b
   const char32_t bound = rules == CharacterRules::kAscii ? kMaxAscii : find_character_bound(text);
   const TranslationOptions translation{ignores_case, rules, bound,
                                        bound > kMaxAscii && pattern.find("\\y") != pattern.npos};
-  thread_local std::map<std::pair<std::string, TranslationOptions>, RegularExpression> cache;
-  if (cache.size() > kMaxCachedExpressions) {
-    cache.clear();
+  const ExpressionCache::Key key(pattern, translation);
+  if (const RegularExpression* cached = get_cache().find_expression(key)) {
+    return *cached;
   }
-  RegularExpression& expression = cache[{std::string(pattern), translation}];
-  if (!expression.program_) {
-    const PatternTranslator translator(pattern, translation);
-    RE2::Options options(RE2::Quiet);
-    options.set_dot_nl(true);
-    options.set_longest_match(true);
-    auto program = std::make_shared<RE2>(translator.output, options);
-    if (!program->ok()) {
-      // The rest of the message quotes the translated pattern.
-      throw_invalid_pattern(program->error().substr(0, program->error().find(':')));
-    }
-    expression.program_ = std::move(program);
-    expression.has_frames_ = translation.has_frames;
-    expression.has_non_greedy_quantifier_ = translator.has_non_greedy_quantifier;
-    expression.has_ambiguous_groups_ = translator.has_ambiguous_groups;
-  }
+  const PatternTranslator translator(pattern, translation);
+  RegularExpression expression;
+  expression.program_ = compile_program(translator.output);
+  expression.has_frames_ = translation.has_frames;
+  expression.has_non_greedy_quantifier_ = translator.has_non_greedy_quantifier;
+  expression.has_ambiguous_groups_ = translator.has_ambiguous_groups;
+  get_cache().add_expression(key, expression, expression.program_->options().max_mem());
   return expression;
 }
 

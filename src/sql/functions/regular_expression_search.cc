@@ -1,8 +1,6 @@
 // The methods of RegularExpression that search a text.
 #include <re2/re2.h>
 
-#include <boost/locale/utf.hpp>
-
 #include "runtime/task.h"
 #include "sql/functions/regular_expression.h"
 #include "types/byte_loops.h"
@@ -26,12 +24,12 @@ types::Value add_frames(std::string_view text) {
   const std::span<const CharacterRange> word_ranges = list_class_ranges("word");
   std::string framed;
   types::YieldCounter counter;
-  for (auto position = text.begin(); position != text.end(); counter.count_iteration()) {
-    const auto start = position;
-    const char32_t character = boost::locale::utf::utf_traits<char>::decode_valid(position);
+  for (; !text.empty(); counter.count_iteration()) {
+    const auto start = text.begin();
+    const char32_t character = take_code_point(text);
     const auto range = std::ranges::lower_bound(word_ranges, character, {}, &CharacterRange::last);
     const char marker = range != word_ranges.end() && range->first <= character ? 'w' : ' ';
-    framed.append({marker, '\0'}).append(start, position) += marker;
+    framed.append({marker, '\0'}).append(start, text.begin()) += marker;
   }
   return types::Value::from_text(framed);
 }

@@ -280,10 +280,8 @@ Value encode_code_point(const FunctionCall& call) {
 }
 
 Value decode_code_point(const FunctionCall& call) {
-  const std::string_view text = call[0].get_text();
-  auto position = text.begin();
-  return Value::from_integer(
-      text.empty() ? 0 : boost::locale::utf::utf_traits<char>::decode_valid(position));
+  std::string_view text = call[0].get_text();
+  return Value::from_integer(text.empty() ? 0 : take_code_point(text));
 }
 
 Value overlay_text(const FunctionCall& call) {

@@ -115,8 +115,8 @@ class BarrierAnalyzer {
       local_variables_.merge(make_variable_set(
           {node.index, node.query ? static_cast<uint32_t>(node.query->visible_count) : 1}));
     }
-    return std::ranges::all_of(node.arguments, [&](const Expression& argument) {
-      return collect_fallible_parts(argument, parts);
+    return std::ranges::all_of(list_evaluated_operands(node), [&](const Expression* operand) {
+      return collect_fallible_parts(*operand, parts);
     });
   }
 
@@ -137,7 +137,8 @@ BarrierConjuncts split_at_barrier(const FromItem& barrier, Conjuncts conjuncts) 
   for (Conjunct& conjunct : conjuncts) {
     const auto parts = analyzer.analyze_condition(*conjunct.expression);
     // A filter can skip a fallible part, as in `$1 = 0 OR a = 1 / $1`. An index lookup never does.
-    if (!parts || (!(parts->fallible_operands.empty() && parts->fallible_subqueries.empty()) &&
+    if (!parts || ((!parts->fallible_operands.empty() || !parts->fallible_subqueries.empty() ||
+                    allocates_value(*conjunct.expression)) &&
                    absl::c_linear_search(choice.remaining_conditions, conjunct.expression))) {
       result.outside.push_back(std::move(conjunct));
       continue;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/functions/function.h"
+#include "sql/planner/infallible.h"
 #include "types/cast.h"
 
 namespace walshift::sql {
@@ -43,6 +44,28 @@ void append_operands(Expressions& operands, const Expression& condition) {
   }
 }
 
+// A match with a constant pattern can fail only because of that pattern.
+bool can_guard(const Conjunct& conjunct) {
+  const Expression& condition = *conjunct.expression;
+  const bool is_match = condition.function != nullptr && condition.arguments.size() == 2 &&
+                        condition.function->name.find('~') != std::string::npos &&
+                        (condition.arguments[1].kind == ExpressionKind::kConstant ||
+                         condition.arguments[1].kind == ExpressionKind::kParameter);
+  return is_infallible(is_match ? condition.arguments[0] : condition);
+}
+
+// Approximates PostgreSQL's cost, in which a subquery outweighs any usual expression.
+size_t count_calls(const Expression& condition) {
+  constexpr size_t kSubqueryCallCount = 100;
+  size_t count = 0;
+  visit_nodes(condition, [&](const Expression& node) {
+    const bool is_conversion =
+        node.kind == ExpressionKind::kCast && node.arguments[0].kind == ExpressionKind::kVariable;
+    count += node.query ? kSubqueryCallCount : node.function != nullptr || is_conversion;
+  });
+  return count;
+}
+
 }  // namespace
 
 Expressions split_conjunction(const Expression& condition) {
@@ -66,13 +89,41 @@ Expressions list_expressions(const Conjuncts& conjuncts) {
   return expressions;
 }
 
-Conjuncts take_independent_conjuncts(Conjuncts& conjuncts, const VariableSet& variables) {
+Conjuncts take_independent_conjuncts(Conjuncts& conjuncts, const VariableSet& variables,
+                                     const VariableSet& row_variables) {
   Conjuncts independent;
   for (Conjunct& conjunct : std::exchange(conjuncts, {})) {
-    (conjunct.is_volatile || conjunct.reads_any(variables) ? conjuncts : independent)
-        .push_back(std::move(conjunct));
+    const bool is_independent = !conjunct.reads_any(variables) &&
+                                (!conjunct.is_volatile || conjunct.reads_any(row_variables));
+    (is_independent ? independent : conjuncts).push_back(std::move(conjunct));
   }
   return independent;
+}
+
+void order_conjuncts(Conjuncts& conjuncts) {
+  if (conjuncts.size() < 2) {
+    return;
+  }
+  // Each volatile conjunct ends a run, within which the guards come first.
+  std::vector<Conjuncts> runs(1);
+  std::vector<size_t> max_call_counts;  // For each ended run, of it and of the earlier ones.
+  for (Conjunct& conjunct : std::exchange(conjuncts, {})) {
+    if (conjunct.is_volatile) {
+      max_call_counts.push_back(std::max(count_calls(*conjunct.expression),
+                                         max_call_counts.empty() ? 0 : max_call_counts.back()));
+      runs.back().push_back(std::move(conjunct));
+      runs.emplace_back();
+    } else {
+      const auto costlier =
+          std::ranges::upper_bound(max_call_counts, count_calls(*conjunct.expression));
+      runs[costlier - max_call_counts.begin()].push_back(std::move(conjunct));
+    }
+  }
+  for (Conjuncts& run : runs) {
+    move_matches_first(run, std::not_fn(&Conjunct::is_volatile));
+    move_matches_first(run, can_guard);
+    std::ranges::move(run, std::back_inserter(conjuncts));
+  }
 }
 
 std::optional<Comparison> match_comparison(const Expression& expression,

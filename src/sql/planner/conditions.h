@@ -26,8 +26,24 @@ Expressions split_conjunction(const Expression& condition);
 void append_conjuncts(Conjuncts& conjuncts, const std::optional<Expression>& condition);
 Expressions list_expressions(const Conjuncts& conjuncts);
 
-// Removes and returns the conjuncts that can be evaluated before `variables` are set.
-Conjuncts take_independent_conjuncts(Conjuncts& conjuncts, const VariableSet& variables);
+// Removes and returns the conjuncts that can be evaluated before `variables` are set. As in
+// PostgreSQL, a volatile one must also read one of `row_variables`, and then runs for their rows.
+Conjuncts take_independent_conjuncts(Conjuncts& conjuncts, const VariableSet& variables,
+                                     const VariableSet& row_variables = {});
+
+// Replaces std::stable_partition, which uses a deprecated function in libstdc++ 12.
+template <typename Element>
+void move_matches_first(std::vector<Element>& elements, const auto& is_match) {
+  std::vector<Element> others;
+  for (Element& element : std::exchange(elements, {})) {
+    (is_match(element) ? elements : others).push_back(std::move(element));
+  }
+  std::ranges::move(others, std::back_inserter(elements));
+}
+
+// Puts the conjuncts that cannot fail first, so that they guard the others. A volatile conjunct
+// never moves forward, and as in PostgreSQL, only those with fewer calls move before it.
+void order_conjuncts(Conjuncts& conjuncts);
 
 enum class ComparisonKind { kEqual, kLess, kLessOrEqual, kGreater, kGreaterOrEqual };
 

@@ -52,7 +52,6 @@ bool is_infallible_node(const Expression& node) {
     case kCase:
     case kCoalesce:
     case kLet:
-    case kArray:
     case kAnyElement:
       return true;
     default:
@@ -60,8 +59,31 @@ bool is_infallible_node(const Expression& node) {
   }
 }
 
+std::vector<const Expression*> list_evaluated_operands(const Expression& node) {
+  std::vector<const Expression*> operands;
+  for (const Expression& argument : node.arguments) {
+    if (&argument == node.arguments.data() && is_list_test(node)) {
+      std::ranges::transform(argument.arguments, std::back_inserter(operands),
+                             [](const Expression& element) { return &element; });
+    } else {
+      operands.push_back(&argument);
+    }
+  }
+  return operands;
+}
+
 bool is_infallible(const Expression& expression) {
-  return !contains_node(expression, std::not_fn(is_infallible_node));
+  return is_infallible_node(expression) &&
+         std::ranges::all_of(list_evaluated_operands(expression),
+                             [](const Expression* operand) { return is_infallible(*operand); });
+}
+
+bool allocates_value(const Expression& expression) {
+  return contains_node(expression, [](const Expression& node) {
+    return node.kind == ExpressionKind::kCall
+               ? !is_comparison(node)
+               : node.kind == ExpressionKind::kCast && node.arguments[0].type.oid == types::kBpchar;
+  });
 }
 
 }  // namespace walshift::sql

@@ -8,9 +8,16 @@ namespace walshift::sql {
 // True for a call of =, <>, <, <=, > or >=.
 bool is_comparison(const Expression& node);
 
-// True if `node` cannot fail unless one of its arguments does.
+// Returns the arguments of `node`, with the elements of an IN list in place of their array.
+std::vector<const Expression*> list_evaluated_operands(const Expression& node);
+
+// True if `node` cannot fail unless one of those operands does.
 bool is_infallible_node(const Expression& node);
 
 bool is_infallible(const Expression& expression);
+
+// True if `expression` can create a value of any length. Even if it is infallible, it then gets
+// 53200 when large values have used up the memory budget, which a client can arrange.
+bool allocates_value(const Expression& expression);
 
 }  // namespace walshift::sql

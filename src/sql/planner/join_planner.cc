@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
 #include "common/log.h"
@@ -8,6 +9,7 @@
 #include "sql/executor/relational.h"
 #include "sql/executor/sources.h"
 #include "sql/planner/barrier.h"
+#include "sql/planner/infallible.h"
 #include "sql/planner/planner.h"
 #include "sql/planner/semi_joins.h"
 
@@ -57,6 +59,14 @@ std::pair<Selectivity, size_t> rate_access(const FromItem& item, const Expressio
   return {choice.selectivity, choice.path.equalities.size()};
 }
 
+// True if a key can fail, and all keys can be evaluated again afterward, which a subquery cannot.
+bool can_defer_key_errors(Expressions keys, const Expressions& other_keys) {
+  std::ranges::copy(other_keys, std::back_inserter(keys));
+  return std::ranges::any_of(keys, [](const Expression* key) { return !is_infallible(*key); }) &&
+         std::ranges::all_of(keys,
+                             [](const Expression* key) { return Usage(*key).subqueries.empty(); });
+}
+
 // Turns the equalities between the two sides into hash keys, and the rest into conditions.
 void assign_join_conditions(HashJoin& join, const Conjuncts& conjuncts,
                             const VariableSet& left_variables, const VariableSet& right_variables) {
@@ -70,6 +80,9 @@ void assign_join_conditions(HashJoin& join, const Conjuncts& conjuncts,
       join.conditions.push_back(conjunct.expression);
     }
   }
+  if (conjuncts.size() > 1 && can_defer_key_errors(join.left_keys, join.right_keys)) {
+    join.unhashed_conditions = list_expressions(conjuncts);
+  }
 }
 
 }  // namespace
@@ -78,10 +91,17 @@ struct Planner::JoinInput {
   const FromItem* item;
   VariableSet variables;
   VariableSet read_variables;  // Those of outer queries and, if it is LATERAL, of other inputs.
+  bool is_volatile = false;
+  // It is volatile and reads other inputs of an inner join, so it runs once for each of their rows.
+  bool is_volatile_lateral = false;
+  bool is_argument_source = false;  // Such an input reads it, directly or not.
+  bool is_stored = false;           // Other inputs are joined between its arguments and it.
 
   // The input with the highest rank is joined next. The criteria, in order: its LATERAL references
-  // are available; a condition connects it to the joined inputs; an index restricts it now; it
-  // would not get a narrower index access later; it has a filter.
+  // are available; a condition connects it to the joined inputs; it has no side effects for rows
+  // that another input could remove; it is an argument source, whose rows later joins then repeat
+  // only consecutively; an index restricts it now; it would not get a narrower index access later;
+  // it has a filter.
   auto compute_rank(const Conjuncts& conjuncts, const VariableSet& joined_variables,
                     const VariableSet& pending_variables) const {
     runtime::yield_if_due();
@@ -105,7 +125,8 @@ struct Planner::JoinInput {
     const Selectivity selectivity = rate_access(*item, ready_conditions).first;
     const bool has_best_access = selectivity == rate_access(*item, conditions).first;
     return std::tuple(!have_common_variable(read_variables, pending_variables), is_connected,
-                      selectivity, has_best_access, !ready_conditions.empty());
+                      !is_volatile_lateral, is_argument_source, selectivity, has_best_access,
+                      !ready_conditions.empty());
   }
 };
 
@@ -134,7 +155,9 @@ VariableSet Planner::collect_live_variables(const FromItem& item) {
 }
 
 Planner::JoinInput Planner::describe_input(const FromItem& item) {
-  JoinInput input{&item, collect_live_variables(item), Usage(item).read_variables};
+  Usage usage(item);
+  JoinInput input{&item, collect_live_variables(item), std::move(usage.read_variables),
+                  usage.is_volatile};
   absl::erase_if(input.read_variables,
                  [&](VariableIndex variable) { return input.variables.contains(variable); });
   return input;
@@ -163,6 +186,7 @@ Operator Planner::plan_from(const FromItems& items, const std::optional<Expressi
 // The result applies all of `conjuncts`.
 Operator Planner::plan_item(const FromItem& item, Conjuncts conjuncts) {
   stack_guard_.check_depth();
+  order_conjuncts(conjuncts);
   Operator lookup = item.kind == FromKind::kJoin ? Operator() : plan_cached_lookup(item, conjuncts);
   return lookup ? std::move(lookup) : plan_source(item, std::move(conjuncts));
 }
@@ -194,6 +218,7 @@ Operator Planner::plan_cached_lookup(const FromItem& item, const Conjuncts& conj
   if (const Usage usage(item); usage.is_volatile || usage.is_correlated()) {
     return {};
   }
+  lookup.defers_key_errors = can_defer_key_errors(lookup.probes, lookup.keys);
   lookup.input = plan_source(item, std::move(local_conjuncts));
   return add_filter(std::move(lookup), std::move(other_conditions));
 }
@@ -235,10 +260,7 @@ Operator Planner::plan_source(const FromItem& item, Conjuncts conjuncts) {
     case FromKind::kVirtualTable:
       return apply_conjuncts(VirtualTableScan{&item});
     case FromKind::kFunction:
-      return apply_conjuncts(FunctionScan{
-          item.functions, item.has_ordinality
-                              ? std::optional(item.variables.first + item.variables.count - 1)
-                              : std::nullopt});
+      return apply_conjuncts(plan_function(item));
     case FromKind::kValues:
       return apply_conjuncts(ValuesScan{&item});
     case FromKind::kSubquery:
@@ -259,10 +281,22 @@ Operator Planner::plan_source(const FromItem& item, Conjuncts conjuncts) {
   log_fatal("invalid FROM item kind {}", static_cast<int>(item.kind));
 }
 
+Operator Planner::plan_function(const FromItem& item) {
+  FunctionScan scan{item.functions};
+  if (item.has_ordinality) {
+    scan.ordinality_variable = item.variables.first + item.variables.count - 1;
+  }
+  if (!stored_scans_.items.contains(&item)) {
+    return scan;
+  }
+  return StoredScan{scan, &item, list_variables(collect_live_variables(item))};
+}
+
 Operator Planner::plan_barrier(const FromItem& barrier, Conjuncts conjuncts, bool is_index_join) {
   stack_guard_.check_depth();
   BarrierConjuncts split = split_at_barrier(barrier, std::move(conjuncts));
   append_conjuncts(split.inside, barrier.condition);
+  order_conjuncts(split.inside);
   Operator plan = is_index_join ? plan_index_join(barrier.children[0], split.inside)
                                 : plan_item(barrier.children[0], std::move(split.inside));
   if (const size_t count = split.fallible_operands.size(); count > 0) {
@@ -292,14 +326,25 @@ Operator Planner::plan_table(const FromItem& item, AccessChoice choice) {
 // Orders the inputs greedily, and applies each conjunct as early as possible.
 Operator Planner::plan_inner_join(const FromItems& items, Conjuncts conjuncts) {
   FromItems leaves;
+  Conjuncts outer_conjuncts = std::exchange(conjuncts, {});
   for (const FromItem* item : items) {
     flatten_inner_joins(*item, leaves, conjuncts);
   }
+  std::ranges::move(outer_conjuncts, std::back_inserter(conjuncts));
   std::vector<JoinInput> inputs;
   VariableSet pending_variables;
   for (const FromItem* leaf : leaves) {
-    inputs.push_back(describe_input(*leaf));
-    pending_variables.insert(inputs.back().variables.begin(), inputs.back().variables.end());
+    JoinInput& input = inputs.emplace_back(describe_input(*leaf));
+    input.is_volatile_lateral =
+        input.is_volatile && have_common_variable(input.read_variables, pending_variables);
+    pending_variables.insert(input.variables.begin(), input.variables.end());
+  }
+  VariableSet argument_variables;
+  for (JoinInput& input : inputs | std::views::reverse) {
+    input.is_argument_source = have_common_variable(input.variables, argument_variables);
+    if (input.is_volatile_lateral || input.is_argument_source) {
+      argument_variables.insert(input.read_variables.begin(), input.read_variables.end());
+    }
   }
   VariableSet joined_variables;
   Operator plan;
@@ -307,9 +352,16 @@ Operator Planner::plan_inner_join(const FromItems& items, Conjuncts conjuncts) {
     const auto next = std::ranges::max_element(inputs, {}, [&](const JoinInput& input) {
       return input.compute_rank(conjuncts, joined_variables, pending_variables);
     });
+    for (JoinInput& input : inputs) {
+      if (input.is_volatile_lateral && !input.is_stored && &input != &*next &&
+          !have_common_variable(input.read_variables, pending_variables)) {
+        input.is_stored = true;
+        plan = StoredScanScope{std::move(plan), {input.item}, /*is_per_row=*/true};
+      }
+    }
     absl::erase_if(pending_variables,
                    [&](VariableIndex variable) { return next->variables.contains(variable); });
-    Conjuncts ready = take_independent_conjuncts(conjuncts, pending_variables);
+    Conjuncts ready = take_independent_conjuncts(conjuncts, pending_variables, next->variables);
     plan = plan ? add_join(std::move(plan), joined_variables, *next, std::move(ready),
                            JoinKind::kInner)
                 : plan_item(*next->item, std::move(ready));
@@ -328,23 +380,34 @@ Operator Planner::plan_outer_join(const FromItem& join, Conjuncts conjuncts) {
     throw Error(sql_state::kFeatureNotSupported,
                 "FOR UPDATE cannot be applied to the nullable side of an outer join");
   }
-  Operator left_plan = plan_item(left, kind == JoinKind::kLeft
-                                           ? take_independent_conjuncts(conjuncts, right.variables)
-                                           : Conjuncts());
+  const VariableSet left_variables = collect_live_variables(left);
+  Operator left_plan =
+      plan_item(left, kind == JoinKind::kLeft
+                          ? take_independent_conjuncts(conjuncts, right.variables, left_variables)
+                          : Conjuncts());
   Conjuncts join_conjuncts;
   append_conjuncts(join_conjuncts, join.condition);
-  return add_filter(add_join(std::move(left_plan), collect_live_variables(left), right,
-                             std::move(join_conjuncts), kind),
-                    list_expressions(conjuncts));
+  return add_filter(
+      add_join(std::move(left_plan), left_variables, right, std::move(join_conjuncts), kind),
+      list_expressions(conjuncts));
 }
 
 // Uses a nested loop if `right` is LATERAL or the left row narrows its index access.
 Operator Planner::add_join(Operator left, const VariableSet& left_variables, const JoinInput& right,
                            Conjuncts conjuncts, JoinKind kind) {
+  order_conjuncts(conjuncts);
+  if (right.is_stored) {
+    Operator rows = StoredScan{
+        plan_item(*right.item,
+                  take_independent_conjuncts(conjuncts, left_variables, right.variables)),
+        right.item, list_variables(right.variables)};
+    return NestedLoopJoin{std::move(left),
+                          add_filter(std::move(rows), list_expressions(conjuncts))};
+  }
   Conjuncts pair_conjuncts = conjuncts;
   Conjuncts right_conjuncts;
   if (kind != JoinKind::kFull) {
-    right_conjuncts = take_independent_conjuncts(pair_conjuncts, left_variables);
+    right_conjuncts = take_independent_conjuncts(pair_conjuncts, left_variables, right.variables);
   }
   HashJoin join{.kind = kind,
                 .left_variables = list_variables(left_variables),
@@ -363,6 +426,7 @@ Operator Planner::add_join(Operator left, const VariableSet& left_variables, con
   // The table need not store a column that only its key reads, unless a row lock rechecks the join.
   for (const Expression* key : join.right_keys) {
     if (key->kind == ExpressionKind::kVariable && row_key_variables_.empty() &&
+        join.unhashed_conditions.empty() &&
         !usage_.repeatedly_read_variables.contains(key->index)) {
       std::erase(join.right_variables, key->index);
     }

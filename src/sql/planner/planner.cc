@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/task.h"
+#include "sql/binder/equality.h"
 #include "sql/executor/aggregate.h"
 #include "sql/executor/join.h"
 #include "sql/executor/relational.h"
@@ -51,6 +53,18 @@ bool postpones_row_functions(const Query& query) {
     }
   }
   return true;
+}
+
+// Calls with equal keys share one sort, so they agree on the order of peers and on volatile keys.
+std::vector<std::vector<const WindowCall*>> group_window_calls(const Query& query) {
+  std::vector<std::vector<const WindowCall*>> groups;
+  for (const WindowCall& call : query.windows) {
+    runtime::yield_if_due();
+    const auto group = std::ranges::find_if(
+        groups, [&](const auto& calls) { return have_equal_keys(*calls.front(), call); });
+    (group != groups.end() ? *group : groups.emplace_back()).push_back(&call);
+  }
+  return groups;
 }
 
 Operator add_condition(Operator input, const std::optional<Expression>& condition) {
@@ -134,6 +148,10 @@ Operator Planner::plan_query(const Query& query, VariableRange outputs) {
   Operator plan = plan_outputs(query, variables, row_count_variable);
   if (row_count_variable) {
     plan = Limit{std::move(plan), &query, *row_count_variable};
+  }
+  if (const auto entry = stored_scans_.discarded_items.find(&query);
+      entry != stored_scans_.discarded_items.end()) {
+    plan = StoredScanScope{std::move(plan), entry->second};
   }
   std::vector<const CommonTable*> correlated_tables;
   for (const auto& table : query.common_tables) {
@@ -230,9 +248,9 @@ Operator Planner::plan_input(const Query& query, Variables& input_variables, boo
     const VariableSet from_variables = collect_live_variables(*query.from);
     input_variables.assign(from_variables.begin(), from_variables.end());
   }
-  for (const WindowCall& call : query.windows) {
-    plan = Window{std::move(plan), &call, input_variables};
-    input_variables.push_back(call.variable);
+  for (const std::vector<const WindowCall*>& calls : group_window_calls(query)) {
+    plan = Window{std::move(plan), calls, input_variables};
+    std::ranges::transform(calls, std::back_inserter(input_variables), &WindowCall::variable);
   }
   if (!query.row_functions.empty() && !postpones_row_functions(query)) {
     plan = NestedLoopJoin{std::move(plan), FunctionScan{query.row_functions}};
@@ -282,7 +300,11 @@ Operator Planner::plan_extremum_lookups(const Query& query) {
 }
 
 Subplans Planner::plan_subplans() {
-  Subplans subplans;
+  const auto* insert = std::get_if<Insert>(&body_);
+  const bool locks_target = insert != nullptr
+                                ? insert->on_conflict && !insert->on_conflict->assignments.empty()
+                                : !std::holds_alternative<Query>(body_);
+  Subplans subplans{.locks_rows = locks_target || !usage_.row_locked_tables.empty()};
   for (const Query* query : usage_.subqueries) {
     const VariableRange outputs = allocate_variables(query->visible_count);
     subplans.subqueries[query] = {plan_query(*query, outputs), outputs,

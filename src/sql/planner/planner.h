@@ -7,6 +7,7 @@
 #include "sql/executor/row_lock.h"
 #include "sql/executor/subquery.h"
 #include "sql/planner/access_path.h"
+#include "sql/planner/stored_scans.h"
 
 namespace walshift::sql {
 
@@ -17,7 +18,9 @@ class Planner {
   using FromItems = std::vector<const FromItem*>;
 
   explicit Planner(const BoundStatement& statement)
-      : usage_(statement), variable_count_(statement.variable_types.size()) {}
+      : usage_(statement),
+        variable_count_(statement.variable_types.size()),
+        body_(statement.body) {}
 
   const Usage& get_usage() const { return usage_; }
 
@@ -45,6 +48,7 @@ class Planner {
   Operator plan_from(const FromItems& items, const std::optional<Expression>& where);
   Operator plan_item(const FromItem& item, Conjuncts conjuncts);
   Operator plan_source(const FromItem& item, Conjuncts conjuncts);
+  Operator plan_function(const FromItem& item);
   Operator plan_cached_lookup(const FromItem& item, const Conjuncts& conjuncts);
   Operator plan_index_join(const FromItem& item, const Conjuncts& conjuncts);
   Operator plan_barrier(const FromItem& barrier, Conjuncts conjuncts, bool is_index_join);
@@ -65,7 +69,9 @@ class Planner {
 
   StackGuard stack_guard_;
   const Usage usage_;
+  const StoredScans stored_scans_ = find_stored_scans(usage_);
   size_t variable_count_;
+  const decltype(BoundStatement::body)& body_;
   absl::flat_hash_map<const FromItem*, VariableIndex> row_key_variables_;
 };
 

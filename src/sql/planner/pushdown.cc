@@ -195,13 +195,25 @@ bool is_variable(const Expression& expression) {
   return expression.kind == ExpressionKind::kVariable;
 }
 
-// True if `condition` cannot fail, and is not true while its variables are all NULL.
-bool rejects_nulls(const Expression& condition) {
+void collect_variables(const FromItem& item, VariableSet& variables) {
+  variables.merge(make_variable_set(item.variables));
+  for (const FromItem& child : item.children) {
+    collect_variables(child, variables);
+  }
+}
+
+// True if `condition` may remove rows from the nullable side of an outer join, which sets
+// `variables`: it cannot fail, and it is not true for the row of NULLs that replaces them.
+bool rejects_nulls(const Expression& condition, const VariableSet& variables) {
   const bool is_not_null_test = condition.kind == ExpressionKind::kNot &&
                                 condition.arguments[0].kind == ExpressionKind::kIsNull;
   const Expression& test = is_not_null_test ? condition.arguments[0] : condition;
+  // A condition on the other side alone has the same result for both rows.
   return (is_not_null_test || is_comparison(test)) && is_infallible(test) &&
-         std::ranges::any_of(test.arguments, is_variable);
+         std::ranges::any_of(test.arguments, [&](const Expression& operand) {
+           return is_variable(operand) &&
+                  (variables.contains(operand.index) || !Usage(test).reads_any(variables));
+         });
 }
 
 // Returns `b = 1` for `a = 1 AND a = b`, where `b` is one of `variables`.
@@ -221,8 +233,24 @@ Conditions derive_conditions(const Expressions& conditions, VariableRange variab
   return translate_conditions(conditions, equal_variables, {true, true});
 }
 
+// Flattens the conjunction `condition`, and applies order_conjuncts to it.
+void move_guards_first(Expression* condition) {
+  if (condition == nullptr || condition->kind != ExpressionKind::kAnd) {
+    return;
+  }
+  std::optional<Expression> written = std::move(*condition);
+  Conjuncts conjuncts;
+  append_conjuncts(conjuncts, written);
+  order_conjuncts(conjuncts);
+  *condition = {ExpressionKind::kAnd, types::kBool};
+  for (const Conjunct& conjunct : conjuncts) {
+    condition->arguments.push_back(std::move(const_cast<Expression&>(*conjunct.expression)));
+  }
+}
+
 // Any row of `item` that fails one of `conditions` has no effect on the result.
 void push_into_item(FromItem& item, Expressions conditions) {
+  move_guards_first(item.condition ? &*item.condition : nullptr);
   const bool is_set_operation = item.kind == FromKind::kSetOperation;
   // A subquery without FROM, such as the projection of a view, has no input to filter.
   if (!conditions.empty() && item.query && (is_set_operation || item.query->from)) {
@@ -235,39 +263,25 @@ void push_into_item(FromItem& item, Expressions conditions) {
                       {is_set_operation && !(is_union && item.keeps_duplicates), !is_union});
     }
   }
-  if (item.kind == FromKind::kBarrier && (item.condition || !item.children[0].query)) {
-    std::erase_if(conditions, [](const Expression* each) { return !is_infallible(*each); });
+  if (item.kind == FromKind::kBarrier) {
+    // A subquery evaluates a fallible condition after its own, and any other one among them.
+    const bool accepts_fallible = !item.condition && item.children[0].query;
+    std::erase_if(conditions, [&](const Expression* each) {
+      return is_infallible(*each) ? allocates_value(*each) : !accepts_fallible;
+    });
   }
   for (size_t i = 0; i < item.children.size(); ++i) {
-    Expressions child_conditions;
-    std::ranges::copy_if(conditions, std::back_inserter(child_conditions),
-                         [&](const Expression* condition) {
-                           return !item.is_nullable_child(i) || rejects_nulls(*condition);
-                         });
+    Expressions child_conditions = conditions;
+    if (item.is_nullable_child(i)) {
+      VariableSet variables;
+      collect_variables(item.children[i], variables);
+      std::erase_if(child_conditions,
+                    [&](const Expression* each) { return !rejects_nulls(*each, variables); });
+    }
     if (item.condition && !item.is_nullable_child(1 - i)) {
       std::ranges::copy(split_conjunction(*item.condition), std::back_inserter(child_conditions));
     }
     push_into_item(item.children[i], std::move(child_conditions));
-  }
-}
-
-// A match with a constant pattern can fail only because of that pattern.
-bool can_guard(const Expression& condition) {
-  const bool is_match = condition.function != nullptr && condition.arguments.size() == 2 &&
-                        condition.function->name.find('~') != std::string::npos &&
-                        (condition.arguments[1].kind == ExpressionKind::kConstant ||
-                         condition.arguments[1].kind == ExpressionKind::kParameter);
-  return is_infallible(is_match ? condition.arguments[0] : condition);
-}
-
-// Side effects keep their written order.
-void move_guards_first(Expression* condition) {
-  if (condition != nullptr && condition->kind == ExpressionKind::kAnd && !is_volatile(*condition)) {
-    Conditions others;
-    for (Expression& operand : std::exchange(condition->arguments, {})) {
-      (can_guard(operand) ? condition->arguments : others).push_back(std::move(operand));
-    }
-    std::ranges::move(others, std::back_inserter(condition->arguments));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "sql/binder/expression_builder.h"
+#include "sql/planner/access_path.h"
 #include "sql/planner/infallible.h"
 #include "sql/planner/pushdown.h"
 #include "sql/planner/usage.h"
@@ -26,6 +27,25 @@ ReadCounts count_reads(const QueryLevel& level) {
 
 bool has_side_effects(const Usage& usage) {
   return usage.is_volatile || !usage.row_locked_tables.empty();
+}
+
+// Later passes can remove every expression in which a LATERAL item reads another item.
+void record_lateral_references(const QueryLevel& level,
+                               const std::vector<types::Type>& variable_types) {
+  VariableSet earlier_variables;
+  visit_leaf_items(level.from, [&](FromItem& item, bool) {
+    if (item.query && !earlier_variables.empty()) {
+      const Usage usage(item);
+      for (const VariableIndex variable : usage.read_variables) {
+        if (usage.is_volatile && earlier_variables.contains(variable)) {
+          item.lateral_references.push_back({.kind = ExpressionKind::kVariable,
+                                             .type = variable_types[variable],
+                                             .index = variable});
+        }
+      }
+    }
+    earlier_variables.merge(make_variable_set(item.variables));
+  });
 }
 
 bool can_inline(const CommonTable& table) {
@@ -187,6 +207,52 @@ void remove_unused_columns(FromItem& item, const ReadCounts& read_counts) {
   }
 }
 
+// True if `join` adds neither rows nor values that `level` reads to those of its left side.
+bool is_unused_join(const FromItem& join, const QueryLevel& level) {
+  const FromItem& right = join.children[1];
+  if (right.kind != FromKind::kTable || right.locks_rows || !join.condition ||
+      has_side_effects(Usage(*join.condition))) {
+    return false;
+  }
+  const AccessChoice choice = choose_access_path(right, split_conjunction(*join.condition));
+  if (choice.selectivity != Selectivity::kUniqueKey ||
+      !std::ranges::all_of(choice.path.equalities, &KeyEquality::has_single_value)) {
+    return false;
+  }
+  int64_t read_count = 0;
+  const auto is_column = [&](const Expression& node) {
+    return node.kind == ExpressionKind::kVariable &&
+           node.index - right.variables.first < right.variables.count;
+  };
+  visit_variables(level, [&](const Expression& node) { read_count += is_column(node); });
+  visit_all_nodes(const_cast<Expression&>(*join.condition),
+                  [&](const Expression& node) { read_count -= is_column(node); });
+  return read_count == 0;
+}
+
+// As in PostgreSQL, the condition of such a LEFT JOIN is never evaluated, and so cannot fail.
+void remove_unused_joins(FromItem& item, const QueryLevel& level) {
+  while (item.join_kind == JoinKind::kLeft && item.condition && !is_infallible(*item.condition) &&
+         is_unused_join(item, level)) {
+    item = FromItem(std::move(item.children[0]));
+  }
+  for (FromItem& child : item.children) {
+    remove_unused_joins(child, level);
+  }
+}
+
+// An operand that is the same for all rows decides first, as in `1 / a = 1 OR true`.
+void move_constant_operands_first(Expression& expression) {
+  std::ranges::for_each(expression.arguments, move_constant_operands_first);
+  if (expression.kind == ExpressionKind::kAnd || expression.kind == ExpressionKind::kOr) {
+    move_matches_first(expression.arguments, [](const Expression& operand) {
+      return !contains_node(operand, [](const Expression& node) {
+        return node.kind == ExpressionKind::kVariable;
+      }) && is_infallible(operand);
+    });
+  }
+}
+
 void remove_unused_results(const QueryLevel& level) {
   const auto remove_unused_calls = [&](auto& calls) {
     const ReadCounts read_counts = calls.empty() ? ReadCounts() : count_reads(level);
@@ -197,6 +263,9 @@ void remove_unused_results(const QueryLevel& level) {
   if (level.query != nullptr) {
     remove_unused_calls(level.query->windows);
     remove_unused_calls(level.query->aggregates);
+  }
+  if (level.from != nullptr) {
+    remove_unused_joins(*level.from, level);
   }
   std::optional<ReadCounts> read_counts;
   visit_leaf_items(level.from, [&](FromItem& item, bool) {
@@ -210,6 +279,11 @@ void remove_unused_results(const QueryLevel& level) {
 }  // namespace
 
 BoundStatement rewrite_statement(BoundStatement statement) {
+  if (Usage(statement).is_volatile) {
+    visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
+      record_lateral_references(level, statement.variable_types);
+    });
+  }
   inline_common_tables(statement);
   visit_levels(statement, LevelOrder::kInnerFirst, [&](const QueryLevel& level) {
     visit_leaf_items(level.from, [&](FromItem& item, bool is_nullable) {
@@ -220,6 +294,7 @@ BoundStatement rewrite_statement(BoundStatement statement) {
   });
   visit_levels(statement, LevelOrder::kOuterFirst, [](const QueryLevel& level) {
     remove_unused_results(level);
+    level.visit_roots(move_constant_operands_first);
     push_down_conditions(level);
   });
   visit_levels(statement, LevelOrder::kInnerFirst,

@@ -93,8 +93,15 @@ void Usage::add_part(const CommonTable& table) {
 
 void Usage::add_part(const FromItem& item) {
   stack_guard_.check_depth();
+  path_.emplace_back(&item);
+  const bool was_volatile = std::exchange(is_volatile, false);
   add_parts(item.variables, item.functions, item.rows, item.query, item.right_queries,
-            item.children, item.condition);
+            item.children, item.condition, item.lateral_references);
+  if (item.kind == FromKind::kFunction && is_volatile) {
+    volatile_function_paths.push_back(path_);
+  }
+  is_volatile |= was_volatile;
+  path_.pop_back();
   if (item.kind == FromKind::kTable && item.locks_rows) {
     row_locked_tables.insert(item.table->oid);
   } else if (item.kind == FromKind::kWorkingTable) {
@@ -105,9 +112,11 @@ void Usage::add_part(const FromItem& item) {
 }
 
 void Usage::add_part(const Query& query) {
+  path_.emplace_back(&query);
   add_parts(query.from, query.where, query.late_filter, query.group_keys, query.aggregates,
             query.having, query.windows, query.row_functions, query.outputs, query.offset,
             query.limit);
+  path_.pop_back();
 }
 
 void Usage::add_part(const std::shared_ptr<const Query>& query) {

@@ -16,6 +16,9 @@ bool have_common_variable(const VariableSet& left, const VariableSet& right);
 // they refer to.
 class Usage {
  public:
+  // Nested queries and FROM items, the outermost first.
+  using Path = std::vector<std::variant<const Query*, const FromItem*>>;
+
   template <typename Part>
   explicit Usage(const Part& part) {
     add_part(part);
@@ -38,6 +41,7 @@ class Usage {
   absl::flat_hash_set<const Expression*> any_tests;
   absl::flat_hash_set<const CommonTable*> common_tables;
   absl::flat_hash_set<Oid> row_locked_tables;
+  std::vector<Path> volatile_function_paths;  // Each ends with a kFunction item.
   bool is_volatile = false;
   size_t expression_size = 0;  // The memory of the expressions and their constants.
 
@@ -82,6 +86,7 @@ class Usage {
   void add_part(const BoundStatement& statement);
 
   StackGuard stack_guard_;
+  Path path_;
   VariableSet defined_variables_;
   std::vector<const CommonTable*> working_tables_;
 };

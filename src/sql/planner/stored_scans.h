@@ -1,0 +1,20 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "sql/planner/usage.h"
+
+namespace walshift::sql {
+
+// The volatile functions in FROM that can be scanned again with the same arguments. As in
+// PostgreSQL, such a scan repeats the stored rows instead of the call.
+struct StoredScans {
+  absl::flat_hash_set<const FromItem*> items;
+  // The items that get new arguments whenever a query starts.
+  absl::flat_hash_map<const Query*, std::vector<const FromItem*>> discarded_items;
+};
+
+// `usage` is that of a whole statement.
+StoredScans find_stored_scans(const Usage& usage);
+
+}  // namespace walshift::sql

@@ -1,0 +1,112 @@
+"""Text is valid UTF-8 wherever it comes from, and input has the value that PostgreSQL 18 gives."""
+
+import json
+
+import pytest
+
+from tests.integration.sql_outcome import capture_outcome, read_outcome
+
+PAYLOADS = {"08ff01": "\\xff\x01", "41e282": "A\\xe2\\x82", "eda080c3a9": "\\xed\\xa0\\x80é",
+            "c0af": "\\xc0\\xaf", "f4908080": "\\xf4\\x90\\x80\\x80",
+            "61" * 200_000 + "f0": "a\\xf0"}
+
+
+@pytest.mark.parametrize("plugin", ["test_decoding", "wal2json"])
+def test_binary_message_becomes_valid_text(node, plugin):
+    node.execute(f"SELECT pg_create_logical_replication_slot('feed', '{plugin}')")
+    for payload in [*PAYLOADS, "410042"]:
+        node.execute(f"SELECT pg_logical_emit_message(false, 'outbox', '\\x{payload}'::bytea)")
+    node.execute("CREATE TABLE flushed ()")
+    with node.connect() as session:
+        rows = read_outcome(session, b"SELECT data, lower(data), initcap(data), data ~ '\\yx'"
+                            b" FROM pg_logical_slot_peek_changes('feed', NULL, NULL)"
+                            b" WHERE data ILIKE '%outbox%'", is_ordered=True)["rows"]
+        exact_data, = session.execute("SELECT data FROM pg_logical_slot_get_binary_changes("
+                                      "'feed', NULL, NULL)").fetchone()
+    texts = [row[0].decode() for row in rows]
+    if plugin == "wal2json":
+        texts = [json.loads(text)["change"][0]["content"] for text in texts]
+    assert [text.endswith(end) for text, end in zip(texts, PAYLOADS.values())] == [True] * 6
+    assert b"\0" not in rows[6][0] and b"\xff" in exact_data
+
+
+@pytest.mark.parametrize("expression", [
+    r"E'\xff'", r"E'\303'", r"U&'\D800'", r"convert_from('\xff', 'UTF8')", "chr(55296)",
+    "chr(1114112)", r"encode('\xff00', 'escape')", r"""'"\ud800"'::jsonb""",
+    r"""'"\ud800"'::json #>> '{}'""", r"""'"\u0000"'::json #>> '{}'""", """'é'::"char"::text""",
+    """'é'::"char"::char(2)""", """(-1)::"char"::varchar""", "repeat('é', 40)::name", "'éé'::char",
+    "left('éé', -1)", "lpad('a', 2, 'éé')", "reverse('aé')", "translate('é', 'é', 'üö')",
+    "btrim('éa', 'ü')", "to_char(now(), 'é\\é')", "to_char(1, 'é9\\é')", "format('%1s', 'é')",
+    "format('%é')", "'é' LIKE 'é' ESCAPE 'ü'", "regexp_replace('é', '', 'x', 'g')",
+    "regexp_replace('é', 'é', '\\é')", "regexp_like('a', 'a', 'é')",
+    "regexp_split_to_array('éé', '')",
+    "decode('é', 'hex')", "decode('é', 'base64')", "'\\xé'::bytea", "to_date('é', 'YYYY')",
+    "'a' ~ '\\é'", "'a' ~ '[é-a]'", "set_config('application_name', repeat('é', 40), true)",
+])
+def test_result_or_error_is_valid_text(connection, expression):
+    result = connection.pgconn.exec_(f"SELECT {expression}".encode())
+    output = result.get_value(0, 0) if result.ntuples else result.error_message
+    assert output.decode(errors="replace").encode() == output and b"\0" not in output
+
+
+def copy_in(session, options, columns, data):
+    with session.transaction(force_rollback=True):
+        session.execute(f"CREATE TABLE copied ({columns})")
+        with session.cursor().copy(f"COPY copied FROM STDIN ({options})") as copy:
+            copy.write(data)
+        return session.execute("TABLE copied").fetchall()
+
+
+@pytest.mark.parametrize("copy_format", ["text", "csv"])
+def test_copy_keeps_a_byte_order_mark(connection, postgres, copy_format):
+    query = f"COPY (SELECT chr(65279) || 'a', chr(65279)) TO STDOUT (FORMAT {copy_format})"
+    with connection.cursor().copy(query) as copy:
+        data = b"".join(copy)
+    with postgres.connect() as reference:
+        for session in connection, reference:
+            rows = copy_in(session, f"FORMAT {copy_format}", "a text, b text", data)
+            assert rows == [("\ufeffa", "\ufeff")]
+
+
+@pytest.mark.parametrize("options, columns, data, expected", [
+    ("FORMAT csv", "a text", "x\n\\.\n", [("x",), ("\\.",)]),
+    ("FORMAT csv", "a text", "\\.\nx\n\\.", [("\\.",), ("x",), ("\\.",)]),
+    ("FORMAT csv", "a text, b text", "x,y\n\\.\n", [("x", "y")]),
+    ("FORMAT text", "a text", "x\n\\.\n", [("x",)]),
+    ("FORMAT csv, HEADER", "a text, b text", "\nx,y\n", [("x", "y")]),
+    ("FORMAT text, HEADER", "a text, b text", "\r\nx\ty\r\n", [("x", "y")]),
+])
+def test_copy_drops_no_row(connection, options, columns, data, expected):
+    assert copy_in(connection, options, columns, data) == expected
+
+
+@pytest.mark.parametrize("literal, offsets", [
+    ("2024-01-01 10:00 CST", {"UTC": -6, "Asia/Shanghai": 8, "America/Havana": -5}),
+    ("2024-01-01 10:00 PST", {"UTC": -8, "Asia/Manila": 8, "America/Los_Angeles": -8}),
+    ("2024-07-01 10:00 EST", {"America/New_York": -5, "UTC": -5}),
+    ("2024-07-01 10:00 IST", {"Asia/Kolkata": 5.5, "Europe/Dublin": 1, "UTC": 2}),
+    ("2012-07-01 10:00 MSK", {"UTC": 4, "Europe/Moscow": 4}),
+    ("2005-07-01 10:00 MSK", {"UTC": 3, "Europe/Moscow": 3}),
+    ("2024-07-01 10:00 SGT", {"UTC": 8}), ("2024-07-01 10:00 NPT", {"UTC": 5.75}),
+])
+def test_abbreviation_has_the_offset_of_the_session_zone(connection, literal, offsets):
+    query = f"SELECT extract(epoch FROM '{literal[:-4]}Z'::timestamptz - '{literal}')".encode()
+    for zone, offset in offsets.items():
+        connection.execute(f"SET TimeZone = '{zone}'")
+        for result in connection.pgconn.exec_(query), connection.pgconn.exec_params(query, []):
+            assert float(result.get_value(0, 0)) == offset * 3600, zone
+
+
+@pytest.mark.parametrize("old_type, literal", [
+    ("interval day", "3"), ("interval minute", "90"), ("interval(1)", "0.26 s"),
+    ("interval year", "2"), ("interval", "3")])
+def test_interval_default_keeps_its_value_in_a_type_change(connection, postgres, old_type, literal):
+    with postgres.connect() as reference:
+        outcomes = []
+        for session in connection, reference:
+            with session.transaction(force_rollback=True):
+                session.execute(f"CREATE TABLE terms (due {old_type} DEFAULT '{literal}');"
+                                "ALTER TABLE terms ALTER due TYPE interval")
+                outcomes.append(capture_outcome(
+                    session, "INSERT INTO terms DEFAULT VALUES RETURNING due::text"))
+    assert outcomes[0] == outcomes[1]

@@ -1,0 +1,138 @@
+"""A volatile function is called as often, and for the same rows, as in PostgreSQL."""
+
+import itertools
+
+import pytest
+
+from tests.integration.sql_outcome import capture_outcome
+
+SETUP = """
+    CREATE TABLE orders (id int PRIMARY KEY, step int); CREATE TABLE lines (id int, order_id int);
+    CREATE INDEX ON lines (order_id); CREATE SEQUENCE calls;
+    INSERT INTO orders SELECT n, 0 FROM generate_series(1, 4) n;
+    INSERT INTO lines SELECT n, n % 4 + 1 FROM generate_series(1, 12) n"""
+CALL = "nextval('calls')"
+
+# FROM items with the column n. {argument} is zero, and reads an outer row or none.
+SOURCES = [
+    f"generate_series({CALL} + {{argument}}, 1000, 1000) s(n)",
+    f"unnest(ARRAY[{CALL}, {{argument}}]) WITH ORDINALITY s(n)",
+    f"abs({CALL} + {{argument}}) s(n)",
+    f"LATERAL (SELECT {CALL} + {{argument}} AS n) s",
+    f"LATERAL (SELECT n FROM abs({CALL} + {{argument}}) f(n)) s",
+    f"LATERAL (SELECT n FROM abs({CALL} + {{argument}}) f(n) OFFSET 0) s",
+]
+# Queries in which PostgreSQL's count of calls does not depend on its plan.
+QUERIES = [
+    "SELECT count(n) FROM orders o, {source}",
+    "SELECT count(n) FROM orders o LEFT JOIN {source} ON true",
+    "SELECT count(n) FROM orders o, {source} WHERE o.id + random() < 3",
+    "SELECT count(n) FROM orders o JOIN {source} ON o.id + random() < 3",
+    "SELECT count(n) FROM orders o LEFT JOIN {source} ON true WHERE o.id + random() < 3",
+    "SELECT (SELECT count(n) FROM {source} WHERE n + o.id > 0) FROM orders o",
+    "SELECT count(*) FROM orders o WHERE (SELECT true FROM {source} WHERE n + o.id > 0 LIMIT 1)",
+    "SELECT c FROM orders o, LATERAL (SELECT count(*) c FROM {source} WHERE n + o.id > 0) x",
+    "SELECT (SELECT sum((SELECT count(*) FROM {source} WHERE n + l.id > 0)) FROM lines l)"
+    " FROM orders o",
+    "UPDATE orders o SET step = (SELECT count(n) * 0 FROM {source} WHERE n + o.id > 0)",
+]
+OTHER_QUERIES = [
+    *(f"SELECT count(DISTINCT n) FROM orders o {join} LATERAL ({subquery}) s(id, n) ON true"
+      for join in ("JOIN", "LEFT JOIN") for subquery in (
+          f"SELECT o.id, {CALL}", f"SELECT 1 / o.step, {CALL}", f"SELECT o.id, {CALL} OFFSET 0",
+          f"VALUES (o.id, {CALL})", f"SELECT * FROM (SELECT o.id, {CALL}) x",
+          f"SELECT o.id, {CALL} UNION ALL SELECT 1, {CALL}",
+          f"SELECT sum(l.id + o.id), {CALL} FROM lines l OFFSET 0")),
+    f"SELECT count(*) FROM orders o JOIN lines l ON l.id = o.step + 1 WHERE {CALL} + o.id > 0",
+    f"SELECT count(*) FROM orders o LEFT JOIN lines l ON l.id = o.id WHERE {CALL} + o.id > 0",
+    f"SELECT count(*) FROM orders o, lines l WHERE {CALL} > 0",
+    f"SELECT count(*) FROM orders o, lines l WHERE {CALL} + o.id + l.id > 0",
+    f"SELECT count(*) FROM lines WHERE {CALL} > 0 AND id = 3",
+    f"SELECT generate_series({CALL}, 3), generate_series({CALL}, 3)",
+    f"SELECT generate_series({CALL}, 3) + 1, generate_series({CALL}, 3)",
+    f"SELECT generate_series({CALL}, 3) ORDER BY generate_series({CALL}, 3)",
+    f"SELECT (json_each(json_build_object({CALL}, 1))).key,"
+    f" (json_each(json_build_object({CALL}, 1))).value::text",
+    f"SELECT sum((SELECT {CALL})) < sum((SELECT {CALL})) FROM orders",
+    f"SELECT row_number() OVER w, rank() OVER w FROM orders WINDOW w AS (ORDER BY {CALL})",
+    "WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL"
+    f" SELECT i + 1 FROM r, abs({CALL}) n WHERE i < 4) SELECT count(*) FROM r",
+]
+
+
+def count_calls(session, query):
+    session.execute("SELECT setval('calls', 1, false)")
+    outcome = capture_outcome(session, query)
+    return outcome, session.execute(f"SELECT {CALL} - 1").fetchone()[0]
+
+
+def test_call_counts_match_postgresql(connection, postgres):
+    queries = [query.format(source=source.format(argument=argument))
+               for query, source, argument in itertools.product(QUERIES, SOURCES, ("0", "o.step"))]
+    with postgres.connect() as reference:
+        # These plan nodes would skip calls according to the estimated cost.
+        reference.execute("SET enable_memoize = off")
+        for session in connection, reference:
+            session.execute(SETUP)
+        outcomes = [(query, count_calls(reference, query), count_calls(connection, query))
+                    for query in queries + OTHER_QUERIES]
+    differences = [f"{query}\n  expected {expected}, actual {actual}"
+                   for query, expected, actual in outcomes if actual != expected]
+    assert not differences, "\n".join(differences)
+
+
+@pytest.fixture
+def backlog(connection):
+    """A session on a node whose slot "feed" has one change for each of three routes."""
+    connection.execute("""
+        DROP TABLE IF EXISTS routes, events; CREATE TABLE events (name text);
+        CREATE TABLE routes (team text, name text, slot name, PRIMARY KEY (team, name));
+        INSERT INTO routes SELECT 'search', 'e' || n, 'feed' FROM generate_series(1, 3) n""")
+    for name in "feed", "other":
+        connection.execute("SELECT pg_create_logical_replication_slot(%s, 'test_decoding')", [name])
+    connection.execute("INSERT INTO events SELECT name FROM routes")
+    yield connection
+    connection.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+
+
+FEED = "pg_logical_slot_get_changes('feed', NULL, NULL)"
+CHANGES = "pg_logical_slot_get_changes(s.slot_name, NULL, NULL)"
+MATCH = "strpos(c.data, r.name) > 0"
+
+
+@pytest.mark.parametrize("query", [
+    f"SELECT sum((SELECT count(*) FROM {FEED} c WHERE {MATCH})) FROM routes r",
+    f"SELECT count(*) FROM routes r WHERE EXISTS (SELECT FROM {FEED} c WHERE {MATCH})",
+    f"SELECT count(*) FROM routes r, LATERAL (SELECT data FROM {FEED} c WHERE {MATCH}) x",
+    f"SELECT (SELECT sum((SELECT count(*) FROM {CHANGES} c WHERE {MATCH})) FROM routes r)"
+    " FROM pg_replication_slots s WHERE slot_name = 'feed'",
+    f"SELECT count(*) FROM pg_replication_slots s CROSS JOIN {CHANGES} c JOIN routes r ON {MATCH}"
+    " WHERE r.team = 'search' AND s.slot_name = 'feed'",
+    f"SELECT count(*) FROM routes r, pg_replication_slots s, {CHANGES} c"
+    f" WHERE r.team = 'search' AND r.slot = s.slot_name AND {MATCH}",
+    "SELECT count(*) FROM routes r JOIN pg_replication_slots s ON r.slot = s.slot_name,"
+    f" LATERAL (SELECT data FROM {CHANGES}) c WHERE {MATCH}",
+    f"SELECT count(*) FROM (SELECT ({FEED}).lsn, ({FEED}).data) c WHERE data LIKE 'table%'",
+])
+def test_every_consumed_change_is_returned(backlog, query):
+    assert backlog.execute(query).fetchall() == [(3,)]
+
+
+@pytest.mark.parametrize("clauses, expected_names", [
+    (", {call} WHERE pg_wal_lsn_diff(pg_current_wal_lsn(), s.restart_lsn) > 1e12",
+     ["feed", "other"]),
+    ("LEFT JOIN {call} ON true WHERE s.slot_name = 'feed' OR random() > 1", ["other"]),
+    ("JOIN routes r ON r.slot = s.slot_name, {call}", ["other"]),
+])
+def test_lateral_call_drops_only_the_selected_slots(backlog, clauses, expected_names):
+    backlog.execute("SELECT FROM pg_replication_slots s "
+                    + clauses.format(call="pg_drop_replication_slot(s.slot_name)"))
+    rows = backlog.execute("SELECT slot_name FROM pg_replication_slots ORDER BY 1")
+    assert [name for name, in rows] == expected_names
+
+
+def test_stored_result_of_a_function_spills(connection):
+    rows = connection.execute(
+        "SELECT (SELECT count(*) FROM generate_series(1, 100000 + (random() * 0)::int) n"
+        " WHERE n > m) FROM generate_series(0, 2) m")
+    assert rows.fetchall() == [(100000,), (99999,), (99998,)]
