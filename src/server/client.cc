@@ -193,7 +193,10 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
   options.cancel_key = generate_random_bytes(request->cancel_key_size);
   authorize_connection(*server.node.get_database().get_catalog(), options);
   if (options.is_replication) {
+    // libpq tries the next host only if the refusal precedes AuthenticationOk.
+    std::string authentication_result = std::exchange(connection.get_output(), {});
     server.node.get_slot_service().admit_consumer();
+    connection.get_output() = std::move(authentication_result);
   }
   if (link == nullptr) {
     return run_direct_session(server, connection, std::move(options));

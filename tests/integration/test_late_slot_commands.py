@@ -5,7 +5,6 @@ import errno
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
-import psycopg
 import psycopg2
 import pytest
 
@@ -143,8 +142,9 @@ def test_isolated_node_sends_consumers_to_other_nodes(start_cluster, role):
         cluster.kill([other for other in cluster.nodes if other is not node])
         with pytest.raises(psycopg2.Error, match="This node has no primary"):
             wait_until(stream.read_message, "the error", timeout=30)
-    with pytest.raises(psycopg.OperationalError, match="has no primary"):
-        node.connect(replication="database")
+    # Two messages show that libpq has gone on to the second host.
+    with pytest.raises(psycopg2.OperationalError, match="(?s)has no primary.*has no primary"):
+        psycopg2.connect(node.dsn, host="127.0.0.1,127.0.0.1", replication="database")
 
 
 def test_restart_releases_a_slot_before_the_reseed_ends(start_cluster, monkeypatch, tmp_path):
