@@ -1,7 +1,16 @@
-# Bug: late return to lean mode
+# Bug: lean mode returns late after a failed creation
 
-After a failed slot creation, the return to lean WAL can take more than two checkpoints.
+Found by a reader of the manual and the journal (a model). If a node failed while it created a slot, two
+`CHECKPOINT` statements could finish with rich mode still on.
 
-Listed by a review (a model) of the project's manual, journal and earlier work.
+Cause: the primary revokes the creation only after the node has been unreachable for 1 s, and a checkpoint did
+not wait for that.
 
-The bug is open. It has no expected-failure test yet.
+Fix: `CHECKPOINT` waits, for at most 5 s, until the creations that other nodes have begun are finished or
+revoked. Cost: that wait.
+
+Test: `test_lean_mode_returns_two_checkpoints_after_a_creator_fails` in
+`tests/integration/test_late_slot_commands.py`.
+
+What remains: a cancelled creation whose request has not reached the primary can still turn rich mode on,
+until the release behind it is applied. The primary cannot know of that request.

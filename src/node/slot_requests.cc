@@ -30,7 +30,7 @@ constexpr Duration kPendingReleaseTimeout = 5s;
 // Cluster version 1 cannot log that a release is pending.
 constexpr Duration kUnannouncedReleaseTimeout = 500ms;
 
-// How long a consumer that has lost its slot may take to finish a chunked transaction.
+// How long a consumer that has lost its slot may stall inside a chunked transaction.
 constexpr Duration kReaderHoldTimeout = 30s;
 
 Error make_unknown_outcome_error(std::string_view name, std::string cause) {
@@ -450,8 +450,11 @@ void SlotService::Acquisition::release_wal() {
   service_.reader_holds_.erase(this);
 }
 
-void SlotService::expire_reader_holds_unlocked() {
+void SlotService::expire_reader_holds_unlocked(bool is_disk_short) {
   for (auto& [acquisition, reader_hold] : reader_holds_) {
+    if (acquisition->has_progress_.exchange(false) && !is_disk_short) {
+      reader_hold.expiry_time = kNoDeadline;
+    }
     if (const slot::Slot* slot = acquisition->find_held_slot_unlocked();
         slot == nullptr || !slot->is_valid()) {
       reader_hold.expiry_time =

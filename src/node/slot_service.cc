@@ -4,7 +4,6 @@
 
 #include "common/arithmetic.h"
 #include "common/log.h"
-#include "node/disk_space.h"
 #include "transaction/database.h"
 #include "wal/wal.h"
 
@@ -172,8 +171,23 @@ void SlotService::prepare_checkpoint() {
   // The first round trip applies the invalidations, and the second one the off record they cause.
   const TimePoint deadline = make_deadline(kCheckpointWaitTimeout);
   if (wait_for_primary(deadline)) {
+    wait_for_remote_creations(deadline);
     wait_for_primary(deadline);
   }
+}
+
+// A creation that has failed with its node keeps rich mode on until the primary revokes it.
+void SlotService::wait_for_remote_creations(TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  const Lsn applied_lsn = get_applied_lsn();
+  const auto is_unfinished = [&](const auto& entry) {
+    const slot::Slot& slot = entry.second;
+    return slot.state == slot::State::kCreating && slot.owner.node_id != options_.node_id &&
+           slot.confirmed_lsn <= applied_lsn;
+  };
+  const slot::SlotSet& slots = state_machine_.get_slot_set(slot::Scope::kCluster);
+  state_changed_.wait_until(
+      lock, [&] { return std::ranges::none_of(slots.get_slots(), is_unfinished); }, deadline);
 }
 
 std::string SlotService::capture_state() const {
@@ -187,11 +201,12 @@ void SlotService::run_maintenance() {
   isolation_time_ = has_primary(replicator_.get_status().leadership)
                         ? kNoDeadline
                         : std::min(isolation_time_.load(), make_deadline(kIsolationTimeout));
-  const slot::Limits limits = compute_limits();
+  const DiskSpace space = get_disk_space(options_.directory);
+  const slot::Limits limits = compute_limits(space);
   {
     const std::lock_guard lock(mutex_);
     state_machine_.run_maintenance(limits);
-    expire_reader_holds_unlocked();
+    expire_reader_holds_unlocked(space.available_size < space.reserve_size);
     event_log_.log_invalidations();
     ++version_;
   }
@@ -203,7 +218,7 @@ void SlotService::set_limits(const SlotLimits& limits) {
   limits_ = limits;
 }
 
-slot::Limits SlotService::compute_limits() {
+slot::Limits SlotService::compute_limits(const DiskSpace& space) {
   const SlotLimits configured = [this] {
     const std::lock_guard lock(mutex_);
     return limits_;
@@ -222,8 +237,7 @@ slot::Limits SlotService::compute_limits() {
   if (configured.max_wal_keep_size) {
     limits.minimum_restart_lsn = subtract_saturating(applied_lsn, *configured.max_wal_keep_size);
   }
-  if (const DiskSpace space = get_disk_space(options_.directory);
-      space.available_size < space.reserve_size) {
+  if (space.available_size < space.reserve_size) {
     const Lsn required_lsn =
         wal_.get_retention().get_oldest_lsn() + (space.reserve_size - space.available_size);
     limits.minimum_restart_lsn =

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/file.h"
+#include "node/disk_space.h"
 #include "node/local_slot_file.h"
 #include "node/slot_event_log.h"
 #include "replication/replicator.h"
@@ -112,8 +113,10 @@ class SlotService final : private slot::Environment {
     void check_primary_contact() const;
 
     // Retains the WAL from `lsn` until release_wal. If the acquisition becomes invalid, the WAL
-    // stays for a limited time, in which the consumer can finish its transaction.
+    // stays for a limited time, in which the consumer can finish its transaction. Unless the disk
+    // is short of space, each report_progress restarts that time.
     void retain_wal(Lsn lsn);
+    void report_progress() { has_progress_ = true; }
     void release_wal();
 
     // Invalidates the slot if `error`, from a read of its WAL, means that no peer will restore it.
@@ -153,6 +156,7 @@ class SlotService final : private slot::Environment {
     const slot::SessionId session_;
     slot::Slot slot_;
     bool is_caught_up_ = false;
+    mutable std::atomic<bool> has_progress_ = false;  // Since the last maintenance.
     uint64_t checked_version_ = 0;
     std::shared_ptr<Counters> counters_;
   };
@@ -266,16 +270,17 @@ class SlotService final : private slot::Environment {
   slot::Scope resolve_scope(SlotUser user, const std::string& name) const;
   bool wait_for_release(const slot::Result& result, bool is_unlimited);
   bool wait_for_primary(TimePoint deadline);
+  void wait_for_remote_creations(TimePoint deadline);
   void run_maintenance();
   void apply_slot_record_unlocked(const wal::Record& record);
-  slot::Limits compute_limits();
+  slot::Limits compute_limits(const DiskSpace& space);
   bool are_sessions_lost_unlocked(const replication::PeerStatus& peer) const;
   bool has_primary(const replication::Leadership& leadership) const;
   bool is_isolated() const;
   Duration update_available_duration(const replication::Leadership& leadership);
   bool try_restore_slot_wal(const replication::Leadership& leadership, Duration available_duration);
   void remove_unused_counters_unlocked();
-  void expire_reader_holds_unlocked();
+  void expire_reader_holds_unlocked(bool is_disk_short);
   void save_local_slots();
 
   const SlotServiceOptions options_;

@@ -3,6 +3,7 @@
 import contextlib
 import re
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg2
@@ -239,6 +240,25 @@ def test_row_filter_error_in_the_last_chunk_keeps_the_transaction_whole(node):
     rows = node.execute("SELECT data FROM pg_logical_slot_peek_binary_changes('orders', NULL, NULL,"
                         " VARIADIC %s::text[])", [PGOUTPUT_OPTIONS])
     assert bytes(data[0] for (data,) in rows) == b"BR" + b"I" * 5001 + b"C"
+
+
+def test_slow_consumer_keeps_its_wal_after_an_invalidation(node):
+    node.restart({"max_slot_wal_keep_size": "48MB"})
+    create_slot(node, "orders")
+    node.execute(format_insert(1, LARGE_ROW_COUNT, LARGE_ROW_SIZE))
+    with open_stream(node) as stream:
+        keywords = [wait_until(stream.read_message, "a message").payload.split()[0]]
+        fill_segment(node)
+        wait_until(lambda: get_slot_column(node, "orders", "invalidation_reason"))
+        # A quarter of the transaction takes longer than the 30 s that a stalled consumer gets.
+        for _ in range(32):
+            keywords += [wait_until(stream.read_message, "a message").payload.split()[0]
+                         for _ in range(LARGE_ROW_COUNT // 128)]
+            time.sleep(1)
+        remove_unneeded_wal([node])
+        with pytest.raises(psycopg2.Error, match="can no longer access"):
+            stream.consume_stream(lambda message: keywords.append(message.payload.split()[0]))
+    assert keywords == ["BEGIN", *["table"] * LARGE_ROW_COUNT, "COMMIT"]
 
 
 def test_consumer_finishes_its_transaction_after_an_invalidation(node):

@@ -165,3 +165,17 @@ def test_restart_releases_a_slot_before_the_reseed_ends(start_cluster, monkeypat
             patch.setenv("WALSHIFT_FAULT_FILE", str(tmp_path / "faults"))
             launch_node(standby)
         wait_until(lambda: not get_slot_column(primary, "orders", "active"), "the revocation", 10)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_lean_mode_returns_two_checkpoints_after_a_creator_fails(start_cluster, fault):
+    cluster = start_cluster(3)
+    primary, standby = cluster.get_primary(), cluster.get_standbys()[0]
+    with contextlib.closing(standby.connect()) as session:
+        session.execute("SELECT injection_points_attach('creation_before_persist', 'hold')")
+        session.pgconn.send_query(CREATE_SLOT.replace("%s", "'orders'").encode())
+        wait_until(lambda: primary.get_wal_level() == "logical", "the on record")
+        getattr(standby, fault)()
+        for _ in range(2):
+            primary.execute("CHECKPOINT")
+        assert primary.get_wal_level() == "replica"

@@ -121,6 +121,7 @@ std::optional<wal::RecordType> SlotReader::decode_next_record(Lsn limit_lsn,
 
 void SlotReader::continue_transaction() {
   read_slot_wal(acquisition_, [this] { decoder_.continue_transaction(); });
+  acquisition_.report_progress();
   if (!is_inside_transaction()) {
     acquisition_.release_wal();
     position_ = cursor_.get_position();
