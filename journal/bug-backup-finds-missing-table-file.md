@@ -1,8 +1,11 @@
-# Bug: backup finds missing table file
+# A backup that missed a table file caused no repair
 
-A node does not repair a missing table file that a backup detects.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/storage/rocksdb_adapter.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by:** an independent tester of durability (a model).
+- **Symptom:** every backup of a running standby failed, and the node never reseeded.
+- **Cause:** only RocksDB's `Corruption` started a repair, and a failed hard link is `PathNotFound`.
+- **Fix:** an export first checks that the files in use exist, [as the disk monitor
+  does](bug-deleted-table-file-not-repaired.md). Errors of the temporary store of large transactions no longer
+  start a reseed, which could not repair it.
+- **Test:** `test_standby_repairs_missing_file` in `tests/integration/test_recovery_procedures.py`.
+- **Failed attempt:** treating every `PathNotFound` as corruption also covered the export's own directory and
+  the temporary store, and would have reseeded an intact node.

@@ -1,8 +1,7 @@
-# Bug: backup hangs on full volume
+# `backup create` hung on a full volume
 
-`backup create` never returns if its volume fills up.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/wal/wal.cc`, `src/replication/reseed.cc`, `src/cli/backup_commands.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by:** an independent tester of the operator's tools (a model).
+- **Symptom:** no message and no exit when the volume filled during the WAL.
+- **Cause:** the WAL's flusher retries without end, and the command waited for it.
+- **Fix:** `Wal::wait_for_flush` throws 53100. Backups, restores and reseeds use it.
+- **Test:** `test_backup_commands_fail_on_a_full_volume` in `tests/integration/test_exhausted_resources.py`.

@@ -1,8 +1,7 @@
-# Bug: backup not durable
+# A power loss damaged a finished backup
 
-A backup cannot be restored if the power fails soon after `backup create` succeeds.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/wal/wal.cc`, `src/cli/backup_commands.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by:** an independent tester of power losses (a model).
+- **Symptom:** restore reported a wrong checksum of `wal/synced`.
+- **Cause:** the WAL overwrites that file without a sync, but the manifest durably had its new checksum.
+- **Fix:** `write_manifest` syncs each file and its directory first, for both kinds of backup.
+- **Test:** `test_backup_is_synced_before_its_manifest` in `tests/integration/test_power_losses.py`.

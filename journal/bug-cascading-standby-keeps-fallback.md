@@ -1,8 +1,9 @@
-# Bug: cascading standby keeps fallback
+# A cascading standby never returned to its upstream
 
-A cascading standby that has left its upstream reports a return that never happens.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/replication/receiver.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by:** an independent tester of durability (a model).
+- **Symptom:** it streamed from the primary and reported the upstream.
+- **Cause:** the fallback stream ended only with an error or an election.
+- **Fix:** it ends once it has caught up, after at least 2.4 s, and the upstream is tried again. The status
+  names the real source.
+- **Test:** `test_cascading_standby_returns_to_an_upstream_that_lacked_wal` in
+  `tests/integration/test_member_faults.py`.

@@ -1,8 +1,11 @@
-# Bug: corrupt primary reseed deadlock
+# A reseed deadlocked with the new primary
 
-With only two nodes up, the reseed of a corrupt primary deadlocks.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/replication/receiver.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by:** an independent tester of durability (a model).
+- **Symptom:** with two running nodes, commits stopped for good after one had found corruption.
+- **Cause:** a seed ended at the source's commit LSN and had to contain the recipient's log, but the primary
+  could commit that log only with the recipient.
+- **Fix:** a primary's seed includes its uncommitted WAL, which the recipient then has like any standby.
+  Backups and seeds from standbys end at the commit LSN as before.
+- **Test:** `test_reseed_needs_no_commit_of_the_new_primary` in `tests/integration/test_member_faults.py`.
+- **Limits:** a reseeding node streams no WAL, so a cluster that needs it for a quorum commits only after the
+  download.

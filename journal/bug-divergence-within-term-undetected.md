@@ -1,9 +1,15 @@
-# Bug: divergence within term undetected
+# Logs that diverged within a term could pass for equal
 
-If two logs diverge within a term and end alike, or that end is no longer retained, the standby keeps other rows
-than the primary.
-
-Listed by a review (a model) of the project's manual, journal and earlier work. The suspected cause is in
-`src/replication/wal_stream.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by:** a review (a model) of the project's manual, journal and earlier work.
+- **Symptom:** after all nodes had returned to a snapshot, a node with its original disk became a standby with
+  other rows.
+- **Cause:** two primaries had used one term, and a stream compared only the last record, if the sender
+  retained it.
+- **Fix:** from cluster version 3, `term_start` and `cluster_version` records have a random nonce, which the
+  term history keeps. A stream request states the last one, and a difference is a `history_conflict`.
+- **Test:** `test_logs_that_differ_only_before_their_last_record_are_a_conflict` in
+  `tests/integration/test_member_faults.py`.
+- **Rejected:** random terms after a reboot need no format change, but let the stray disk depose the primary,
+  or lose its last second of commits to a truncation.
+- **Cost:** a format and protocol change. A primary that continues its term from a memory snapshot keeps its
+  nonce.

@@ -1,8 +1,9 @@
-# Bug: down races restart
+# `cluster down` and `cluster restart` did not take turns
 
-Concurrent `cluster down` and `cluster restart` interfere with each other.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/cli/membership_commands.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by:** an independent tester of the operator's tools (a model).
+- **Symptom:** a node ran after `down` had succeeded, and `restart` waited for it without end.
+- **Cause:** `restart` held no directory lock between a stop and the start.
+- **Fix:** `restart` and `add-node` hold it until the node runs. `restart` fails if the node has stopped
+  meanwhile, and both fail after 10 s without a primary.
+- **Test:** `test_restart_starts_no_node_that_another_command_has_stopped` in
+  `tests/integration/test_recovery_procedures.py`.

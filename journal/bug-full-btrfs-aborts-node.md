@@ -1,8 +1,10 @@
-# Bug: full btrfs aborts node
+# A full Btrfs disk aborted the node at the next term
 
-On a full Btrfs volume, a new election term crashes the node.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/replication/vote_file.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by:** an independent tester of durability (a model).
+- **Symptom:** `cannot persist replication state`, and SIGABRT.
+- **Cause:** with copy-on-write, overwriting the vote or the WAL's reserved blocks needs free space.
+- **Fix:** new vote files and WAL segments have `FS_NOCOW_FL`. If a vote or truncation still finds no space,
+  as after a snapshot, replication retries until there is some.
+- **Test:** `test_vote_waits_for_space` in `tests/integration/test_exhausted_resources.py`.
+- **Cost:** Btrfs keeps no checksums of those files, which have their own. A waiting node is silent to its
+  peers, and ends only on SIGKILL.

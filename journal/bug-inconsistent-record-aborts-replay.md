@@ -1,8 +1,10 @@
-# Bug: inconsistent record aborts replay
+# A record that contradicted the state aborted replay
 
-A valid WAL record that conflicts with the stored state crashes every node that replays it.
-
-Listed by a review (a model) of the project's manual, journal and earlier work. The suspected cause is in
-`src/storage/store.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by:** a review (a model) of the project's manual, journal and earlier work.
+- **Symptom:** a patch of a row that the same batch had erased, or a status record that repeated the mode,
+  failed an assertion on each node that replayed it.
+- **Cause:** both were checked as invariants, although they come from the WAL.
+- **Fix:** both throw XX001, which stops replay and reports `replay_failed`. The other assertions on that path
+  check the node's own state.
+- **Test:** `StoreTest.PatchOfAKeyThatTheBatchHasErasedIsAnError`, and
+  `test_standby_survives_a_record_that_it_cannot_replay` in `tests/integration/test_invalid_logs.py`.

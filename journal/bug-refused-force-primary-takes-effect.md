@@ -1,8 +1,9 @@
-# Bug: refused force primary takes effect
+# A refused `force-primary` took effect at the next start
 
-A refused `force-primary` is applied when the node next starts, which invalidates all slots.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/cli/force_commands.cc`, `src/node/node.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by:** an independent tester of the operator's tools (a model).
+- **Symptom:** after the WAL was repaired, a normal start invalidated every slot.
+- **Cause:** the command wrote the forced vote file, and left it when the node refused to start.
+- **Fix:** the command checks the WAL, the term history and the row store before it writes the vote, so a
+  killed command can leave only a force that it has accepted. If the start fails for another reason, it
+  restores the previous vote.
+- **Test:** `test_refused_force_has_no_later_effect` in `tests/integration/test_recovery_procedures.py`.

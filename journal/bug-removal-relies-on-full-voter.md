@@ -1,8 +1,9 @@
-# Bug: removal relies on full voter
+# A removal left the cluster depending on a voter with a full disk
 
-`remove-node` succeeds even if the remaining quorum needs a node with a full disk.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/consensus/reconfiguration.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by:** an independent tester of durability (a model).
+- **Symptom:** the removal ended with 08007, and nothing committed.
+- **Cause:** a voter counted as available if it answered heartbeats.
+- **Fix:** the commit quorums during and after a change must not lag, and the one after it must have disk
+  space.
+- **Test:** `MemberFaultTest.RemovalMustNotDependOnAVoterThatCannotWrite` in
+  `tests/unit/consensus/member_fault_test.cc`.

@@ -1,8 +1,7 @@
-# Bug: removed node file returns
+# A power loss brought back a removed node's configuration
 
-A removed node's file can reappear if the power fails after `remove-node`.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/cli/membership_commands.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by:** an independent tester of power losses (a model).
+- **Symptom:** `cluster up` started the removed node and failed.
+- **Cause:** the directory was not synced after the removal.
+- **Fix:** sync it, and likewise after restore removes its staging directory.
+- **Test:** `test_removal_of_a_configuration_is_synced` in `tests/integration/test_power_losses.py`.

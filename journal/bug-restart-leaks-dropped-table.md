@@ -1,8 +1,9 @@
-# Bug: restart leaks dropped table
+# A restart leaked a dropped table's space
 
-Restarting after `DROP TABLE` can leave the table's disk space allocated.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/storage/range_reclaimer.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by:** an independent tester of durability (a model).
+- **Symptom:** `store/` kept its size after a `DROP TABLE` beside a long read and a restart.
+- **Cause:** the ranges that awaited a compaction were only in memory.
+- **Fix:** the batch that erases a range also stores the list, under a key that older releases ignore. Startup
+  resumes it, and seeds and backups carry it.
+- **Test:** `test_dropped_table_frees_its_space_after_a_restart` in
+  `tests/integration/test_recovery_procedures.py`.

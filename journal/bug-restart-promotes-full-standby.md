@@ -1,8 +1,12 @@
-# Bug: restart promotes full standby
+# `cluster restart` promoted a standby with a full disk
 
-`cluster restart` can choose a primary with a full disk; writes then fail although health checks pass.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/cli/membership_commands.cc`, `src/consensus/primary.cc`, `src/server/http/http_server.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by:** an independent tester of the operator's tools (a model).
+- **Symptom:** every write failed, while `/primary` and `cluster status --check` passed.
+- **Cause:** nothing outside the WAL knew that a node refuses writes.
+- **Fix:** such a node reports `disk_full`, fails `/primary`, refuses a promotion with 53100, and is skipped
+  by `restart` and `remove-node`. It stands for election last, and from version 3 its acknowledgments tell a
+  degraded primary to prefer another successor.
+- **Test:** `test_standby_with_a_full_disk_is_not_promoted` in
+  `tests/integration/test_exhausted_resources.py`. `MemberFaultTest.MemberWithAFullDiskSucceedsLast` covers
+  elections.
+- **Limits:** it can still win an election with the newest log, and then needs a switchover.

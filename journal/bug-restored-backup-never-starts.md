@@ -1,9 +1,11 @@
-# Bug: restored backup never starts
+# A new primary refused the seed that its quorum needed
 
-Once a database has removed a WAL segment, a cluster restored from its backup never starts. Nor does a forced or
-restarted primary that has to seed its quorum.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/replication/replicator.cc`, `src/consensus/primary.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by:** an independent tester of the operator's tools (a model).
+- **Symptom:** once WAL had been removed, a restored cluster never started. A forced or restarted primary
+  whose quorum needed a seed hung alike.
+- **Cause:** a node sent seeds only after it had caught up, which for a primary is its first commit. That
+  commit needed the recipient.
+- **Fix:** an elected primary sends seeds at once. No format changes.
+- **Test:** `test_restored_primary_seeds_its_quorum` and `test_forced_primary_seeds_its_quorum` and
+  `test_forced_election_seeds_an_empty_node` in `tests/integration/test_recovery_procedures.py`. They run
+  after a WAL removal and a compaction, and also add and remove nodes.

@@ -1,8 +1,14 @@
-# Bug: row bytes taken for wal trailer
+# Recovery took bytes of a row for the WAL trailer
 
-If recovery mistakes row data for a WAL trailer, no primary can be elected.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/wal/segment.cc`, `src/wal/inspection.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by:** an independent tester of power losses (a model).
+- **Symptom:** after a power loss during a large record, every node reported corrupt WAL and none could become
+  the primary.
+- **Cause:** the trailer is the file's last nonzero 20 bytes, and anybody could compute or copy a valid one.
+  An interrupted write leaves row data there.
+- **Fix:** a trailer cannot state an LSN outside its segment or beyond itself. From cluster version 3, its
+  checksum also covers its position and a random key in `wal/trailer_key`.
+- **Test:** `test_bytes_of_a_torn_record_are_no_trailer` in `tests/integration/test_power_losses.py`.
+- **Rejected:** a key in the segment header would have left the current segment unprotected. Following the
+  record sizes cannot tell a torn record from a corrupt size.
+- **Cost:** a format change. Below cluster version 3, a trailer that is computed for a nearby LSN still
+  passes.

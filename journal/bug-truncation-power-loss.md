@@ -1,8 +1,8 @@
-# Bug: truncation power loss
+# A power loss during a WAL truncation looked like corruption
 
-A node reports corrupt WAL if the power fails while it truncates its log.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/wal/segment.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by:** an independent tester of power losses (a model).
+- **Symptom:** on XFS, a former primary reported corrupt WAL and left `unrecovered/`.
+- **Cause:** the zeroed end of the last block reached the disk before the new size, and the old trailer
+  covered it.
+- **Fix:** the trailer is zeroed and synced before the truncation, which costs one more sync.
+- **Test:** `RecoveryTest.InterruptedTruncationIsNoCorruption` in `tests/unit/wal/recovery_test.cc`.

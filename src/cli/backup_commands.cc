@@ -173,7 +173,7 @@ void adopt_data(std::vector<NodeLayout> nodes) {
   wal.begin_term(term);
   std::ignore = wal.append(wal::RecordType::kMembership,
                            encode_membership(membership, wal.get_cluster_version()), term);
-  wal.get_flush_watermark().wait_for(
+  wal.wait_for_flush(
       wal.append(wal::RecordType::kSlot, encode_command(restore, wal.get_cluster_version()), term)
           .end_lsn);
 
@@ -266,7 +266,8 @@ void create_offline_backup(const Path& node_directory, const Path& output_direct
                 node_directory.native());
   }
   // Keeps the node from starting, and throws if it runs.
-  const node::Directory source(node_directory, control->system_identifier, control->node_id);
+  const node::Directory source(node_directory, control->system_identifier, control->node_id,
+                               node::LockHolder::kCommand);
   const Lsn end_lsn = write_backup(
       output_directory, [&] { return copy_stopped_node(node_directory, output_directory); });
   fmt::print(

@@ -134,7 +134,8 @@ void check_data_exists(const std::vector<NodeLayout>& nodes) {
   }
   for (const NodeLayout& node : nodes) {
     if (empty_counts[node.configuration.cluster_name] == node.configuration.members.size() &&
-        server::is_cluster_initialized(node.configuration_path)) {
+        (server::is_cluster_initialized(node.configuration_path) ||
+         server::has_creation_expired(node.configuration_path))) {
       throw server::make_missing_data_error(node.configuration.data_directory);
     }
   }

@@ -5,6 +5,7 @@
 #include "cli/node_process.h"
 #include "cli/polling.h"
 #include "cli/status_report.h"
+#include "node/node.h"
 #include "replication/vote_file.h"
 
 namespace walshift::cli {
@@ -153,13 +154,19 @@ void force_primary(const Path& data_directory, std::string_view node_name, bool 
       highest_term = std::max(highest_term, member.value("term", Term{0}));
     }
     stop_node_processes({node});
+    const auto own_member = std::ranges::find(configuration.members, configuration.node_name,
+                                              &server::MemberConfiguration::name);
+    const node::Directory directory(configuration.data_directory, configuration.system_identifier,
+                                    own_member->id, node::LockHolder::kCommand);
+    // Before the vote changes, so that no interruption leaves a force that the node refuses.
+    node::check_forced_start(directory);
     previous_vote = replication::load_vote_file(configuration.data_directory);
     replication::force_primary_at_next_start(configuration.data_directory, highest_term);
   }
   try {
     start_cluster(data_directory, {}, node.get_qualified_name(), node.get_host());
   } catch (const Error&) {
-    // A node that has refused to start must not be forced at its next start.
+    // A node that has failed to start must not be forced at its next start.
     const DirectoryLock lock(data_directory);
     if (!find_node_process(node) &&
         replication::load_vote_file(configuration.data_directory).is_primary_forced) {

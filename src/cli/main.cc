@@ -44,7 +44,8 @@ void add_serve_command(CLI::App& app, Arguments& arguments) {
       ->required()
       ->type_name("FILE");
   serve->add_flag("--create-cluster", arguments.creates_cluster,
-                  "For the first start of a cluster whose FILE is in a read-only directory");
+                  "For the first start of a cluster whose FILE is over a day old or in a "
+                  "read-only directory");
   serve->callback([&] {
     check_node_directory_owner(server::load_configuration(arguments.path).data_directory);
     server::run_server(arguments.path, arguments.creates_cluster, purge_excess_memory);

@@ -65,7 +65,12 @@ SqlConnection connect_to_primary(const Nodes& cluster) {
 }
 
 void demote_primary(const Path& data_directory, const Nodes& cluster, const NodeLayout& node) {
-  const Nodes standbys = select_by_role(cluster, {"standby"});
+  Nodes standbys = select_by_role(cluster, {"standby"});
+  const Json status = fetch_status(cluster);
+  std::erase_if(standbys, [&](const NodeLayout& standby) {
+    return std::ranges::any_of(get_node_entry(status, standby)["problems"],
+                               [](const Json& problem) { return problem["code"] == "disk_full"; });
+  });
   if (standbys.empty()) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "{} is the primary, and no standby can succeed it", node.get_qualified_name());
@@ -73,13 +78,20 @@ void demote_primary(const Path& data_directory, const Nodes& cluster, const Node
   switch_primary(data_directory, standbys.front().get_qualified_name());
 }
 
-// Returns when the node answers queries. Does not start a node that is running.
-void start_node(const NodeLayout& node) {
+// Returns when the node answers queries, and throws if it exits or the cluster has no primary. Does
+// not start a node that is running. Releases `lock` once the node runs.
+void start_node(const Nodes& cluster, const NodeLayout& node, std::optional<DirectoryLock>& lock) {
   NodeLauncher launcher;
+  launcher.launch_nodes({node}, *lock);
+  lock.reset();
   wait_until(
       [&] {
         launcher.start_stopped_nodes({node});
-        return !select_by_role({node}, {"primary", "standby"}).empty();
+        if (select_by_role({node}, {"primary", "standby"}).empty()) {
+          wait_for_primary(cluster);
+          return false;
+        }
+        return true;
       },
       node.get_qualified_name() + " to catch up");
 }
@@ -262,7 +274,6 @@ void add_node(const Path& data_directory, const NodeAddition& addition) {
   }
   node::write_initialization_marker(node::get_initialization_marker_path(node.configuration_path));
   save_members(cluster, fetch_members(primary));
-  lock.reset();
   if (!addition.host.empty()) {
     fmt::print(
         "{} is a learner, and gets its vote when it has caught up.\n"
@@ -271,7 +282,7 @@ void add_node(const Path& data_directory, const NodeAddition& addition) {
         node.get_qualified_name(), node.configuration_path.parent_path().native(), host, host);
     return;
   }
-  start_node(node);
+  start_node(cluster, node, lock);
   wait_until(
       [&] {
         primary = connect_to_primary(cluster);
@@ -313,8 +324,13 @@ void restart_cluster(const Path& data_directory, std::string_view node_name,
     const SqlConnection lock_holder = reserve_standby(
         data_directory, cluster, node,
         [&](SqlConnection& primary) { check_redundancy(cluster, node, fetch_members(primary)); });
+    std::optional<DirectoryLock> lock(std::in_place, data_directory);
+    if (!find_node_process(node)) {
+      throw Error(sql_state::kObjectNotInPrerequisiteState, "{} has stopped meanwhile",
+                  node.get_qualified_name());
+    }
     stop_node_processes({node});
-    start_node(node);
+    start_node(cluster, node, lock);
     fmt::print("{} has restarted.\n", node.get_qualified_name());
     std::fflush(stdout);
   }

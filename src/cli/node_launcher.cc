@@ -32,18 +32,19 @@ void NodeLauncher::start_stopped_nodes(const std::vector<NodeLayout>& nodes) {
       stopped_nodes.push_back(node);
     }
   }
-  if (stopped_nodes.empty()) {
-    return;
+  if (!stopped_nodes.empty()) {
+    launch_nodes(stopped_nodes,
+                 DirectoryLock(nodes.front().configuration_path.parent_path().parent_path()));
   }
-  // Held until each new process has locked its directory, where other commands look for it.
-  const DirectoryLock lock(nodes.front().configuration_path.parent_path().parent_path());
-  std::erase_if(stopped_nodes,
-                [](const NodeLayout& node) { return find_node_process(node).has_value(); });
-  check_startable(stopped_nodes);
-  for (const NodeLayout& node : stopped_nodes) {
+}
+
+void NodeLauncher::launch_nodes(std::vector<NodeLayout> nodes, const DirectoryLock& /*lock*/) {
+  std::erase_if(nodes, [](const NodeLayout& node) { return find_node_process(node).has_value(); });
+  check_startable(nodes);
+  for (const NodeLayout& node : nodes) {
     children_[node.configuration_path] = start_node_process(node);
   }
-  for (const NodeLayout& node : stopped_nodes) {
+  for (const NodeLayout& node : nodes) {
     wait_until(
         [&] {
           check_node_process(node, children_[node.configuration_path]);

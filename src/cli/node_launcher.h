@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include "cli/cluster_layout.h"
+#include "cli/directory_guards.h"
 
 namespace walshift::cli {
 
@@ -12,6 +13,10 @@ class NodeLauncher {
   // Starts those of `nodes` that have no process, and throws if one that it has started has exited.
   // Call it until the nodes answer: a process that is exiting still counts as running.
   void start_stopped_nodes(const std::vector<NodeLayout>& nodes);
+
+  // Starts those of `nodes` that have no process. `lock` is that of their data directory, and is
+  // needed until each has locked its own directory, where other commands look for it.
+  void launch_nodes(std::vector<NodeLayout> nodes, const DirectoryLock& lock);
 
  private:
   std::map<Path, pid_t> children_;  // By configuration_path.

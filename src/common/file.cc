@@ -1,6 +1,8 @@
 #include "common/file.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -122,8 +124,8 @@ bool File::try_allocate(uint64_t offset, uint64_t size) {
          (errno != ENOSPC && errno != EDQUOT);
 }
 
-bool File::try_lock() {
-  struct flock request = {.l_type = F_WRLCK};
+bool File::try_lock(uint64_t offset) {
+  struct flock request = {.l_type = F_WRLCK, .l_start = static_cast<off_t>(offset)};
   if (::fcntl(descriptor_, F_SETLK, &request) == 0) {
     return true;
   }
@@ -133,8 +135,8 @@ bool File::try_lock() {
   return false;
 }
 
-std::optional<int> File::get_lock_holder() const {
-  struct flock request = {.l_type = F_WRLCK};
+std::optional<int> File::get_lock_holder(uint64_t offset) const {
+  struct flock request = {.l_type = F_WRLCK, .l_start = static_cast<off_t>(offset), .l_len = 1};
   if (::fcntl(descriptor_, F_GETLK, &request) != 0) {
     throw_errno("query the lock of");
   }
@@ -150,6 +152,18 @@ uint64_t File::get_size() const {
 }
 
 void File::throw_errno(std::string_view operation) const { throw_file_error(operation, path_); }
+
+void disable_copy_on_write(const Path& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) {
+    return;
+  }
+  if (int flags = 0; ::ioctl(descriptor, FS_IOC_GETFLAGS, &flags) == 0) {
+    flags |= FS_NOCOW_FL;
+    ::ioctl(descriptor, FS_IOC_SETFLAGS, &flags);
+  }
+  ::close(descriptor);
+}
 
 void sync_directory(const Path& directory) {
   // fsync(2) promises durable directory entries only for fsync, not for fdatasync.
@@ -176,9 +190,12 @@ std::string read_file(const Path& path) {
   return contents;
 }
 
-void write_file_atomically(const Path& path, std::string_view contents) {
+void write_file_atomically(const Path& path, std::string_view contents, bool is_overwritten_later) {
   const Path temporary_path = path.native() + ".tmp";
   File file(temporary_path, File::Mode::kOverwrite);
+  if (is_overwritten_later) {
+    disable_copy_on_write(temporary_path);
+  }
   file.write_at(0, contents);
   file.sync();
   if (::rename(temporary_path.c_str(), path.c_str()) != 0) {

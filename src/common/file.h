@@ -43,12 +43,12 @@ class File {
   // system that cannot allocate ahead does nothing.
   bool try_allocate(uint64_t offset, uint64_t size);
 
-  // Takes an exclusive advisory lock until this process closes any descriptor of the file. Returns
-  // false if another process has it.
-  bool try_lock();
+  // Takes an exclusive advisory lock until this process closes any descriptor of the file. It
+  // covers the bytes from `offset` on. Returns false if another process has it.
+  bool try_lock(uint64_t offset = 0);
 
-  // Returns the id of the other process that has the lock.
-  std::optional<int> get_lock_holder() const;
+  // Returns the id of the other process whose lock covers the byte at `offset`.
+  std::optional<int> get_lock_holder(uint64_t offset = 0) const;
 
   uint64_t get_size() const;
 
@@ -61,6 +61,10 @@ class File {
   int descriptor_;
 };
 
+// On a copy-on-write file system such as Btrfs, lets overwrites work without free space: in `path`
+// if it is an empty file, and in its future files if it is a directory. Ignores failures.
+void disable_copy_on_write(const Path& path);
+
 // Makes the creations, renames and removals in `directory` durable.
 void sync_directory(const Path& directory);
 
@@ -70,7 +74,9 @@ bool create_directories_durably(const Path& directory);
 std::string read_file(const Path& path);
 
 // Replaces `path` durably. After a crash it has the old or the new contents.
-void write_file_atomically(const Path& path, std::string_view contents);
+// `is_overwritten_later` applies disable_copy_on_write.
+void write_file_atomically(const Path& path, std::string_view contents,
+                           bool is_overwritten_later = false);
 
 // Replaces a small file that holds a checksum, `format_version` and `payload`.
 void write_state_file(const Path& path, uint32_t format_version, std::string_view payload);

@@ -35,6 +35,14 @@ Consensus::Consensus(Configuration configuration, Environment& environment, Witn
 void Consensus::handle_message(NodeId sender_id, const Message& message, TimePoint now) {
   validate_message(sender_id, message);
   expire_save_deferral(now);
+  if (const auto* probe = std::get_if<Probe>(&message);
+      probe != nullptr && state_.has_unrelated_log) {
+    // Members without a Witness wait for every voter. This is the reply of an empty disk.
+    send_message(sender_id, ProbeReply{.probe_sent_at = probe->sent_at,
+                                       .term = 1,
+                                       .is_recovering = true,
+                                       .membership = announced_membership_});
+  }
   if (is_removed_ || state_.has_unrelated_log) {
     return;
   }
@@ -91,6 +99,9 @@ void Consensus::handle_timer(TimePoint now) {
   } else {
     timer_deadline_ = now + configuration_.heartbeat_interval;
     broadcast_message(Probe{now});
+    for (const Member& member : list_unconfirmed_members()) {
+      send_message(member.id, Probe{now});
+    }
     if (is_provisional_voter_ && now >= primary_timeout_at_) {
       start_pre_vote(now);
     }

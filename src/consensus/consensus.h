@@ -68,6 +68,7 @@ class Environment {
   virtual TimePoint get_disk_wait_start() const = 0;
   // The same for the oldest unfinished read of the row store.
   virtual TimePoint get_read_wait_start() const { return kNoDeadline; }
+  virtual bool is_disk_full() const { return false; }
   virtual ReplayProgress get_replay_progress() const = 0;
 
   // Returns whether the writers are ready for a requested transfer. Is called until they are.
@@ -194,6 +195,12 @@ class Consensus {
   // Returns the node to stream WAL from, or kNoNode.
   NodeId get_upstream_id() const;
 
+  // Reports the node that stands in for that upstream, or kNoNode.
+  void set_fallback_source(NodeId id) { fallback_source_id_ = id; }
+
+  // Returns the node that WAL is streamed from, or kNoNode.
+  NodeId get_source_id() const;
+
   // Returns whether the log may be extended to `end` with records from an upstream.
   bool can_replicate(wal::LogPosition end) const;
 
@@ -289,6 +296,7 @@ class Consensus {
   void mark_disk_outdated(std::string_view cause);
   void set_recovery_target(Lsn primary_end_lsn);
   bool is_disk_verified() const;
+  std::vector<Member> list_unconfirmed_members() const;
   void try_become_voter(TimePoint now);
   void become_voter();
   bool can_vote_for(wal::LogPosition log_end) const;
@@ -340,6 +348,7 @@ class Consensus {
   void process_message(MemberState& sender, const Resignation& resignation, TimePoint now);
   bool try_follow_primary(NodeId primary_id, const Heartbeat& heartbeat, TimePoint now);
   void send_acknowledgment();
+  bool can_commit_without(NodeId upstream_id) const;
 
   const Configuration configuration_;
   Environment& environment_;
@@ -369,7 +378,7 @@ class Consensus {
   // The next heartbeat on a primary, the next pre-vote on another voter, else the next probe.
   TimePoint timer_deadline_;
 
-  const TimePoint started_at_;
+  TimePoint started_at_;  // Or when the node found that it has resumed from a snapshot.
   bool is_voter_ = false;
   // Nothing shows whether the disk is current, so the node votes only as can_vote_for allows.
   bool is_provisional_voter_ = false;
@@ -403,6 +412,7 @@ class Consensus {
   bool declines_leadership_ = false;
 
   bool is_upstream_lagging_ = false;
+  NodeId fallback_source_id_ = kNoNode;
   TimePoint heartbeat_sent_at_ = kNever;     // On the primary's clock.
   TimePoint granted_lease_expiry_ = kNever;  // Votes are refused until then.
   TimePoint primary_timeout_at_ = kNever;    // Pre-votes are refused until then.

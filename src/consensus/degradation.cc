@@ -97,7 +97,7 @@ void Consensus::begin_transfer_if_needed(TimePoint now) {
   const bool must_resign =
       is_replay_stalled_ || declines_leadership_ || !membership_.has_voter(configuration_.node_id);
   const auto has_better_disk = [&](const MemberState::Progress& progress) {
-    return !progress.acknowledgment.has_slow_reads &&
+    return !progress.acknowledgment.has_slow_reads && !progress.acknowledgment.has_full_disk &&
            (is_read_stalled   ? progress.late_sync_at < now - get_stall_timeout()
             : is_disk_stalled ? progress.acknowledgment.flush_position.lsn > sync_sample_.flush_lsn
                               : progress.sync_advantage == get_stall_timeout());
@@ -112,8 +112,13 @@ void Consensus::begin_transfer_if_needed(TimePoint now) {
     if (membership_.has_voter(peer.id) && peer.is_responsive_voter(now - get_lease_duration()) &&
         !peer.progress.is_lagging && (must_resign || has_better_disk(peer.progress)) &&
         report.applied_lsn >= required_applied_lsn) {
-      successor_id = peer.id;
-      required_applied_lsn = is_replay_stalled_ ? report.applied_lsn + 1 : kMaxLsn;
+      // A standby with a full disk is the last choice.
+      if (report.has_full_disk) {
+        successor_id = successor_id == kNoNode ? peer.id : successor_id;
+      } else {
+        successor_id = peer.id;
+        required_applied_lsn = is_replay_stalled_ ? report.applied_lsn + 1 : kMaxLsn;
+      }
     }
   }
   if (successor_id != kNoNode) {

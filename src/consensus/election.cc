@@ -6,13 +6,14 @@ namespace walshift::consensus {
 
 void Consensus::schedule_election(TimePoint earliest_time) {
   // A member without a vote stands too, but last, because it may have the only log that can win.
+  // So does one that would refuse writes.
   const NodeId node_id = configuration_.node_id;
   const auto lower_id_count = std::ranges::count_if(
       membership_.members, [&](const Member& member) { return member.id < node_id; });
-  timer_deadline_ =
-      std::max(earliest_time, primary_timeout_at_) +
-      (membership_.has_voter(node_id) ? lower_id_count * configuration_.heartbeat_interval / 10
-                                      : get_lease_duration());
+  timer_deadline_ = std::max(earliest_time, primary_timeout_at_) +
+                    (membership_.has_voter(node_id) && !environment_.is_disk_full()
+                         ? lower_id_count * configuration_.heartbeat_interval / 10
+                         : get_lease_duration());
 }
 
 void Consensus::handle_state_saved(Duration sync_duration, TimePoint now) {

@@ -92,10 +92,11 @@ struct Acknowledgment {
   bool is_voter = false;  // If false, it counts toward neither commit nor lease.
   Lsn applied_lsn = kInvalidLsn;
   bool has_slow_reads = false;  // A read of the sender's row store has recently been slow.
+  bool has_full_disk = false;   // As the primary, the sender would refuse writes.
 
   auto get_fields() {
     return std::tie(term, heartbeat_sent_at, flush_position, upstream_id, is_voter, applied_lsn,
-                    codec::kSinceVersion2, has_slow_reads);
+                    codec::kSinceVersion2, has_slow_reads, codec::kSinceVersion3, has_full_disk);
   }
 };
 

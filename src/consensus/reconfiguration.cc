@@ -51,6 +51,7 @@ std::vector<Member> Consensus::list_contacts() const {
   add_contact(get_own_member());
   if (primary_id_ == kNoNode) {
     std::ranges::for_each(membership_.members, add_contact);
+    std::ranges::for_each(list_unconfirmed_members(), add_contact);
   } else if (!is_primary()) {
     add_contact(followed_primary_);
   }
@@ -91,17 +92,32 @@ void Consensus::remove_member(NodeId id, TimePoint now) {
   const Membership next = membership_.begin_removal(id);
   if (!is_available(next, now)) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "cannot remove member \"{}\": the remaining responsive voters are not a majority",
+                "cannot remove member \"{}\": the remaining responsive voters are not a majority, "
+                "or lag or have full disks",
                 name)
-        .with_hint("Start the members that are down, or remove them first.");
+        .with_hint("Start or repair the other members, or remove them first.");
   }
   append_membership(next, now);
 }
 
 // Returns whether the responsive voters can commit `membership` and elect a primary after it.
 bool Consensus::is_available(const Membership& membership, TimePoint now) const {
-  return has_responsive_quorum(membership, get_commit_quorum, now) &&
-         has_responsive_quorum(membership.finish_change(), get_election_quorum, now);
+  const auto is_current = [&](const MemberState& peer) {
+    // is_lagging outlasts the lag itself.
+    const MemberState::Progress& progress = peer.progress;
+    return peer.is_responsive_voter(now - get_lease_duration()) &&
+           (!progress.is_lagging ||
+            progress.acknowledgment.flush_position.lsn >= progress.sampled_lsn ||
+            now - progress.sampled_at <= 2 * configuration_.heartbeat_interval);
+  };
+  // A voter with a full disk has reserved space for the change itself, such as its own removal.
+  const auto can_stay_current = [&](const MemberState& peer) {
+    return is_current(peer) && !peer.progress.acknowledgment.has_full_disk;
+  };
+  const Membership result = membership.finish_change();
+  return has_quorum(membership, get_commit_quorum, is_current) &&
+         has_quorum(result, get_commit_quorum, can_stay_current) &&
+         has_responsive_quorum(result, get_election_quorum, now);
 }
 
 void Consensus::continue_membership_change(TimePoint now) {

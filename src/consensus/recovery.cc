@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "common/history_epoch.h"
 #include "consensus/consensus.h"
 
 namespace walshift::consensus {
@@ -62,10 +63,19 @@ void Consensus::process_message(MemberState& sender, const ProbeReply& reply, Ti
   observe_term(reply.term, now);
   observe_membership(reply.membership);
   // Committed WAL is never truncated, so a shorter log means an older disk. A node that has caught
-  // up since it started has everything, and the report then stems from another history.
+  // up since it started has everything, unless its machine has resumed from a memory snapshot. It
+  // ignores a report that may stem from another history than its primary's.
+  const bool is_same_history =
+      get_history_epoch(state_.term) == 0 && (primary_id_ == kNoNode || primary_id_ == sender.id);
   if (reply.highest_durable_lsn > environment_.get_flush_position().lsn && !is_forced_primary_ &&
-      !state_.is_recovering && catch_up_lsn_ == kInvalidLsn) {
+      !state_.is_recovering && (catch_up_lsn_ == kInvalidLsn || is_same_history)) {
     step_down(now);
+    if (catch_up_lsn_ != kInvalidLsn) {
+      started_at_ = now;
+      for (auto& [id, member] : members_) {
+        member.has_confirmed_term = false;
+      }
+    }
     mark_disk_outdated("it lacks committed WAL that this node had reported to its peers");
     timer_deadline_ = now;
     save_state();
@@ -111,6 +121,17 @@ bool Consensus::is_disk_verified() const {
   return recovery_target_lsn_ && environment_.get_flush_position().lsn >= *recovery_target_lsn_;
 }
 
+// Returns the configured members that were added after every known membership and have not replied.
+// Without a Witness, they may be all that shows that the disk is a copy from before their addition.
+std::vector<Member> Consensus::list_unconfirmed_members() const {
+  std::vector<Member> members = configuration_.initial_members;
+  std::erase_if(members, [&](const Member& member) {
+    return witness_.is_complete || member.id <= announced_membership_.highest_id ||
+           members_.at(member.id).has_replied;
+  });
+  return members;
+}
+
 void Consensus::try_become_voter(TimePoint now) {
   if (is_voter_ || state_.is_primary_forced) {
     return;
@@ -118,6 +139,7 @@ void Consensus::try_become_voter(TimePoint now) {
   if (is_disk_verified()) {
     become_voter();
   } else if (!is_provisional_voter_ && !state_.is_recovering &&
+             list_unconfirmed_members().empty() &&
              has_quorum(announced_membership_, get_unanimous_quorum, &MemberState::has_replied)) {
     is_provisional_voter_ = true;
   } else {
@@ -165,6 +187,9 @@ std::optional<DiskWait> Consensus::find_disk_wait() const {
         !members_.at(member.id).is_connected) {
       wait.absent_names.push_back(member.name);
     }
+  }
+  for (const Member& member : list_unconfirmed_members()) {
+    wait.absent_names.push_back(member.name);
   }
   if (!state_.is_recovering) {
     return wait.absent_names.empty() ? std::nullopt : std::optional(wait);

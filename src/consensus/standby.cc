@@ -99,10 +99,10 @@ void Consensus::process_message(MemberState& sender, const Resignation& resignat
 
 void Consensus::send_acknowledgment() {
   witness_.flush_position = environment_.get_flush_position();
-  send_message(
-      primary_id_,
-      Acknowledgment{state_.term, heartbeat_sent_at_, witness_.flush_position, get_upstream_id(),
-                     is_voter_, environment_.get_replay_progress().applied_lsn, has_slow_reads_});
+  send_message(primary_id_, Acknowledgment{state_.term, heartbeat_sent_at_, witness_.flush_position,
+                                           get_source_id(), is_voter_,
+                                           environment_.get_replay_progress().applied_lsn,
+                                           has_slow_reads_, environment_.is_disk_full()});
 }
 
 void Consensus::request_leadership() {
@@ -117,9 +117,33 @@ NodeId Consensus::get_upstream_id() const {
   }
   const Member* member = announced_membership_.find_member(configuration_.node_id);
   const NodeId configured_id = member == nullptr ? kNoNode : member->upstream;
-  const bool can_cascade = announced_membership_.find_member(configured_id) != nullptr &&
-                           !is_upstream_lagging_ && members_.at(configured_id).is_connected;
+  const bool can_cascade =
+      announced_membership_.find_member(configured_id) != nullptr && !is_upstream_lagging_ &&
+      members_.at(configured_id).is_connected &&
+      (member->state == VotingState::kLearner || can_commit_without(configured_id));
   return can_cascade ? configured_id : primary_id_;
+}
+
+NodeId Consensus::get_source_id() const {
+  const NodeId upstream_id = get_upstream_id();
+  return upstream_id == kNoNode || fallback_source_id_ == kNoNode ? upstream_id
+                                                                  : fallback_source_id_;
+}
+
+// Returns whether the voters that get no WAL through `upstream_id` are a commit quorum. Otherwise a
+// pause of that node would stop commits until it counts as lagging.
+bool Consensus::can_commit_without(NodeId upstream_id) const {
+  return announced_membership_.find_quorum_value(get_commit_quorum, [&](NodeId id) {
+    const Member* member = announced_membership_.find_member(id);
+    for (size_t depth = 0;
+         depth < kMaxMemberCount && member != nullptr && member->id != primary_id_;
+         ++depth, member = announced_membership_.find_member(member->upstream)) {
+      if (member->id == upstream_id) {
+        return false;
+      }
+    }
+    return true;
+  });
 }
 
 bool Consensus::can_replicate(wal::LogPosition end) const {

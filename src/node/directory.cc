@@ -26,14 +26,15 @@ void check_required_files(const Path& directory) {
 
 }  // namespace
 
-File lock_directory(const Path& directory) {
+File lock_directory(const Path& directory, LockHolder holder) {
   if (create_directories_durably(directory)) {
     std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
   }
   File file(get_lock_path(directory), File::Mode::kReadWrite);
-  if (!file.try_lock()) {
+  if (!file.try_lock(static_cast<uint64_t>(holder))) {
     throw Error(sql_state::kObjectInUse, "data_directory \"{}\" is in use by process {}",
-                directory.native(), file.get_lock_holder().value_or(0))
+                directory.native(),
+                file.get_lock_holder(static_cast<uint64_t>(LockHolder::kCommand)).value_or(0))
         .with_hint("Stop that process, or give this node another data_directory.");
   }
   sync_directory(directory);  // The previous process may have ended just after a rename.
@@ -63,11 +64,11 @@ void write_control(const Path& directory, const Control& control) {
   write_state_file(get_control_path(directory), kControlFormatVersion, payload);
 }
 
-Directory::Directory(Path path, uint64_t system_identifier, NodeId node_id)
+Directory::Directory(Path path, uint64_t system_identifier, NodeId node_id, LockHolder holder)
     : path_(std::move(path)),
       system_identifier_(system_identifier),
       node_id_(node_id),
-      lock_file_(lock_directory(path_)) {
+      lock_file_(lock_directory(path_, holder)) {
   if (replication::install_seed(path_)) {
     log_info("installed the seed");
     is_seeded_ = true;

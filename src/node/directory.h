@@ -30,9 +30,12 @@ struct Control {
 std::optional<Control> read_control(const Path& directory);
 void write_control(const Path& directory, const Control& control);
 
+// The first byte of the lock file that a holder locks. Commands signal only the holder of byte 0.
+enum class LockHolder : uint8_t { kNode, kCommand };
+
 // Creates `directory` if it is missing, and returns its lock. Throws 55006 if another process has
 // it.
-File lock_directory(const Path& directory);
+File lock_directory(const Path& directory, LockHolder holder = LockHolder::kNode);
 
 // A node's directory, locked against other processes while this object lives.
 class Directory {
@@ -40,7 +43,8 @@ class Directory {
   // Creates the directory and its control file if they are missing, and installs a received seed.
   // Throws 55006 if another process uses it, and 55000 if it belongs to another cluster or node.
   // Throws XX001 if it has been in use and lacks its control file or its WAL.
-  Directory(Path path, uint64_t system_identifier, NodeId node_id);
+  Directory(Path path, uint64_t system_identifier, NodeId node_id,
+            LockHolder holder = LockHolder::kNode);
 
   Checkpoint load_checkpoint() const;
   void save_checkpoint(Checkpoint checkpoint) const;

@@ -10,10 +10,11 @@ namespace walshift::node {
 
 constexpr Duration kDiskCheckInterval = 200ms;
 
-DiskMonitor::DiskMonitor(const NodeOptions& options, Node& node, const Replayer& replayer,
-                         Checkpointer& checkpointer)
+DiskMonitor::DiskMonitor(const NodeOptions& options, Node& node, const storage::Store& store,
+                         const Replayer& replayer, Checkpointer& checkpointer)
     : options_(options),
       node_(node),
+      store_(store),
       replayer_(replayer),
       checkpointer_(checkpointer),
       worker_("disk-monitor", [this] { run_checks(); }) {}
@@ -22,6 +23,7 @@ void DiskMonitor::run_checks() {
   bool has_recovered = false;
   while (true) {
     check_free_space();
+    check_store_files();
     check_corruption();
     if (!has_recovered && node_.get_role() != Role::kRecovering) {
       has_recovered = true;
@@ -52,6 +54,21 @@ void DiskMonitor::check_free_space() {
                 space.available_size, is_space_exhausted ? "refusing" : "accepting",
                 wal.get_retention().describe_holds());
   }
+}
+
+void DiskMonitor::check_store_files() {
+  const TimePoint start_time = get_monotonic_time();
+  if (start_time < next_file_check_time_ || has_checksum_failure()) {
+    return;
+  }
+  try {
+    store_.check_files_exist();
+  } catch (const Error& error) {
+    log_warning("{}", error.what());
+  }
+  // A store with many files is checked less often.
+  next_file_check_time_ =
+      make_deadline(std::clamp<Duration>(200 * (get_monotonic_time() - start_time), 1s, 20s));
 }
 
 void DiskMonitor::check_corruption() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "runtime/worker.h"
+#include "storage/store.h"
 
 namespace walshift::node {
 
@@ -9,24 +10,27 @@ class Node;
 class Replayer;
 struct NodeOptions;
 
-// Reacts to a filling disk and to checksum failures until it is destroyed.
+// Reacts to a filling disk, missing files and checksum failures until it is destroyed.
 class DiskMonitor {
  public:
   // The arguments must outlive the DiskMonitor.
-  DiskMonitor(const NodeOptions& options, Node& node, const Replayer& replayer,
-              Checkpointer& checkpointer);
+  DiskMonitor(const NodeOptions& options, Node& node, const storage::Store& store,
+              const Replayer& replayer, Checkpointer& checkpointer);
 
  private:
   void run_checks();
   void check_free_space();
+  void check_store_files();
   void check_corruption();
 
   const NodeOptions& options_;
   Node& node_;
+  const storage::Store& store_;
   const Replayer& replayer_;
   Checkpointer& checkpointer_;
   bool is_space_exhausted_ = false;
   bool has_requested_reseed_ = false;
+  TimePoint next_file_check_time_;
   runtime::Worker worker_;
 };
 

@@ -8,6 +8,7 @@
 #include "node/initialization_marker.h"
 #include "node/quarantine.h"
 #include "replication/vote_file.h"
+#include "runtime/background_job.h"
 #include "storage/read_timer.h"
 #include "storage/verification.h"
 #include "storage/waiting_file.h"
@@ -60,12 +61,8 @@ namespace {
 // Exceeds the time from the loss of a primary to the election of its successor.
 constexpr Duration kFailoverTimeout = 2s;
 
-}  // namespace
-
-Lsn verify_recovery_state(wal::Wal& wal, const storage::Store& store, Lsn redo_lsn) {
-  const Lsn oldest_lsn = wal.get_retention().get_oldest_lsn();
-  const Lsn end_lsn = wal.get_flush_watermark().get_lsn();
-  const Lsn stored_lsn = std::max(store.get_applied_lsn(), wal::kFirstLsn);
+Lsn verify_replay_range(Lsn oldest_lsn, Lsn end_lsn, Lsn applied_lsn, Lsn redo_lsn) {
+  const Lsn stored_lsn = std::max(applied_lsn, wal::kFirstLsn);
   if (oldest_lsn > redo_lsn || redo_lsn > stored_lsn || stored_lsn > end_lsn) {
     throw Error(
         sql_state::kDataCorrupted,
@@ -73,6 +70,24 @@ Lsn verify_recovery_state(wal::Wal& wal, const storage::Store& store, Lsn redo_l
         format_lsn(redo_lsn), format_lsn(stored_lsn), format_lsn(oldest_lsn), format_lsn(end_lsn));
   }
   return stored_lsn;
+}
+
+}  // namespace
+
+Lsn verify_recovery_state(wal::Wal& wal, const storage::Store& store, Lsn redo_lsn) {
+  return verify_replay_range(wal.get_retention().get_oldest_lsn(),
+                             wal.get_flush_watermark().get_lsn(), store.get_applied_lsn(),
+                             redo_lsn);
+}
+
+void check_forced_start(const Directory& directory) {
+  const Path wal_directory = get_wal_directory(directory.get_path());
+  const Lsn redo_lsn = directory.load_checkpoint().redo_lsn;
+  wal::load_term_history(wal_directory);
+  const wal::LogExtent extent = wal::inspect_log(wal_directory, redo_lsn);
+  verify_replay_range(extent.oldest_lsn, extent.end_lsn,
+                      storage::read_applied_lsn(get_store_directory(directory.get_path())),
+                      redo_lsn);
 }
 
 std::string_view get_role_name(Role role) {
@@ -145,6 +160,7 @@ void Node::record_initialization() const {
 }
 
 void Node::start() {
+  runtime::BackgroundJob([] {}).finish();  // The I/O pool keeps this thread.
   if (wal_.get_flush_position().term > 0) {
     record_initialization();
   }
@@ -155,7 +171,7 @@ void Node::start() {
                     slot_service_);
   checkpointer_.emplace(options_.checkpoint, directory_, wal_, *store_, database_, slot_service_,
                         *replayer_);
-  disk_monitor_.emplace(options_, *this, *replayer_, *checkpointer_);
+  disk_monitor_.emplace(options_, *this, *store_, *replayer_, *checkpointer_);
   replicator_.start();
   slot_service_.start();
   cache_warmer_->start();
@@ -197,6 +213,12 @@ std::vector<Problem> Node::list_problems() const {
                      "it from; mount its volume, or start the nodes that have the data",
                      options_.directory.native())});
   }
+  if (wal_.is_out_of_space()) {
+    problems.push_back(
+        {"disk_full", fmt::format("the disk of \"{}\" is full, so this node cannot accept writes "
+                                  "as the primary; free space on it",
+                                  options_.directory.native())});
+  }
   const std::lock_guard lock(migration_problem_mutex_);
   if (migration_problem_) {
     problems.push_back(*migration_problem_);
@@ -210,7 +232,7 @@ std::vector<Problem> Node::list_problems() const {
   // A standby replaces corrupt data by itself, and so does a primary that has a successor.
   if (has_checksum_failure() && get_writable_term() != 0) {
     problems.push_back({"corrupt_data",
-                        "stored data has a wrong checksum, and no standby has become the primary; "
+                        "stored data is corrupt or missing, and no standby has become the primary; "
                         "start the other nodes, or restore a backup"});
   }
   return problems;
@@ -229,7 +251,17 @@ bool Node::has_recent_primary() const {
   return get_monotonic_time() < recent_primary_expiry_.load();
 }
 
+void Node::check_promotion() const {
+  if (wal_.is_out_of_space()) {
+    throw Error(sql_state::kDiskFull, "cannot promote this node: the disk of \"{}\" is full",
+                options_.directory.native());
+  }
+}
+
 bool Node::promote(TimePoint deadline) {
+  if (wal_.is_out_of_space()) {
+    return false;
+  }
   cache_warmer_->prepare_promotion(deadline);
   return replicator_.promote(deadline);
 }

@@ -85,7 +85,11 @@ class Node final : private replication::Listener {
   }
 
   // Like Replicator::promote, but first lets the caches catch up with the primary's.
+  // Returns false at once if check_promotion would throw.
   bool promote(TimePoint deadline);
+
+  // Throws 53100 if this standby would refuse writes as the primary.
+  void check_promotion() const;
 
   // The CHECKPOINT statement. Blocks the calling task.
   void checkpoint();
@@ -138,6 +142,9 @@ class Node final : private replication::Listener {
 // Returns the LSN up to which `store` has applied `wal`. Throws XX001 unless replay can begin at
 // `redo_lsn` and reach the end of `wal`.
 Lsn verify_recovery_state(wal::Wal& wal, const storage::Store& store, Lsn redo_lsn);
+
+// Throws XX001 unless a forced primary can start from the files in `directory`. Changes no file.
+void check_forced_start(const Directory& directory);
 
 // Constructs a Node. If its files are corrupt (XX001) and it has enough peers to recover from, it
 // quarantines them and starts empty.

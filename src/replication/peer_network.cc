@@ -35,7 +35,7 @@ void PeerNetwork::start() {
 
 void PeerNetwork::update_connectors() {
   for (const Member& member : options_.members) {
-    if (member.id < options_.node_id && connector_ids_.insert(member.id).second) {
+    if (member.id != options_.node_id && connector_ids_.insert(member.id).second) {
       loop_.spawn([this, member] { run_connector(member); });
     }
   }
@@ -43,14 +43,21 @@ void PeerNetwork::update_connectors() {
 
 void PeerNetwork::run_connector(const Member& peer) {
   FailureLog failure_log;
+  // A peer with a higher id goes first, because simultaneous connections replace each other.
+  const bool is_fallback = peer.id > options_.node_id;
+  if (is_fallback) {
+    runtime::sleep_for(options_.election_timeout);
+  }
   while (std::ranges::count(options_.members, peer.id, &Member::id) > 0) {
     try {
-      serve_channel(
-          Channel::connect(loop_, options_, incarnation_, peer.id, ChannelPurpose::kControl));
+      if (!is_fallback || (!has_primary_ && !connections_.contains(peer.id))) {
+        serve_channel(
+            Channel::connect(loop_, options_, incarnation_, peer.id, ChannelPurpose::kControl));
+      }
     } catch (const Error& error) {
       failure_log.report_failure(fmt::format("connection to peer \"{}\"", peer.name), error);
     }
-    runtime::sleep_for(options_.heartbeat_interval / 2);
+    runtime::sleep_for(is_fallback ? options_.election_timeout : options_.heartbeat_interval / 2);
   }
   connector_ids_.erase(peer.id);
 }

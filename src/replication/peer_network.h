@@ -10,8 +10,9 @@
 namespace walshift::replication {
 
 // Keeps one control channel to each peer; the member with the higher id connects, because it was
-// added later and so knows the other's address. Use it only on the thread of its event loop, and
-// stop that loop before destroying it.
+// added later and so knows the other's address. A node without a primary also connects to higher
+// ids, which no longer contact it if it has been removed. Use it only on the thread of its event
+// loop, and stop that loop before destroying it.
 class PeerNetwork {
  public:
   struct Callbacks {
@@ -29,6 +30,8 @@ class PeerNetwork {
 
   // Starts connecting to peers. Call it again when the members of `options` have changed.
   void update_connectors();
+
+  void set_has_primary(bool has_primary) { has_primary_ = has_primary; }
 
   // Uses `channel` in place of the peer's previous one. Ends by throwing the channel's failure.
   void serve_channel(Channel channel);
@@ -53,6 +56,7 @@ class PeerNetwork {
   const Callbacks callbacks_;
   std::map<NodeId, Connection*> connections_;
   std::set<NodeId> connector_ids_;
+  bool has_primary_ = false;
 };
 
 }  // namespace walshift::replication

@@ -35,6 +35,13 @@ Problem describe_problem(const consensus::HistoryConflict& conflict) {
       cause + "; it keeps its data and answers no client; see \"History conflict\" in the runbook"};
 }
 
+Problem describe_stalled_stream(std::string_view cause) {
+  return {"replication_stalled",
+          fmt::format("no member sends the WAL that this node needs ({}); see the upstream's log, "
+                      "and repair its disk or switch over",
+                      cause)};
+}
+
 Problem describe_address_mismatch(const consensus::Member& member,
                                   std::string_view configured_address) {
   return {

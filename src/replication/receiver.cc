@@ -26,6 +26,8 @@ Receiver::Receiver(runtime::EventLoop& loop, const Options& options, Incarnation
 void Receiver::restart_stream(NodeId upstream_id, NodeId primary_id) {
   upstream_id_ = upstream_id;
   primary_id_ = primary_id;
+  failing_since_ = kNoDeadline;
+  consensus_.set_fallback_source(kNoNode);
   if (const auto previous_task = std::exchange(stream_task_, nullptr)) {
     previous_task->interrupt(
         Error(sql_state::kAdminShutdown, "WAL stream was replaced").mark_fatal());
@@ -40,32 +42,71 @@ void Receiver::request_reseed() {
   restart_stream(upstream_id_, primary_id_);
 }
 
+std::optional<std::string> Receiver::find_stall_cause() const {
+  const bool is_stalled = failing_since_ < get_monotonic_time() - 4 * options_.election_timeout;
+  return is_stalled ? std::optional(last_failure_) : std::nullopt;
+}
+
 void Receiver::run_stream() {
   FailureLog failure_log;
   while (!is_reseed_requested_) {
     try {
-      receive_from(upstream_id_);
-      if (upstream_id_ != primary_id_) {
-        receive_from(primary_id_);
+      if (receive_from(upstream_id_) ||
+          (upstream_id_ != primary_id_ && receive_from(primary_id_))) {
+        continue;
       }
       if (consensus_.get_primary_id() == primary_id_) {
         break;
       }
     } catch (const Error& error) {
       failure_log.report_failure("receiving WAL", error);
+      runtime::check_interrupts();
+      failing_since_ = std::min(failing_since_, get_monotonic_time());
+      last_failure_ = error.what();
+    }
+    if (failing_since_ < get_monotonic_time() - options_.election_timeout) {
+      receive_from_other_members();
     }
     runtime::sleep_for(options_.heartbeat_interval / 4);
   }
   runtime::check_interrupts();
   is_reseeding_ = true;
+  failing_since_ = kNoDeadline;
   loop_.spawn([this] { run_reseed(); });
 }
 
-void Receiver::receive_from(NodeId source_id) {
+// Returns false if the source lacks the WAL. A stream from another node than the upstream ends once
+// it has caught up, so that the upstream is tried again.
+bool Receiver::receive_from(NodeId source_id) {
   runtime::check_interrupts();  // If this task has been replaced, `source_id` may be kNoNode.
   Channel channel =
       Channel::connect(loop_, options_, incarnation_, source_id, ChannelPurpose::kWalStream);
-  receive_wal_stream(channel, wal_, consensus_, options_.election_timeout);
+  const bool is_fallback = source_id != upstream_id_;
+  const TimePoint retry_time = make_deadline(2 * options_.election_timeout);
+  return receive_wal_stream(channel, wal_, consensus_, options_.election_timeout, [&](size_t size) {
+    // Another standby also sends empty batches if it is behind.
+    if (size > 0 || !is_fallback || source_id == primary_id_) {
+      failing_since_ = kNoDeadline;
+      consensus_.set_fallback_source(is_fallback ? source_id : kNoNode);
+    }
+    return is_fallback && size == 0 && get_monotonic_time() >= retry_time;
+  });
+}
+
+void Receiver::receive_from_other_members() {
+  std::vector<Member> sources = options_.members;
+  std::ranges::partition(sources, [&](const Member& member) { return member.id == primary_id_; });
+  for (const Member& source : sources) {
+    try {
+      if (failing_since_ != kNoDeadline && source.id != options_.node_id &&
+          source.id != upstream_id_ &&
+          std::ranges::count(options_.members, source.id, &Member::id) > 0) {
+        receive_from(source.id);
+      }
+    } catch (const Error&) {
+      runtime::check_interrupts();  // The upstream's failure has been logged.
+    }
+  }
 }
 
 // The node may have been elected during the download, and must not forget a record that it has.

@@ -20,9 +20,13 @@ class Receiver {
   // Reseeds as soon as the node is a standby.
   void request_reseed();
 
+  // Returns the last error if every source of WAL has been failing for several seconds.
+  std::optional<std::string> find_stall_cause() const;
+
  private:
   void run_stream();
-  void receive_from(NodeId source_id);
+  bool receive_from(NodeId source_id);
+  void receive_from_other_members();
   void accept_seed(const wal::Wal& seed_wal);
   void run_reseed();
 
@@ -37,6 +41,8 @@ class Receiver {
   std::shared_ptr<runtime::Task> stream_task_;
   bool is_reseed_requested_ = false;
   bool is_reseeding_ = false;
+  TimePoint failing_since_ = kNoDeadline;
+  std::string last_failure_;
 };
 
 }  // namespace walshift::replication

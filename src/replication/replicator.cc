@@ -22,6 +22,7 @@ namespace {
 constexpr size_t kMaxHandshakeCount = 64;
 constexpr Duration kMembershipChangeTimeout = 10s;
 constexpr Duration kCommitSaveInterval = 1s;
+constexpr Duration kDiskFullRetryInterval = 200ms;
 constexpr uint64_t kMinPeerWalKeepSize = uint64_t{16} << 20;
 
 // The first byte of a frame on a control channel.
@@ -109,6 +110,7 @@ class Replicator::Implementation final : private consensus::Environment {
   bool is_inside_record(Lsn lsn) const override { return wal_.is_inside_record(lsn); }
   TimePoint get_disk_wait_start() const override { return wal_.get_disk_wait_start(); }
   TimePoint get_read_wait_start() const override { return options_.get_read_wait_start(); }
+  bool is_disk_full() const override { return wal_.is_out_of_space(); }
   consensus::ReplayProgress get_replay_progress() const override {
     return listener_.get_replay_progress();
   }
@@ -123,8 +125,7 @@ class Replicator::Implementation final : private consensus::Environment {
   }
 
   void append_cluster_version(Term term, FormatVersion version) override {
-    const wal::AppendResult result =
-        wal_.append(wal::RecordType::kClusterVersion, wal::encode_cluster_version(version), term);
+    const wal::AppendResult result = wal_.append_cluster_version(version, term);
     WALSHIFT_CHECK(result.status == wal::AppendStatus::kAppended);
     log_info("raised the cluster version to {}, which every member supports", version);
   }
@@ -132,23 +133,29 @@ class Replicator::Implementation final : private consensus::Environment {
   void truncate_log(Lsn end_lsn) override {
     log_info("truncating uncommitted WAL from {} to {}", format_lsn(end_lsn),
              format_lsn(wal_.get_insert_position().lsn));
-    abort_on_error([&] { wal_.truncate(end_lsn); });
+    write_or_abort([&] { wal_.truncate(end_lsn); });
     handled_flush_lsn_ = kInvalidLsn;
     timer_task_->unpark();  // Its flush alarm refers to the removed tail.
   }
 
   void save_state(const consensus::DurableState& state) override {
     const TimePoint start_time = get_monotonic_time();
-    abort_on_error([&] { save_vote_file(options_.directory, state); });
+    write_or_abort([&] { save_vote_file(options_.directory, state); });
     unreported_sync_duration_ = get_monotonic_time() - start_time;
   }
 
-  // Consensus cannot continue from the middle of an event.
-  static void abort_on_error(const std::function<void()>& function) {
-    try {
-      function();
-    } catch (const Error& error) {
-      log_fatal("cannot persist replication state: {}", error.what());
+  // Consensus cannot continue from the middle of an event. With copy-on-write, even an overwrite
+  // needs space; waiting for it looks to the peers like a hung disk.
+  static void write_or_abort(const std::function<void()>& write) {
+    for (FailureLog failure_log;; std::this_thread::sleep_for(kDiskFullRetryInterval)) {
+      try {
+        return write();
+      } catch (const Error& error) {
+        if (error.get_state() != sql_state::kDiskFull) {
+          log_fatal("cannot persist replication state: {}", error.what());
+        }
+        failure_log.report_failure("persisting replication state", error);
+      }
     }
   }
 
@@ -259,8 +266,10 @@ class Replicator::Implementation final : private consensus::Environment {
           return send_wal_stream(*channel, wal_, commit_watermark_, options_.election_timeout);
         case ChannelPurpose::kSeed:
           check_caught_up();
-          return send_seed(make_seed_transport(*channel), channel->get_peer_id(), options_, wal_,
-                           commit_watermark_, listener_);
+          // The seed must contain the recipient's log, whose end may commit only with its help.
+          return send_seed(
+              make_seed_transport(*channel), channel->get_peer_id(), options_, wal_,
+              consensus_.is_primary() ? wal_.get_insert_watermark() : commit_watermark_, listener_);
       }
     } catch (const Error& error) {
       handshake_count_ -= channel ? 0 : 1;
@@ -398,15 +407,17 @@ class Replicator::Implementation final : private consensus::Environment {
     const NodeId upstream_id = consensus_.get_upstream_id();
     const bool has_leadership_changed = leadership != status_.leadership;
     if (has_leadership_changed) {
+      network_.set_has_primary(leadership.primary_id != kNoNode);
       update_contacts();
     }
-    if (has_leadership_changed || upstream_id != status_.upstream_id) {
+    if (has_leadership_changed || upstream_id != upstream_id_) {
+      upstream_id_ = upstream_id;
       if (upstream_id != kNoNode) {
         log_info("upstream is {}", get_member(options_, upstream_id).name);
       }
       receiver_.restart_stream(upstream_id, leadership.primary_id);
     }
-    publish_status(leadership, upstream_id);
+    publish_status(leadership, consensus_.get_source_id());
     publish_problems();
     if (consensus_.get_conflict() && catch_up_lsn_ != kInvalidLsn) {
       listener_.on_reopen_required();
@@ -467,8 +478,13 @@ class Replicator::Implementation final : private consensus::Environment {
     } else {
       problems.push_back(describe_problem(*wait));
     }
+    const std::optional<std::string> stall_cause = receiver_.find_stall_cause();
+    if (stall_cause) {
+      problems.push_back(describe_stalled_stream(*stall_cause));
+    }
     if (problems != status_.problems) {
       const std::lock_guard lock(mutex_);
+      status_.is_stream_stalled = stall_cause.has_value();
       status_.problems = std::move(problems);
     }
   }
@@ -494,6 +510,9 @@ class Replicator::Implementation final : private consensus::Environment {
   void publish_membership() {
     const std::lock_guard lock(mutex_);
     status_.membership = consensus_.get_membership();
+    // After a power loss, other voters supply a commit that one disk has dropped as a torn write.
+    wal_.set_marker_sync(std::ranges::count(status_.membership.members,
+                                            consensus::VotingState::kVoter, &Member::state) < 2);
     status_.peers.clear();
     for (const Member& member : status_.membership.members) {
       if (member.id != options_.node_id) {
@@ -543,6 +562,7 @@ class Replicator::Implementation final : private consensus::Environment {
   TimePoint timer_deadline_ = consensus::kNever;  // When timer_task_ wakes by itself.
   std::optional<Duration> unreported_sync_duration_;
   Lsn handled_flush_lsn_ = kInvalidLsn;
+  NodeId upstream_id_ = kNoNode;
   std::string_view stall_cause_;
   bool is_recovering_ = false;
   bool is_removed_ = false;

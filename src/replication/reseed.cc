@@ -101,14 +101,21 @@ class SeedSender {
     }
   }
 
-  void send_wal(wal::RetentionHold& hold, const runtime::Watermark& commit_watermark) {
+  void send_wal(wal::RetentionHold& hold, const runtime::Watermark& end_watermark) {
+    Term term = wal_.get_term_at(hold.get_lsn());
     // The second pass sends what was written during the first, which peers might not retain.
     for (int pass = 0; pass < 2; ++pass) {
-      const Lsn end_lsn = commit_watermark.get_lsn();
+      const Lsn end_lsn = end_watermark.get_lsn();
       while (hold.get_lsn() < end_lsn) {
-        const wal::Batch batch = wal_.read_batch(hold.get_lsn(), end_lsn, kChunkSize);
-        send_throttled(batch.bytes);
-        hold.advance_to(batch.get_end_lsn());
+        const wal::LogPosition previous{term, hold.get_lsn()};
+        const auto batch = wal_.read_batch_after(previous, end_lsn, kChunkSize);
+        if (!batch || batch->bytes.empty()) {
+          throw Error(sql_state::kObjectNotInPrerequisiteState, "the WAL was truncated at {}",
+                      format_lsn(previous.lsn));
+        }
+        term = validate_records(previous, batch->bytes).term;
+        send_throttled(batch->bytes);
+        hold.advance_to(batch->get_end_lsn());
       }
     }
     send_throttled({});
@@ -192,7 +199,7 @@ Lsn receive_wal(const SeedTransport& transport, const Path& wal_directory, const
     runtime::check_interrupts();
     const wal::LogPosition end = wal->get_insert_position();
     const std::string_view records = transport.read_frame();
-    wal->get_flush_watermark().wait_for(end.lsn);
+    wal->wait_for_flush(end.lsn);
     if (records.empty()) {
       accept_seed(*wal);
       return end.lsn;
@@ -239,7 +246,7 @@ SeedTransport make_seed_transport(Channel& channel) {
 }
 
 void send_seed(const SeedTransport& transport, NodeId recipient_id, const Options& options,
-               wal::Wal& wal, const runtime::Watermark& commit_watermark, Listener& listener) {
+               wal::Wal& wal, const runtime::Watermark& end_watermark, Listener& listener) {
   const auto hold = wal.get_retention().acquire_oldest_hold("a seed or backup");
   static std::atomic<uint64_t> export_count = 0;
   const Path output_directory =
@@ -254,7 +261,7 @@ void send_seed(const SeedTransport& transport, NodeId recipient_id, const Option
     listener.export_seed(output_directory, recipient_id);
     manifest.file_sizes = list_file_sizes(output_directory);
   });
-  manifest.wal_size = commit_watermark.get_lsn() - manifest.start_lsn;
+  manifest.wal_size = end_watermark.get_lsn() - manifest.start_lsn;
   transport.write_frame(encode_manifest(manifest));
   SeedSender sender(transport, options, wal);
   // The next file is verified, and so read into the page cache, while the current one is sent.
@@ -276,7 +283,7 @@ void send_seed(const SeedTransport& transport, NodeId recipient_id, const Option
       sender.check_disk_space();
     });
   }
-  sender.send_wal(*hold, commit_watermark);
+  sender.send_wal(*hold, end_watermark);
 }
 
 ReceivedSeed receive_seed(const SeedTransport& transport, const Path& directory,

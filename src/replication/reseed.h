@@ -22,9 +22,10 @@ struct SeedTransport {
 // `channel` must outlive the result.
 SeedTransport make_seed_transport(Channel& channel);
 
-// Runs in a coroutine of the source. `recipient_id` is kNoNode for a backup.
+// Runs in a coroutine of the source. `recipient_id` is kNoNode for a backup. The seed's WAL ends
+// at `end_watermark`.
 void send_seed(const SeedTransport& transport, NodeId recipient_id, const Options& options,
-               wal::Wal& wal, const runtime::Watermark& commit_watermark, Listener& listener);
+               wal::Wal& wal, const runtime::Watermark& end_watermark, Listener& listener);
 
 struct ReceivedSeed {
   Lsn end_lsn = kInvalidLsn;

@@ -32,7 +32,8 @@ struct Status {
   NodeId upstream_id = kNoNode;  // The node that this one receives WAL from.
   bool is_voter = false;         // False until peers have confirmed that the local disk is current.
   consensus::Membership membership;
-  std::vector<PeerStatus> peers;  // Exactly the other members of `membership`.
+  std::vector<PeerStatus> peers;   // Exactly the other members of `membership`.
+  bool is_stream_stalled = false;  // One of the problems.
   std::vector<Problem> problems;
 };
 

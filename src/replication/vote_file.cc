@@ -53,7 +53,7 @@ void save_vote_file(const Path& directory, const consensus::DurableState& state)
   const Path path = directory / kFileName;
   const std::string bytes = encode_state(kFormatVersion, state);
   if (!std::filesystem::exists(path) || std::filesystem::file_size(path) != bytes.size()) {
-    write_file_atomically(path, bytes);
+    write_file_atomically(path, bytes, /*is_overwritten_later=*/true);
     return;
   }
   File file(path, File::Mode::kReadWrite);

@@ -37,13 +37,17 @@ uint64_t compute_record_checksum(const wal::Record& record) {
 struct StreamRequest {
   wal::LogPosition start;
   std::optional<uint64_t> last_record_checksum;  // Version 1 neither sends nor reads it.
+  std::optional<uint64_t> nonce;  // TermHistory::get_nonce_at(start.lsn), from version 3 on.
 };
 
-std::string encode_request(const wal::Wal& wal, wal::LogPosition start) {
+std::string encode_request(const wal::Wal& wal, wal::LogPosition start, FormatVersion version) {
   std::string request;
   ByteWriter writer(request);
   writer.write_fixed(start.term);
   writer.write_fixed(start.lsn);
+  if (version >= kFormatVersion3) {
+    writer.write_fixed(wal.get_term_history().get_nonce_at(start.lsn));
+  }
   runtime::run_blocking([&] {
     wal.visit_record_before(start.lsn, [&](const wal::Record& record) {
       writer.write_fixed(compute_record_checksum(record));
@@ -52,13 +56,22 @@ std::string encode_request(const wal::Wal& wal, wal::LogPosition start) {
   return request;
 }
 
-StreamRequest decode_request(std::string_view bytes) {
+StreamRequest decode_request(std::string_view bytes, FormatVersion version) {
   ByteReader reader(bytes, sql_state::kProtocolViolation);
-  return {{reader.read_fixed<Term>(), reader.read_fixed<Lsn>()},
-          reader.is_at_end() ? std::nullopt : std::optional(reader.read_fixed<uint64_t>())};
+  StreamRequest request{{reader.read_fixed<Term>(), reader.read_fixed<Lsn>()}};
+  if (version >= kFormatVersion3) {
+    request.nonce = reader.read_fixed<uint64_t>();
+  }
+  if (!reader.is_at_end()) {
+    request.last_record_checksum = reader.read_fixed<uint64_t>();
+  }
+  return request;
 }
 
 bool matches_last_record(const wal::Wal& wal, const StreamRequest& request) {
+  if (request.nonce && request.nonce != wal.get_term_history().get_nonce_at(request.start.lsn)) {
+    return false;
+  }
   bool is_matching = true;
   runtime::run_blocking([&] {
     wal.visit_record_before(request.start.lsn, [&](const wal::Record& record) {
@@ -159,7 +172,8 @@ wal::LogPosition validate_records(wal::LogPosition previous, std::string_view re
 
 void send_wal_stream(Channel& channel, const wal::Wal& wal, const Watermark& commit_watermark,
                      Duration idle_timeout) {
-  const StreamRequest request = decode_request(channel.read_frame(idle_timeout));
+  const StreamRequest request =
+      decode_request(channel.read_frame(idle_timeout), channel.get_version());
   FrameKind kind = FrameKind::kLogMismatch;
   try {
     Sender(channel, wal, commit_watermark, idle_timeout).run(request);
@@ -178,10 +192,10 @@ void send_wal_stream(Channel& channel, const wal::Wal& wal, const Watermark& com
   }
 }
 
-void receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& consensus,
-                        Duration idle_timeout) {
+bool receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& consensus,
+                        Duration idle_timeout, const std::function<bool(size_t)>& should_stop) {
   wal::LogPosition position = wal.get_insert_position();
-  channel.write_frame(encode_request(wal, position), {}, idle_timeout);
+  channel.write_frame(encode_request(wal, position, channel.get_version()), {}, idle_timeout);
   while (true) {
     ByteReader frame(channel.read_frame(idle_timeout), sql_state::kProtocolViolation);
     runtime::check_interrupts();
@@ -189,10 +203,10 @@ void receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& c
       case FrameKind::kBatch:
         break;
       case FrameKind::kWalUnavailable:
-        return;
+        return false;
       case FrameKind::kLogMismatch:
         if (channel.get_peer_id() != consensus.get_primary_id()) {
-          return;  // The primary decides which of the two standbys has diverged.
+          return false;  // The primary decides which of the two standbys has diverged.
         }
         consensus.report_log_mismatch();
         throw make_mismatch_error(channel, position);
@@ -214,6 +228,9 @@ void receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& c
     }
     position = end;
     consensus.advance_commit_lsn(std::min(commit_lsn, end.lsn));
+    if (should_stop(records.size())) {
+      return true;
+    }
     if (end.lsn > kMaxUnflushedSize) {
       wal.get_flush_watermark().wait_for(end.lsn - kMaxUnflushedSize);
     }

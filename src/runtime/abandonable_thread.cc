@@ -7,6 +7,7 @@
 #include "runtime/crash_report.h"
 #include "runtime/task.h"
 #include "runtime/wait.h"
+#include "runtime/worker.h"
 
 namespace walshift::runtime {
 namespace {
@@ -28,7 +29,7 @@ void run_abandonable(std::function<void()> function) {
   std::unique_lock lock(computations->mutex);
   computations->ended.wait_until(lock,
                                  [] { return computations->running_count < get_core_count(); });
-  std::thread([outcome, function = std::move(function)] {
+  start_thread([outcome, function = std::move(function)] {
     set_thread_name("computation");
     const SignalStack signal_stack;
     setpriority(PRIO_PROCESS, gettid(), kNiceValue);

@@ -12,8 +12,8 @@
 namespace walshift::runtime {
 namespace {
 
-// Starts threads on demand, unlike asio::thread_pool, so that an idle node has none while a busy
-// one can keep a deep disk queue.
+// Starts threads on demand, unlike asio::thread_pool, so that an idle node has one while a busy
+// node can keep a deep disk queue.
 class IoPool {
  public:
   void submit(std::function<void()> job) {
@@ -52,6 +52,7 @@ class IoPool {
     set_thread_name("io");
     const SignalStack signal_stack;
     const std::shared_ptr<Task> task = Task::get_current().shared_from_this();
+    ++running_count_;
     while (const std::function<void()> job = wait_for_job(task)) {
       job();
     }
@@ -59,12 +60,16 @@ class IoPool {
 
   // Returns null if the thread must exit.
   std::function<void()> wait_for_job(const std::shared_ptr<Task>& task) {
-    const TimePoint deadline = make_deadline(kIdleTimeout);
+    TimePoint deadline = make_deadline(kIdleTimeout);
     std::unique_lock lock(mutex_);
     while (jobs_.empty()) {
       if (get_monotonic_time() >= deadline) {
-        --thread_count_;
-        return nullptr;
+        if (running_count_ > 1) {
+          --running_count_;
+          --thread_count_;
+          return nullptr;
+        }
+        deadline = kNoDeadline;  // A limit on threads could prevent a replacement.
       }
       idle_tasks_.push_back(task);
       lock.unlock();
@@ -82,6 +87,7 @@ class IoPool {
   std::deque<std::function<void()>> jobs_;
   std::vector<std::shared_ptr<Task>> idle_tasks_;
   size_t thread_count_ = 0;
+  std::atomic<size_t> running_count_ = 0;  // Without the threads whose start may still fail.
 };
 
 IoPool& get_pool() {
@@ -116,11 +122,31 @@ void run_blocking(const std::function<void()>& function) {
 }
 
 struct BackgroundJob::State {
+  void run_once() {
+    if (is_started.exchange(true)) {
+      return;
+    }
+    try {
+      function();
+    } catch (...) {
+      exception = std::current_exception();
+    }
+    const std::lock_guard lock(mutex);
+    is_done = true;
+    done.notify_all();
+  }
+
   void wait_until_done() {
+    // The waiter may occupy the pool's only thread, if a limit on threads prevents another.
+    if (!Task::get_current().is_coroutine()) {
+      run_once();
+    }
     std::unique_lock lock(mutex);
     done.wait_until(lock, [this] { return is_done; }, kNoDeadline, Interrupts::kNone);
   }
 
+  std::function<void()> function;
+  std::atomic<bool> is_started = false;
   std::mutex mutex;
   WaitQueue done;
   bool is_done = false;
@@ -128,16 +154,8 @@ struct BackgroundJob::State {
 };
 
 BackgroundJob::BackgroundJob(std::function<void()> function) : state_(std::make_shared<State>()) {
-  get_pool().submit([state = state_, function = std::move(function)] {
-    try {
-      function();
-    } catch (...) {
-      state->exception = std::current_exception();
-    }
-    const std::lock_guard lock(state->mutex);
-    state->is_done = true;
-    state->done.notify_all();
-  });
+  state_->function = std::move(function);
+  get_pool().submit([state = state_] { state->run_once(); });
 }
 
 BackgroundJob::~BackgroundJob() { state_->wait_until_done(); }

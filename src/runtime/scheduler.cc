@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kPollInterval = 50us;
 
 constexpr Duration kWatchdogTimeout = 500us;
+constexpr Duration kThreadRetryInterval = 100ms;
 
 // Returns the number of ready jobs above which another thread is woken. It grows quadratically,
 // because a group commit readies hundreds of short jobs. The watchdog adds threads for long ones.
@@ -61,6 +62,9 @@ Scheduler::Scheduler(std::string thread_name) : thread_name_(std::move(thread_na
 void Scheduler::set_max_thread_count(size_t count) {
   const Guard guard(*this);
   max_thread_count_ = count;
+  if (threads_.empty()) {
+    start_thread(/*is_watchdog=*/false);
+  }
 }
 
 void Scheduler::submit(std::function<void()> job, bool is_urgent) {
@@ -98,9 +102,20 @@ void Scheduler::stop() {
   std::ranges::for_each(threads_, &std::thread::join);
 }
 
+// At a limit on threads, the existing ones take all the work.
 void Scheduler::start_thread(bool is_watchdog) {
-  is_watchdog_starting_ |= is_watchdog;
-  threads_.emplace_back([this, is_watchdog] { run_thread(is_watchdog); });
+  if (get_monotonic_time() < thread_retry_time_) {
+    return;
+  }
+  try {
+    threads_.emplace_back([this, is_watchdog] { run_thread(is_watchdog); });
+    is_watchdog_starting_ |= is_watchdog;
+  } catch (const std::system_error&) {
+    if (threads_.empty()) {
+      throw;
+    }
+    thread_retry_time_ = make_deadline(kThreadRetryInterval);
+  }
 }
 
 void Scheduler::run_thread(bool is_watchdog) {

@@ -32,6 +32,7 @@ class Scheduler {
 
   explicit Scheduler(std::string thread_name);
 
+  // Also starts the first thread, so that no later job depends on the limit on threads.
   void set_max_thread_count(size_t count);
 
   // Jobs start in order of submission, the urgent ones first. `job` must not throw.
@@ -82,6 +83,7 @@ class Scheduler {
   std::vector<Sleeper*> sleepers_;  // The last one has the warmest cache.
   Sleeper* watchdog_ = nullptr;
   bool is_watchdog_starting_ = false;
+  TimePoint thread_retry_time_;  // After a failed start of a thread.
   uint64_t started_job_count_ = 0;
   size_t max_thread_count_ = 1;
   bool is_stopping_ = false;

@@ -25,8 +25,8 @@ void run_to_completion(const std::function<void()>& function) {
 Worker::Worker(std::string thread_name, std::function<void()> function) {
   std::promise<std::shared_ptr<Task>> promise;
   std::future<std::shared_ptr<Task>> task = promise.get_future();
-  thread_ = std::thread([thread_name = std::move(thread_name), function = std::move(function),
-                         promise = std::move(promise)]() mutable {
+  thread_ = start_thread([thread_name = std::move(thread_name), function = std::move(function),
+                          promise = std::move(promise)]() mutable {
     set_thread_name(thread_name);
     const SignalStack signal_stack;
     promise.set_value(Task::get_current().shared_from_this());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <system_error>
 #include <thread>
 
 #include "runtime/task.h"
@@ -13,7 +14,18 @@ Error make_shutdown_error();
 // Runs the body of a task. A fatal Error ends it, and any other exception aborts the process.
 void run_to_completion(const std::function<void()>& function);
 
-// A background task with its own thread. Destruction interrupts it and waits for it to end.
+// Throws 53000 at a limit on threads.
+template <typename Function>
+std::thread start_thread(Function function) {
+  try {
+    return std::thread(std::move(function));
+  } catch (const std::system_error& error) {
+    throw Error(sql_state::kInsufficientResources, "cannot start a thread: {}", error.what());
+  }
+}
+
+// A background task with its own thread. Construction throws like start_thread. Destruction
+// interrupts the task and waits for it to end.
 class Worker {
  public:
   Worker(std::string thread_name, std::function<void()> function);

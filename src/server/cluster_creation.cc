@@ -1,5 +1,11 @@
 #include "server/cluster_creation.h"
 
+#include <absl/strings/numbers.h>
+#include <sys/stat.h>
+
+#include <chrono>
+#include <ctime>
+
 #include "node/initialization_marker.h"
 
 namespace walshift::server {
@@ -8,6 +14,19 @@ bool is_cluster_initialized(const Path& configuration_path) {
   const Path directory = configuration_path.parent_path();
   return exists(node::get_initialization_marker_path(configuration_path)) ||
          (exists(directory / kBasePortFileName) && !exists(directory / kLayoutVersionFileName));
+}
+
+bool has_creation_expired(const Path& configuration_path) {
+  constexpr std::chrono::seconds kCreationTimeout = std::chrono::days(1);
+  // A generated cluster states its time, because a copy of a file has a new one.
+  const Path time_path = configuration_path.parent_path() / kCreationTimeFileName;
+  std::time_t creation_time = 0;
+  if (struct stat status{}; exists(time_path)) {
+    std::ignore = absl::SimpleAtoi(read_file(time_path), &creation_time);
+  } else if (::stat(configuration_path.c_str(), &status) == 0) {
+    creation_time = status.st_mtime;
+  }
+  return creation_time < std::time(nullptr) - kCreationTimeout.count();
 }
 
 Error make_missing_data_error(const Path& data_directory) {

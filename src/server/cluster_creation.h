@@ -10,9 +10,14 @@ namespace walshift::server {
 // first, and no initialization markers.
 inline constexpr std::string_view kBasePortFileName = "base_port";
 inline constexpr std::string_view kLayoutVersionFileName = "layout_version";
+inline constexpr std::string_view kCreationTimeFileName = "created_at";  // In seconds since 1970.
 
 // Returns whether the cluster of the configuration file has, or may have, data somewhere.
 bool is_cluster_initialized(const Path& configuration_path);
+
+// Returns whether the configuration was written more than a day ago. It is then more likely the
+// unmarked copy of one that has run than a new one.
+bool has_creation_expired(const Path& configuration_path);
 
 // Returns the error for a cluster that may not be created, and of which no node has data.
 Error make_missing_data_error(const Path& data_directory);

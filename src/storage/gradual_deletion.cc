@@ -38,8 +38,6 @@ class GradualDeletionFileSystem final : public rocksdb::FileSystemWrapper {
 
   rocksdb::IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
                                rocksdb::IODebugContext* context) override {
-    // Never destroyed, so that an exit does not wait for it.
-    static rocksdb::ThreadPool* const pool = rocksdb::NewThreadPool(1);
     const int descriptor = ::open(path.c_str(), O_WRONLY | O_CLOEXEC);
     rocksdb::IOStatus status = target()->DeleteFile(path, options, context);
     if (descriptor < 0) {
@@ -47,13 +45,23 @@ class GradualDeletionFileSystem final : public rocksdb::FileSystemWrapper {
     }
     // A checkpoint shares the file through a hard link.
     if (struct stat file{}; ::fstat(descriptor, &file) == 0 && file.st_nlink == 0 &&
-                            file.st_size > kStepSize && pool->GetQueueLen() < kMaxQueueLength) {
-      pool->SubmitJob([descriptor, size = file.st_size] { truncate_and_close(descriptor, size); });
+                            file.st_size > kStepSize && pool_->GetQueueLen() < kMaxQueueLength) {
+      pool_->SubmitJob([descriptor, size = file.st_size] { truncate_and_close(descriptor, size); });
     } else {
       ::close(descriptor);
     }
     return status;
   }
+
+ private:
+  // Never destroyed, so that an exit does not wait for it.
+  static rocksdb::ThreadPool* get_pool() {
+    static rocksdb::ThreadPool* const pool = rocksdb::NewThreadPool(1);
+    return pool;
+  }
+
+  // Starts the thread now, because RocksDB aborts if a later start fails.
+  rocksdb::ThreadPool* const pool_ = get_pool();
 };
 
 }  // namespace

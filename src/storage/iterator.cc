@@ -67,7 +67,7 @@ class ChunkedIterator final : public Iterator {
     if (uses_io_pool_) {
       runtime::run_blocking([this] { copy_entries(); });
     }
-    check_status(source_->get_status(), "scan");
+    check_read_status(database_, source_->get_status(), "scan");
     is_exhausted_ = source_->is_exhausted();
     if (is_exhausted_) {
       return;

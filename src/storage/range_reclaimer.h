@@ -1,12 +1,17 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
+#include <list>
 #include <mutex>
 #include <optional>
+#include <span>
 
 #include "runtime/worker.h"
 #include "storage/batch.h"
+
+namespace rocksdb {
+class WriteBatch;
+}  // namespace rocksdb
 
 namespace walshift::storage {
 
@@ -15,25 +20,32 @@ namespace walshift::storage {
 // thread.
 class RangeReclaimer {
  public:
-  explicit RangeReclaimer(rocksdb::DB& database) : database_(database) {}
+  // Resumes the ranges that save_ranges has stored.
+  explicit RangeReclaimer(rocksdb::DB& database);
   ~RangeReclaimer() { is_stopping_ = true; }
 
-  // Compacts `range` once no snapshot is older than `sequence`, the state that erased it.
-  void add_range(const KeyRange& range, Sequence sequence);
+  // Adds the list of unreclaimed ranges, if it has changed, to the batch that erases `new_ranges`.
+  void save_ranges(std::span<const KeyRange> new_ranges, rocksdb::WriteBatch& output);
+
+  // Compacts `ranges` once no snapshot is older than `sequence`, the state that erased them. Call
+  // it after each write, which also retries a thread that could not start.
+  void add_ranges(std::span<const KeyRange> ranges, Sequence sequence);
 
  private:
   struct Erasure {
     KeyRange range;
     Sequence sequence;
+    uint64_t size = 0;  // Zero until it is measured.
   };
 
-  std::optional<Erasure> take_erasure();
+  bool run_step();
   void reclaim_range(const Erasure& erasure);
 
   rocksdb::DB& database_;
   std::atomic<bool> is_stopping_ = false;
   std::mutex mutex_;
-  std::deque<Erasure> erasures_;
+  std::list<Erasure> erasures_;  // Only the worker changes or removes an element.
+  bool has_unsaved_removal_ = false;
   bool is_worker_running_ = false;
   std::optional<runtime::Worker> worker_;
 };

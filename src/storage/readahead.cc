@@ -105,7 +105,7 @@ void Readahead::read_segment(Segment& segment) const {
   // A local variable, which shares no cache line with another segment.
   Chunk chunk = std::move(segment.chunk);
   source.read_chunk(SIZE_MAX, kMaxChunkSize, chunk);
-  check_status(source.get_status(), "scan");
+  check_read_status(database_, source.get_status(), "scan");
   segment.chunk = std::move(chunk);
   segment.is_complete = source.is_exhausted();
 }

@@ -175,14 +175,23 @@ rocksdb::Options make_temporary_options(size_t memory_size) {
   options.compaction_style = rocksdb::kCompactionStyleUniversal;  // Rewrites the least.
   options.level_compaction_dynamic_level_bytes = false;
   options.avoid_flush_during_shutdown = true;
+  options.max_file_opening_threads = 1;  // RocksDB aborts if it cannot start a thread.
   return options;
 }
 
 void check_status(const rocksdb::Status& status, std::string_view operation) {
-  if (status.IsPathNotFound() || (status.IsCorruption() && !is_failed_merge(status))) {
+  if (status.IsCorruption() && !is_failed_merge(status)) {
     record_checksum_failure();
   }
   throw_on_failure(status, operation);
+}
+
+// A copy from a peer cannot repair a TemporaryStore, which alone has no merge operator.
+void check_read_status(rocksdb::DB& database, const rocksdb::Status& status,
+                       std::string_view operation) {
+  if (!status.ok()) {
+    (database.GetOptions().merge_operator ? check_status : throw_on_failure)(status, operation);
+  }
 }
 
 void throw_on_failure(const rocksdb::Status& status, std::string_view operation) {

@@ -25,6 +25,10 @@ void throw_on_failure(const rocksdb::Status& status, std::string_view operation)
 // Like throw_on_failure, for a store in use. Also records a corrupt file (common/corruption.h).
 void check_status(const rocksdb::Status& status, std::string_view operation);
 
+// check_status if `database` is a Store's, and throw_on_failure if it is a TemporaryStore's.
+void check_read_status(rocksdb::DB& database, const rocksdb::Status& status,
+                       std::string_view operation);
+
 // A stored value or merge operand is a varint LSN followed by the bytes. Replaces `output`.
 void encode_versioned_value(VersionedValue value, std::string& output);
 VersionedValue decode_versioned_value(std::string_view encoded);

@@ -1,9 +1,11 @@
 #include "storage/store.h"
 
 #include <rocksdb/utilities/checkpoint.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "common/check.h"
 #include "common/checksum.h"
@@ -80,7 +82,7 @@ bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
   if (status.IsNotFound()) {
     return false;
   }
-  check_status(status, "read");
+  check_read_status(database, status, "read");
   if (auto* admission = runtime::RowAdmission::find_for_row(value.size());
       admission != nullptr && !admission->try_admit_row(value.size())) [[unlikely]] {
     // Any number of tasks can be waiting, so they must not keep their values.
@@ -132,6 +134,7 @@ class Store::Writer {
     for (const KeyRange& range : batch.get_erased_ranges()) {
       check_status(output.DeleteRange(range.begin, range.end), "write");
     }
+    reclaimer_.save_ranges(batch.get_erased_ranges(), output);
     const Sequence sequence = database_.GetLatestSequenceNumber() + output.Count();
     cache_.begin_write(batch, sequence);
     rocksdb::WriteOptions options;
@@ -149,9 +152,7 @@ class Store::Writer {
     pacer_.record_write(output.GetDataSize());
     cache_.finish_write(batch, sequence, patcher_);
     range_cache_.apply_writes(batch.get_mutations(), batch.get_erased_ranges(), sequence, patcher_);
-    for (const KeyRange& range : batch.get_erased_ranges()) {
-      reclaimer_.add_range(range, sequence);
-    }
+    reclaimer_.add_ranges(batch.get_erased_ranges(), sequence);
   }
 
  private:
@@ -193,6 +194,12 @@ class Store::Writer {
     return patch_;
   }
 
+  [[noreturn]] static void throw_missing_row(const Mutation& patch) {
+    throw Error(sql_state::kDataCorrupted,
+                "the record that ends at LSN {} patches a row that does not exist",
+                format_lsn(patch.lsn));
+  }
+
   void add_key(std::span<const Mutation> mutations, rocksdb::WriteBatch& output) {
     const std::string_view key = mutations.front().key;
     if (mutations.back().type == MutationType::kErase) {
@@ -204,15 +211,15 @@ class Store::Writer {
         [](const Mutation& mutation) { return mutation.type != MutationType::kPatch; });
     const std::span<const Mutation> patches(base.base(), mutations.end());
     if (base != mutations.rend()) {
-      WALSHIFT_CHECK(base->type == MutationType::kPut);
+      if (base->type != MutationType::kPut) {
+        throw_missing_row(patches.front());
+      }
       encode_versioned_value({base->lsn, base->value}, value_);
     } else if (try_add_operands(key, patches.size())) {
       check_status(output.Merge(key, combine_patches(patches)), "write");
       return;
     } else if (!read_patched_value(key)) {
-      throw Error(sql_state::kDataCorrupted,
-                  "the record that ends at LSN {} patches a row that does not exist",
-                  format_lsn(patches.front().lsn));
+      throw_missing_row(patches.front());
     }
     if (!patches.empty()) {
       patcher_.patch_value(value_, decode_versioned_value(combine_patches(patches)));
@@ -336,7 +343,32 @@ uint64_t Store::estimate_size(const KeyRange& range) const {
   return size;
 }
 
+void Store::check_files_exist() const {
+  const auto list_files = [this] {
+    std::vector<std::string> names;
+    uint64_t manifest_size = 0;
+    check_status(database_->GetLiveFiles(names, &manifest_size, /*flush_memtable=*/false), "list");
+    return names;
+  };
+  std::set<std::string> missing_names;
+  for (const std::string& name : list_files()) {
+    if (::access((database_->GetName() + name).c_str(), F_OK) != 0 && errno == ENOENT) {
+      missing_names.insert(name);
+    }
+  }
+  if (missing_names.empty()) {
+    return;
+  }
+  // A compaction may have replaced a file since the first list. Names are not reused.
+  for (const std::string& name : list_files()) {
+    if (missing_names.contains(name)) {
+      check_status(rocksdb::Status::Corruption("missing file", database_->GetName() + name), "use");
+    }
+  }
+}
+
 void Store::export_checkpoint(const Path& output_directory) {
+  check_files_exist();
   flush();
   rocksdb::Checkpoint* checkpoint = nullptr;
   check_status(rocksdb::Checkpoint::Create(database_.get(), &checkpoint), "export");

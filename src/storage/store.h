@@ -130,6 +130,10 @@ class Store {
   // Creates a consistent copy, by hard links, in `output_directory`, which must not exist.
   void export_checkpoint(const Path& output_directory);
 
+  // Records corruption and throws XX001 if a file in use is missing. Reads would not notice while
+  // it is open.
+  void check_files_exist() const;
+
  private:
   class CompactionCounter;
   class Writer;

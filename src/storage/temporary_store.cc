@@ -28,11 +28,11 @@ void TemporaryStore::put_items(std::span<const Item> items) {
   std::string encoded;
   for (const auto& [key, value] : items) {
     encode_versioned_value({kInvalidLsn, value}, encoded);
-    check_status(batch.Put(key, encoded), "write");
+    throw_on_failure(batch.Put(key, encoded), "write");
   }
   rocksdb::WriteOptions options;
   options.disableWAL = true;
-  check_status(database_->Write(options, &batch), "write");
+  throw_on_failure(database_->Write(options, &batch), "write");
 }
 
 void TemporaryStore::erase_range(const KeyRange& range) {
@@ -41,8 +41,9 @@ void TemporaryStore::erase_range(const KeyRange& range) {
   rocksdb::WriteOptions options;
   options.disableWAL = true;
   rocksdb::ColumnFamilyHandle* family = database_->DefaultColumnFamily();
-  check_status(database_->DeleteRange(options, family, begin, end), "write");
-  check_status(rocksdb::DeleteFilesInRange(database_.get(), family, &begin, &end, false), "write");
+  throw_on_failure(database_->DeleteRange(options, family, begin, end), "write");
+  throw_on_failure(rocksdb::DeleteFilesInRange(database_.get(), family, &begin, &end, false),
+                   "write");
 }
 
 bool TemporaryStore::read_value(std::string_view key, std::string& value) const {

@@ -103,8 +103,12 @@ void SpillDirectory::add_job(std::function<void()> job) {
   const std::lock_guard guard(job_mutex_);
   jobs_.push_back(std::move(job));
   job_added_.notify_all();
-  if (!worker_) {
-    worker_.emplace("spill-cleanup", [this] { run_jobs(); });
+  try {
+    if (!worker_) {
+      worker_.emplace("spill-cleanup", [this] { run_jobs(); });
+    }
+  } catch (const Error& error) {
+    log_warning("{}; spill files remain until the next attempt", error.what());
   }
 }
 

@@ -1,15 +1,18 @@
 #include "wal/segment.h"
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 
 #include "common/bytes.h"
 #include "common/checksum.h"
+#include "common/crypto.h"
 
 namespace walshift::wal {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
+constexpr std::string_view kTrailerKeyFileName = "trailer_key";
 constexpr size_t kHeaderSize = 20;
 constexpr size_t kTrailerSize = 20;
 constexpr size_t kSectorSize = 512;
@@ -32,10 +35,29 @@ std::string encode_header(uint32_t format_version, Lsn start_lsn) {
 }
 
 // Starts with a record size of 0, and ends with a nonzero byte, by which it is found.
-std::string encode_trailer(Lsn synced_lsn) {
-  std::string trailer = encode_header(0, synced_lsn);
+std::string encode_trailer(Segment::Trailer contents, uint64_t key) {
+  std::string trailer = encode_header(0, contents.synced_lsn);
+  if (key != 0) {
+    const std::array<uint64_t, 3> input = {key, contents.end_lsn, contents.synced_lsn};
+    trailer.resize(kTrailerSize - sizeof(uint64_t));
+    ByteWriter(trailer).write_fixed(
+        compute_checksum({reinterpret_cast<const char*>(input.data()), sizeof(input)}, key));
+  }
   trailer.back() |= 1;
   return trailer;
+}
+
+// Returns 0 if the file is missing or corrupt. The SyncMarker then stands in for the trailer.
+uint64_t read_trailer_key(const Path& directory) {
+  try {
+    const auto payload = read_state_file(directory / kTrailerKeyFileName, kFormatVersion);
+    return payload ? ByteReader(*payload).read_fixed<uint64_t>() : 0;
+  } catch (const Error& error) {
+    if (error.get_state() != sql_state::kDataCorrupted) {
+      throw;
+    }
+    return 0;
+  }
 }
 
 }  // namespace
@@ -74,9 +96,11 @@ void Segment::remove(const Path& directory, Lsn start_lsn) {
 }
 
 Segment::Segment(const Path& directory, Lsn start_lsn, File::Mode mode)
-    : file_(get_path(directory, start_lsn), mode),
+    : directory_(directory),
+      file_(get_path(directory, start_lsn), mode),
       start_lsn_(start_lsn),
-      file_size_(file_.get_size()) {
+      file_size_(file_.get_size()),
+      trailer_key_(mode == File::Mode::kRead ? 0 : read_trailer_key(directory)) {
   const Path path = get_path(directory, start_lsn);
   const std::string header = read_bytes(0, kHeaderSize);
   const auto format_version = ByteReader(header).read_fixed<uint32_t>();
@@ -122,11 +146,21 @@ Segment::Trailer Segment::find_trailer() const {
   }
   const auto trailer = std::string_view(window).substr(trailer_end - kTrailerSize, kTrailerSize);
   const auto synced_lsn = ByteReader(trailer.substr(sizeof(uint32_t))).read_fixed<Lsn>();
-  if (trailer != encode_trailer(synced_lsn)) {
-    return {};
-  }
   const uint64_t offset = file_size_ - window_size + trailer_end - kTrailerSize;
-  return {start_lsn_ + offset - kHeaderSize, synced_lsn};
+  const Trailer contents{start_lsn_ + offset - kHeaderSize, synced_lsn};
+  const bool is_valid = synced_lsn >= start_lsn_ && synced_lsn <= contents.end_lsn &&
+                        trailer == encode_trailer(contents, read_trailer_key(directory_));
+  return is_valid ? contents : Trailer{};
+}
+
+void Segment::enable_trailer_key() {
+  if (trailer_key_ == 0) {
+    const uint64_t key = generate_random_number() | 1;
+    std::string payload;
+    ByteWriter(payload).write_fixed(key);
+    write_state_file(directory_ / kTrailerKeyFileName, kFormatVersion, payload);
+    trailer_key_ = key;
+  }
 }
 
 // A sector is written atomically. Before the write, the file had the previous trailer at `lsn`, and
@@ -150,6 +184,7 @@ bool Segment::is_torn_at(Lsn lsn) const {
 
 void Segment::write_records(Lsn start_lsn, std::string_view records, Lsn synced_lsn,
                             const std::function<void()>& on_progress) {
+  const Trailer trailer{start_lsn + records.size(), synced_lsn};
   uint64_t offset = get_offset(start_lsn);
   for (; records.size() > kMaxUnsyncedSize; records.remove_prefix(kMaxUnsyncedSize)) {
     file_.write_at(offset, records.substr(0, kMaxUnsyncedSize));
@@ -162,7 +197,7 @@ void Segment::write_records(Lsn start_lsn, std::string_view records, Lsn synced_
     file_.write_at(offset, records);
     offset += std::exchange(records, {}).size();
   }
-  write_buffer_.assign(records).append(encode_trailer(synced_lsn));
+  write_buffer_.assign(records).append(encode_trailer(trailer, trailer_key_));
   if (offset + write_buffer_.size() > file_size_) {
     write_buffer_.append(kPreallocationSize, '\0');
   }
@@ -183,6 +218,18 @@ bool Segment::try_reserve_space(Lsn end_lsn) {
 }
 
 void Segment::truncate(Lsn end_lsn) {
+  // The zeroed end of the last block can reach the disk before the new size does. The trailer would
+  // then make that block look corrupt.
+  if (const Lsn trailer_lsn = find_trailer().end_lsn; trailer_lsn > end_lsn) {
+    try {
+      file_.write_at(get_offset(trailer_lsn), std::string(kTrailerSize, '\0'));
+      file_.sync();
+    } catch (const Error& error) {
+      if (error.get_state() != sql_state::kDiskFull) {  // A truncation must need no space.
+        throw;
+      }
+    }
+  }
   allocated_size_ = file_size_ = get_offset(end_lsn);
   file_.truncate(file_size_);
   file_.sync();

@@ -14,7 +14,9 @@ inline constexpr size_t kMaxUnsyncedSize = size_t{4} << 20;
 // One WAL file, named after its first LSN: a header, whole records, a trailer, then zeros.
 //
 // The trailer states how far the log had been synced when it was written, and the next write
-// replaces it. With it, recovery tells corruption of synced records from a torn write.
+// replaces it. With it, recovery tells corruption of synced records from a torn write. An
+// interrupted write can leave a row's bytes last in the file, so from cluster version 3 on the
+// trailer's checksum includes its position and a random key that clients do not know.
 //
 // Reading is thread-safe; one thread at a time writes.
 class Segment {
@@ -58,6 +60,9 @@ class Segment {
   void write_records(
       Lsn start_lsn, std::string_view records, Lsn synced_lsn,
       const std::function<void()>& on_progress = [] {});
+  // Creates the log's key unless it has one. From then on, only trailers with that key count.
+  void enable_trailer_key();
+
   void sync() { file_.sync(); }
   void sync_and_evict() { file_.sync_and_evict(); }
 
@@ -73,10 +78,12 @@ class Segment {
   uint64_t get_offset(Lsn lsn) const;
   std::string read_bytes(uint64_t offset, size_t max_size) const;
 
+  Path directory_;
   File file_;
   Lsn start_lsn_;
   uint64_t file_size_;
   uint64_t allocated_size_ = 0;
+  uint64_t trailer_key_;  // For writing. Zero if there is none.
   std::string write_buffer_;
 };
 

@@ -19,6 +19,7 @@ class SegmentStore {
   // After an exception the log's end is unchanged, and the call may be repeated.
   void write_records(std::string_view records, const std::function<void()>& on_progress);
   void sync();
+  void enable_trailer_key() { last_segment_->enable_trailer_key(); }
 
   // Syncs a trailer that covers the whole log. Between flushes it covers all but the last group.
   void seal();

@@ -19,6 +19,12 @@ void TermHistory::truncate(Lsn end_lsn) {
   std::erase_if(entries_, [&](const Entry& entry) { return entry.start_lsn >= end_lsn; });
   std::erase_if(memberships_, [&](const auto& record) { return record.start_lsn >= end_lsn; });
   std::erase_if(cluster_versions_, [&](const auto& record) { return record.first >= end_lsn; });
+  std::erase_if(nonces_, [&](const auto& record) { return record.first >= end_lsn; });
+}
+
+uint64_t TermHistory::get_nonce_at(Lsn end_lsn) const {
+  const auto next = std::ranges::lower_bound(nonces_, std::pair(end_lsn, uint64_t{0}));
+  return next == nonces_.begin() ? 0 : std::prev(next)->second;
 }
 
 FormatVersion TermHistory::get_cluster_version(Lsn end_lsn) const {

@@ -51,6 +51,12 @@ class TermHistory {
   void add_cluster_version(Lsn start_lsn, FormatVersion version) {
     cluster_versions_.emplace_back(start_lsn, version);
   }
+  void add_nonce(Lsn start_lsn, uint64_t nonce) { nonces_.emplace_back(start_lsn, nonce); }
+
+  // Returns the last nonce of a term-start or cluster version record before `end_lsn`, or 0. It
+  // differs between two primaries of one term, which exist after a return to older disks.
+  uint64_t get_nonce_at(Lsn end_lsn) const;
+
   // Returns the cluster version of the log prefix that ends at `end_lsn`.
   FormatVersion get_cluster_version(Lsn end_lsn = kMaxLsn) const;
 
@@ -79,13 +85,14 @@ class TermHistory {
   bool operator==(const TermHistory&) const = default;
   auto get_fields() {
     return std::tie(codec::version_1::kVarints, entries_, memberships_, codec::kSinceVersion2,
-                    cluster_versions_);
+                    cluster_versions_, codec::kSinceVersion3, nonces_);
   }
 
  private:
   std::vector<Entry> entries_;
   std::vector<MembershipRecord> memberships_;
   std::vector<std::pair<Lsn, FormatVersion>> cluster_versions_;
+  std::vector<std::pair<Lsn, uint64_t>> nonces_;
 };
 
 }  // namespace walshift::wal

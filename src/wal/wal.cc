@@ -2,6 +2,8 @@
 
 #include "common/check.h"
 #include "common/corruption.h"
+#include "common/crypto.h"
+#include "runtime/worker.h"
 #include "wal/segment_store.h"
 #include "wal/sync_pacer.h"
 #include "wal/tail_cache.h"
@@ -20,6 +22,13 @@ std::shared_ptr<char[]> copy_to_block(std::string_view bytes, size_t offset) {
   auto block = std::make_shared_for_overwrite<char[]>(offset + bytes.size());
   bytes.copy(block.get() + offset, bytes.size());
   return block;
+}
+
+std::string append_nonce(std::string payload, FormatVersion version) {
+  if (version >= kFormatVersion3) {
+    ByteWriter(payload).write_fixed(generate_random_number());
+  }
+  return payload;
 }
 
 LogExtent prepare_log(const WalOptions& options) {
@@ -46,6 +55,7 @@ void Wal::initialize(const Path& directory, Lsn start_lsn, TermHistory history) 
   const Path temporary_directory = directory.native() + ".tmp";
   std::filesystem::remove_all(temporary_directory);
   std::filesystem::create_directories(temporary_directory);
+  disable_copy_on_write(temporary_directory);
   history.truncate(start_lsn);
   history.save(temporary_directory);
   Segment::create(temporary_directory, start_lsn);
@@ -68,7 +78,8 @@ Wal::Wal(const WalOptions& options, const LogExtent& extent)
   history_.truncate(extent.end_lsn);
   truncate_files(extent.end_lsn);
   cluster_version_ = history_.get_cluster_version();
-  flusher_ = std::thread([this] { run_flusher(); });
+  disable_copy_on_write(directory_);
+  flusher_ = runtime::start_thread([this] { run_flusher(); });
 }
 
 Wal::~Wal() {
@@ -83,10 +94,11 @@ Wal::~Wal() {
 }
 
 AppendResult Wal::begin_term(Term term) {
-  const std::string payload = encode_term_start(term);
+  const std::string payload = append_nonce(encode_term_start(term), cluster_version_);
   runtime::WakeupList wakeups;
   const std::lock_guard lock(mutex_);
-  history_.add_term(term, tail_->get_end_lsn());
+  update_history_unlocked(
+      {.start_lsn = tail_->get_end_lsn(), .type = RecordType::kTermStart, .payload = payload});
   open_term_ = term;
   lean_transactions_.begin_term();
   return append_unlocked(RecordEncoder(RecordType::kTermStart, payload), nullptr, wakeups);
@@ -99,6 +111,11 @@ void Wal::end_term() {
   }
 }
 
+AppendResult Wal::append_cluster_version(FormatVersion version, Term term) {
+  return append(RecordType::kClusterVersion, append_nonce(encode_cluster_version(version), version),
+                term);
+}
+
 AppendResult Wal::append(RecordType type, std::string_view payload, Term term,
                          AppendCondition condition) {
   const RecordEncoder encoder(type, payload);
@@ -109,8 +126,7 @@ AppendResult Wal::append(RecordType type, std::string_view payload, Term term,
   if (open_term_ == 0 || term != open_term_) {
     return {AppendStatus::kWrongTerm};
   }
-  if ((is_space_exhausted_ || is_disk_full_) && !is_control_record(type) && !is_chunked_end(type))
-      [[unlikely]] {
+  if (is_out_of_space() && !is_control_record(type) && !is_chunked_end(type)) [[unlikely]] {
     throw Error(sql_state::kDiskFull, "cannot write WAL: the disk of \"{}\" is full",
                 directory_.native())
         .with_hint("Free disk space; writes then resume without a restart.");
@@ -134,13 +150,21 @@ AppendResult Wal::append(RecordType type, std::string_view payload, Term term,
 }
 
 void Wal::update_history_unlocked(const Record& record) {
+  const auto add_nonce = [&](size_t offset) {
+    if (cluster_version_ >= kFormatVersion3 && record.payload.size() >= offset + sizeof(uint64_t)) {
+      history_.add_nonce(record.start_lsn,
+                         ByteReader(record.payload.substr(offset)).read_fixed<uint64_t>());
+    }
+  };
   if (record.type == RecordType::kTermStart) {
     history_.add_term(decode_term_start(record.payload), record.start_lsn);
+    add_nonce(sizeof(Term));
   } else if (record.type == RecordType::kMembership) {
     history_.add_membership(record.start_lsn, record.payload);
   } else if (record.type == RecordType::kClusterVersion) {
     cluster_version_ = decode_cluster_version(record.payload);
     history_.add_cluster_version(record.start_lsn, cluster_version_);
+    add_nonce(sizeof(FormatVersion));
   }
 }
 
@@ -258,8 +282,9 @@ LogPosition Wal::get_flush_position() const {
 
 Lsn Wal::permit_early_replay(Lsn commit_lsn) {
   const std::lock_guard lock(mutex_);
-  // A checkpoint that frees space must not depend on WAL that waits for space.
-  if (!is_space_exhausted_ && !is_disk_full_) {
+  // A checkpoint that frees space must not depend on WAL that may have to wait for space. Once it
+  // does wait, the flusher takes all freed space anyway, and only replay lets reads continue.
+  if (!is_out_of_space() || is_flush_blocked_) {
     early_replay_lsn_ =
         std::max(early_replay_lsn_.load(),
                  open_term_ != 0 ? commit_lsn : std::min(commit_lsn, closed_term_end_lsn_));
@@ -267,12 +292,11 @@ Lsn Wal::permit_early_replay(Lsn commit_lsn) {
   return early_replay_lsn_;
 }
 
-void Wal::wait_for_replayed_records() const {
-  const Lsn lsn = early_replay_lsn_;
-  while (!flush_watermark_.wait_for(lsn, make_deadline(kDiskFullRetryInterval))) {
+void Wal::wait_for_flush(Lsn end_lsn) const {
+  while (!flush_watermark_.wait_for(end_lsn, make_deadline(kDiskFullRetryInterval))) {
     if (is_disk_full_) {
       throw Error(sql_state::kDiskFull, "cannot write WAL up to {}: the disk of \"{}\" is full",
-                  format_lsn(lsn), directory_.native());
+                  format_lsn(end_lsn), directory_.native());
     }
   }
 }
@@ -422,9 +446,13 @@ void Wal::run_flusher() {
       if (disk_wait_start_.load() == kNoDeadline) {  // A retry is not progress.
         disk_wait_start_ = start_time;
       }
+      if (saved_history_.get_cluster_version() >= kFormatVersion3) {
+        segments_->enable_trailer_key();
+      }
       is_idle ? segments_->seal() : flush_pending_records();
       next_sync_time = pacer.record_sync(start_time, get_monotonic_time(),
                                          flush_watermark_.get_lsn(), insert_watermark_.get_lsn());
+      is_flush_blocked_ = false;
       is_disk_full_ = !segments_->has_reserved_space();
       is_sealed = is_idle && !is_disk_full_;  // Sealing again retries the reservation.
       disk_wait_start_ = kNoDeadline;
@@ -432,6 +460,7 @@ void Wal::run_flusher() {
       if (error.get_state() != sql_state::kDiskFull) {
         log_fatal("{}", error.what());
       }
+      is_flush_blocked_ = true;
       if (!is_disk_full_.exchange(true)) {
         log_warning("{}; retrying until there is space", error.what());
       }
@@ -460,6 +489,9 @@ void Wal::flush_pending_records() {
   runtime::pause_at_injection_point("wal_before_sync");
   segments_->sync();
   sync_marker_.write_contents(segments_->get_end_lsn(), saved_history_);
+  if (is_marker_sync_enabled_) {
+    sync_marker_.sync();
+  }
   flush_watermark_.advance_to(segments_->get_end_lsn());
   lock.lock();
   const auto evicted_blocks = tail_->evict(segments_->get_end_lsn());

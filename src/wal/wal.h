@@ -66,6 +66,9 @@ class Wal {
   AppendResult begin_term(Term term);
   void end_term();
 
+  // Appends the record that raises the cluster version.
+  [[nodiscard]] AppendResult append_cluster_version(FormatVersion version, Term term);
+
   // An appended record is committed once the node has applied its end_lsn and
   // contains({term, end_lsn}) still holds; otherwise a later primary has replaced it.
   [[nodiscard]] AppendResult append(RecordType type, std::string_view payload, Term term,
@@ -96,12 +99,19 @@ class Wal {
   LogPosition get_insert_position() const;
   LogPosition get_flush_position() const;
 
+  // Blocks until the log is durable up to `end_lsn`. Throws 53100 if it waits for disk space.
+  void wait_for_flush(Lsn end_lsn) const;
+
+  // While this is set, a flush ends only when a second sync has recorded it in the SyncMarker.
+  // Otherwise, after a power loss, damage to the last flush can look like a torn write.
+  void set_marker_sync(bool is_enabled) { is_marker_sync_enabled_ = is_enabled; }
+
   // Returns how far replay may pass the flush position: up to `commit_lsn`, in the records that
-  // this node has appended as a primary, unless its disk is full.
+  // this node has appended as a primary, unless its disk is full and they can still be written.
   Lsn permit_early_replay(Lsn commit_lsn);
   // Blocks until those records are durable. Call it between capturing replayed state and writing it
   // to a file (I2). Throws 53100 if the records wait for disk space.
-  void wait_for_replayed_records() const;
+  void wait_for_replayed_records() const { wait_for_flush(early_replay_lsn_); }
 
   bool contains(LogPosition position) const;
   Term get_term_at(Lsn end_lsn) const;
@@ -126,6 +136,7 @@ class Wal {
   // While this is set, or the flusher is retrying a write that failed for lack of space, append
   // throws 53100 for transactions and sequence reservations.
   void set_space_exhausted(bool is_exhausted) { is_space_exhausted_ = is_exhausted; }
+  bool is_out_of_space() const { return is_space_exhausted_ || is_disk_full_; }
 
   // Returns the records from `start_lsn` up to `limit_lsn` or the end of the log, flushed or not:
   // at most `max_size` bytes, but at least one record if there is any. Both LSNs are record
@@ -189,6 +200,8 @@ class Wal {
   std::atomic<FormatVersion> cluster_version_ = kFormatVersion1;  // The last one in history_.
   std::atomic<bool> log_logical_info_ = false;
   std::atomic<bool> is_disk_full_ = false;
+  std::atomic<bool> is_flush_blocked_ = false;  // The last write failed for lack of space.
+  std::atomic<bool> is_marker_sync_enabled_ = false;
   std::atomic<TimePoint> disk_wait_start_ = kNoDeadline;
   std::atomic<bool> is_space_exhausted_ = false;
   std::atomic<uint64_t> barrier_rejection_count_ = 0;

@@ -32,7 +32,8 @@ struct ProcessFaults {
   std::atomic<int64_t> written_errno;  // pwrite writes all bytes, and then fails with this code.
   std::atomic<int64_t> failure_count;  // Of the calls that these codes have failed.
   std::atomic<int64_t> max_failure_count;  // 0 for no limit.
-  std::array<char, 64> path_substring;     // Only files whose path contains it fail.
+  std::atomic<int64_t> thread_errno;       // pthread_create fails with this code.
+  std::array<char, 64> path_substring;  // Only files whose path, followed by "$", contains it fail.
 };
 
 template <typename Function>
@@ -61,13 +62,24 @@ constinit int (*read_clock)(clockid_t, timespec*) = [](clockid_t clock, timespec
   faults = static_cast<ProcessFaults*>(address);
 }
 
-bool has_path_substring(int descriptor, const char* substring) {
+using PathBuffer = std::array<char, 4096>;
+
+// Leaves room for one more character.
+PathBuffer read_path(int descriptor) {
   std::array<char, 32> link_path{};
-  std::array<char, 4096> path{};
+  PathBuffer path{};
   std::snprintf(link_path.data(), link_path.size(), "/proc/self/fd/%d", descriptor);
-  return readlink(link_path.data(), path.data(), path.size() - 1) >= 0 &&
-         std::strstr(path.data(), substring) != nullptr;
+  return readlink(link_path.data(), path.data(), path.size() - 2) < 0 ? PathBuffer{} : path;
 }
+
+bool has_path_substring(int descriptor, const char* substring) {
+  PathBuffer path = read_path(descriptor);
+  path[std::strlen(path.data())] = '$';
+  return std::strstr(path.data(), substring) != nullptr;
+}
+
+// Whether syncs and removals are listed on standard error.
+bool is_tracing() { return secure_getenv("WALSHIFT_TRACE_SYNCS") != nullptr; }
 
 // Sets errno and returns true if a call on `descriptor` must fail with `code`.
 bool inject_failure(int descriptor, int64_t code) {
@@ -88,6 +100,9 @@ void inject_delay(const std::atomic<int64_t>& delay_ms) {
 }
 
 int run_sync(int (*original)(int), int descriptor) {
+  if (is_tracing()) {
+    std::fprintf(stderr, "sync %s\n", read_path(descriptor).data());
+  }
   inject_delay(faults->sync_delay_ms);
   return inject_failure(descriptor, faults->sync_errno) ? -1 : original(descriptor);
 }
@@ -105,6 +120,23 @@ int fsync(int descriptor) {
 int fdatasync(int descriptor) {
   static auto* original = find_original<int(int)>("fdatasync");
   return run_sync(original, descriptor);
+}
+
+int remove(const char* path) noexcept {
+  static auto* original = find_original<int(const char*)>("remove");
+  if (is_tracing()) {
+    std::fprintf(stderr, "remove %s\n", path);
+  }
+  return original(path);
+}
+
+int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*function)(void*),
+                   void* argument) noexcept {
+  static auto* original =
+      find_original<int(pthread_t*, const pthread_attr_t*, void* (*)(void*), void*)>(
+          "pthread_create");
+  const auto code = static_cast<int>(faults->thread_errno);
+  return code != 0 ? code : original(thread, attributes, function, argument);
 }
 
 ssize_t preadv2(int descriptor, const iovec* vectors, int count, off_t offset, int flags) {

@@ -1,6 +1,9 @@
 """Access to a node's files and sockets that bypasses the drivers."""
 
+import re
 import socket
+
+from bench.system import wait_until
 
 
 def open_socket(node):
@@ -19,3 +22,20 @@ def flip_bit(path, offset=None):
         original_byte = file.read(offset + 1)[offset]
         file.seek(offset)
         file.write(bytes([original_byte ^ 1]))
+
+
+def write_stable_table_file(node):
+    """Takes the node's first checkpoint, and returns a table file that no compaction will replace.
+
+    RocksDB rewrites a bottommost file once no snapshot is older than it, which a later write
+    causes. Damage to the first file would vanish with it.
+    """
+    def find_rewritten_file():
+        metrics = node.fetch_text("/metrics")
+        paths = list(node.directory.glob("store/*.sst"))
+        return re.search(r"^walshift_compactions_total\S* [1-9]", metrics, re.M) and (
+            len(paths) == 1 and paths[0])
+
+    node.execute("CHECKPOINT")
+    node.cluster.get_primary().execute("CREATE TABLE later_write (id int)")
+    return wait_until(find_rewritten_file, "the rewrite of the first table file")

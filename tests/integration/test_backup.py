@@ -11,7 +11,7 @@ import pytest
 
 from bench.cluster import Cluster
 from bench.system import run_command, wait_until
-from tests.integration.node_support import flip_bit
+from tests.integration.node_support import flip_bit, write_stable_table_file
 
 WRITER_COUNT = 4
 ROWS_PER_COMMIT = 5
@@ -172,7 +172,7 @@ def test_corrupt_source_yields_no_backup(cluster, tmp_path, pattern):
     cluster.nodes[0].execute("CREATE TABLE items (id int PRIMARY KEY)")
     cluster.nodes[0].execute("INSERT INTO items SELECT generate_series(1, 10000)")
     cluster.wait_for_replay()
-    standby.execute("CHECKPOINT")
+    write_stable_table_file(standby)
     flip_bit(max(standby.directory.rglob(pattern), key=lambda path: path.stat().st_size))
     (tmp_path / "volume").mkdir()
     (tmp_path / "link").symlink_to(tmp_path / "volume")

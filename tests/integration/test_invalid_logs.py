@@ -48,8 +48,13 @@ def test_log_with_the_same_terms_and_record_sizes_is_a_conflict(start_cluster, t
         ("new", 11)]
 
 
-@pytest.mark.parametrize("type_name, offset", [("lean_transaction", 0), ("slot", 5), ("status", 0)])
-def test_standby_survives_a_record_that_it_cannot_replay(start_cluster, type_name, offset):
+@pytest.mark.parametrize("type_name, modify_payload, message", [
+    ("lean_transaction", lambda payload: replace_byte(payload, 0), "99"),
+    ("slot", lambda payload: replace_byte(payload, 5), "99"),
+    ("status", lambda payload: replace_byte(payload, 0), "99"),
+    ("status", lambda _: b"\1", "repeats the mode")])
+def test_standby_survives_a_record_that_it_cannot_replay(start_cluster, type_name, modify_payload,
+                                                         message):
     cluster = start_cluster(3, {"checkpoint_timeout": "1s"})
     source, (standby, receiver) = cluster.get_primary(), cluster.get_standbys()
     source.execute("CREATE TABLE orders (id int PRIMARY KEY, note text)")
@@ -63,12 +68,12 @@ def test_standby_survives_a_record_that_it_cannot_replay(start_cluster, type_nam
         node.execute("CHECKPOINT")  # Their own recovery then does not read the record.
     cluster.kill()
     for node in source, standby:
-        modify_record(node, lsn, size, lambda kind, payload: (kind, replace_byte(payload, offset)))
+        modify_record(node, lsn, size, lambda kind, payload: (kind, modify_payload(payload)))
     launch_nodes(*cluster.nodes)
     wait_until(lambda: "checkpoint failed" in receiver.read_log(), "a refused checkpoint", 30)
     receiver.kill()
     launch_nodes(receiver)
-    assert "99" in wait_for_problem(receiver, "replay_failed")
+    assert message in wait_for_problem(receiver, "replay_failed")
 
     # Its disk and its vote still count.
     cluster.get_primary().kill()

@@ -76,7 +76,9 @@ def test_one_node_grows_to_three_and_back(start_cluster):
     insert_item(cluster)
     cluster.add_node()
     third = cluster.add_node("--upstream", "node2")
-    assert cluster.get_cascading_standby() is third
+    assert third.fetch_value("SELECT upstream FROM walshift_members WHERE id = 3") == "node2"
+    # With three voters, a cascade would make every commit depend on node2.
+    wait_until(lambda: third.get_status()["upstream"] == "node1", "the direct stream")
     for node in cluster.nodes[:2]:
         cluster.remove_node(node)
         insert_item(cluster)

@@ -1,12 +1,19 @@
 """The runbook's recovery procedures, on nodes that have removed WAL and compacted their stores."""
 
+import contextlib
+import fcntl
+import os
 import shutil
+import subprocess
+import time
 
 import pytest
 
 from bench.cluster import Cluster
 from bench.system import run_command, wait_until
-from tests.integration.node_support import flip_bit
+from tests.integration.node_support import flip_bit, write_stable_table_file
+from tests.integration.test_history_loss import (check_row_counts, create_orders, insert_orders,
+                                                 launch_nodes)
 
 ROW_COUNT = 20000
 COUNT_ITEMS = "SELECT count(*) FROM items WHERE label = repeat(md5(id::text), 32)"
@@ -45,10 +52,6 @@ def check_replication(cluster):
     assert not cluster.find_aborts()
 
 
-def get_largest_table_file(node):
-    return max(node.directory.glob("store/*.sst"), key=lambda path: path.stat().st_size)
-
-
 @pytest.mark.parametrize("node_count", [2, 4])
 def test_restored_primary_seeds_its_quorum(start_cluster, tmp_path, base_port, node_count):
     source = start_cluster(1)
@@ -75,15 +78,42 @@ def test_forced_primary_seeds_its_quorum(start_cluster):
     check_replication(cluster)
 
 
-def test_standby_repairs_missing_table_file(start_cluster, tmp_path):
+def test_forced_election_seeds_an_empty_node(start_cluster):
     cluster = start_cluster(3)
     fill_cluster(cluster)
-    standby = cluster.nodes[1]
-    standby.restart()  # Ends the deletion of the compaction's input files.
-    get_largest_table_file(standby).unlink()
-    assert create_backup(standby, tmp_path / "backup").returncode == 1
-    wait_until(lambda: "installed the seed" in standby.read_log(), "the repair")
+    cluster.kill()
+    lost_node, empty_node, survivor = cluster.nodes
+    shutil.rmtree(empty_node.directory)
+    launch_nodes(empty_node, survivor)
+    wait_until(lambda: cluster.run_command("force-election", "--accept-data-loss",
+                                           check=False).returncode == 0, "the forced election")
+    cluster.wait_for_recovery()
+    cluster.remove_node(lost_node)
+    assert "installed the seed" in cluster.add_node().read_log()
     check_replication(cluster)
+
+
+def test_backup_refuses_corrupt_filter_partition(node, tmp_path):
+    node.execute("CREATE TABLE items (id int PRIMARY KEY)")
+    for start in range(0, 50000, 1000):  # A large transaction would reach the store only later.
+        node.execute(f"INSERT INTO items SELECT generate_series({start}, {start + 999})")
+    path = write_stable_table_file(node)
+    # The filter has 10 bits per key, and only a few kB of index and properties follow it.
+    flip_bit(path, path.stat().st_size - 40000)
+    result = create_backup(node, tmp_path / "backup")
+    assert result.returncode == 1 and "checksum mismatch" in result.stderr
+
+
+@pytest.mark.parametrize("pattern", ["*.sst", "MANIFEST-*"])
+def test_standby_repairs_missing_file(start_cluster, pattern):
+    cluster = start_cluster(3)
+    standby = cluster.nodes[1]
+    create_orders(cluster)
+    insert_orders(cluster)
+    write_stable_table_file(standby)
+    max(standby.directory.glob(f"store/{pattern}")).unlink()
+    wait_until(lambda: "installed the seed" in standby.read_log(), "the repair", 30)
+    check_row_counts(cluster, 100)
 
 
 def test_refused_force_has_no_later_effect(start_cluster):
@@ -95,8 +125,10 @@ def test_refused_force_has_no_later_effect(start_cluster):
     node.stop()
     [segment] = node.directory.glob("wal/*.wal")
     flip_bit(segment, 8)
+    vote_time = (node.directory / "vote").stat().st_mtime_ns
     assert cluster.run_command("force-primary", "--to", node.name, "--accept-data-loss",
                                check=False).returncode == 1
+    assert (node.directory / "vote").stat().st_mtime_ns == vote_time  # Not even temporarily.
     flip_bit(segment, 8)
     node.start()
     assert node.fetch_value("SELECT invalidation_reason IS NULL FROM pg_replication_slots")
@@ -114,3 +146,79 @@ def test_wal_without_segments_fails_verification(start_cluster, tmp_path):
     shutil.copytree(node.directory, tmp_path / "copy", ignore=shutil.ignore_patterns("*.wal"))
     result = run_command(node.cluster.binary, "wal", "verify", tmp_path / "copy", check=False)
     assert result.returncode == 1 and "no WAL segment" in result.stderr
+
+
+def test_restart_starts_no_node_that_another_command_has_stopped(start_cluster):
+    cluster = start_cluster(3)
+    lock = os.open(cluster.directory, os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)  # As `cluster down` does.
+    with subprocess.Popen([cluster.binary, "cluster", "restart", "--data-directory",
+                           cluster.directory], stderr=subprocess.PIPE, text=True) as restart:
+        try:
+            assert any("another walshift command" in line for line in restart.stderr)
+            assert [entry["pid"] for entry in cluster.get_status().values()] == cluster.get_pids()
+            cluster.kill()
+            fcntl.flock(lock, fcntl.LOCK_UN)
+            assert restart.wait(30) == 1
+        finally:
+            restart.kill()
+            os.close(lock)
+    assert all(entry["pid"] is None for entry in cluster.get_status().values())
+
+
+def test_down_leaves_an_offline_backup_running(node, tmp_path, process_faults, fault_environment):
+    node.stop()
+    process_faults.sync_delay_ms = 10**9
+    with subprocess.Popen([node.cluster.binary, "backup", "create", "--node-directory",
+                           node.directory, "--output-directory", tmp_path / "backup"],
+                          env={**fault_environment, "WALSHIFT_TRACE_SYNCS": "1"},
+                          stderr=subprocess.PIPE, text=True) as backup:
+        try:
+            assert f"sync {node.directory}\n" in backup.stderr  # It has locked the directory.
+            node.cluster.run_command("down")
+            assert "in use by process" in node.cluster.run_command("up", check=False).stderr
+        finally:
+            process_faults.sync_delay_ms = 0
+        backup.communicate()
+    assert backup.returncode == 0
+
+
+def test_dropped_table_frees_its_space_after_a_restart(node):
+    def get_store_size():
+        return int(run_command("du", "--summarize", "--bytes", node.directory / "store",
+                               check=False).stdout.split()[0])
+
+    node.execute("CREATE TABLE items (id int PRIMARY KEY, data text)")
+    for start in range(0, 30000, 5000):
+        node.execute(f"INSERT INTO items SELECT i, {' || '.join(['md5(random()::text)'] * 32)} "
+                     f"FROM generate_series({start}, {start + 4999}) AS i")
+    node.execute("CHECKPOINT")
+    with contextlib.closing(node.connect()) as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM pg_class")
+        node.execute("DROP TABLE items")
+        node.execute("CHECKPOINT")
+        assert get_store_size() > 2**24
+        node.kill()
+    node.start()
+    wait_until(lambda: get_store_size() < 2**22, "the table's space", 30)
+
+
+@pytest.mark.parametrize("is_generated", [True, False])
+def test_old_configuration_without_data_starts_no_cluster(node, is_generated):
+    node.stop()
+    shutil.rmtree(node.directory)
+    node.directory.with_suffix(".initialized").unlink()
+    configuration_path, old_time = node.directory.with_suffix(".toml"), int(time.time()) - 90000
+    if is_generated:
+        node.directory.with_name("created_at").write_text(f"{old_time}\n")
+        assert "Mount the volume" in node.cluster.run_command("up", check=False).stderr
+    else:
+        node.directory.with_name("created_at").unlink(missing_ok=True)
+        os.utime(configuration_path, (old_time, old_time))
+    command = [node.cluster.binary, "serve", "--config", configuration_path]
+    assert "Mount the volume" in run_command(*command, check=False, timeout=20).stderr
+    with subprocess.Popen([*command, "--create-cluster"]) as process:
+        try:
+            node.cluster.get_primary()
+        finally:
+            process.terminate()

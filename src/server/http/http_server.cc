@@ -118,10 +118,12 @@ HttpResponse HttpServer::read_resource(const HttpRequest& request) const {
 std::optional<bool> HttpServer::evaluate_health_check(std::string_view path) const {
   const node::Role role = node_.get_role();
   if (path == "/primary" || path == "/read-write" || path == "/leader" || path == "/") {
-    return role == node::Role::kPrimary && node_.get_replicator().wait_for_lease();
+    return role == node::Role::kPrimary && !node_.get_wal().is_out_of_space() &&
+           node_.get_replicator().wait_for_lease();
   }
-  // Without a primary, a standby's data can be arbitrarily old.
-  const bool is_replica = role == node::Role::kStandby && node_.has_recent_primary();
+  // Without a primary or its WAL, a standby's data can be arbitrarily old.
+  const bool is_replica = role == node::Role::kStandby && node_.has_recent_primary() &&
+                          !node_.get_replicator().get_status().is_stream_stalled;
   if (path == "/replica") {
     return is_replica;
   }
@@ -185,6 +187,7 @@ HttpResponse HttpServer::run_command(const HttpRequest& request) {
 }
 
 HttpResponse HttpServer::promote_node() {
+  node_.check_promotion();
   if (!node_.promote(make_deadline(kHttpPromotionTimeout))) {
     return {503, fmt::format("not elected within {} s: an election needs a majority of the nodes",
                              kHttpPromotionTimeout / 1s)};

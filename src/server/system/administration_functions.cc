@@ -72,7 +72,11 @@ class BackgroundPromotion {
     const std::lock_guard lock(mutex_);
     deadline_ = std::max(deadline_, deadline);
     if (!is_running_) {
-      attempt_ = std::async(std::launch::async, [this, &node] { run_attempt(node); });
+      try {
+        attempt_ = std::async(std::launch::async, [this, &node] { run_attempt(node); });
+      } catch (const std::system_error& error) {
+        throw Error(sql_state::kInsufficientResources, "cannot start a thread: {}", error.what());
+      }
       is_running_ = true;
     }
   }
@@ -111,6 +115,7 @@ Value promote_node(const FunctionCall& call, BackgroundPromotion& background_pro
     throw Error(sql_state::kNumericValueOutOfRange, "\"wait_seconds\" must be positive, not {}",
                 wait_seconds);
   }
+  node.check_promotion();
   const TimePoint deadline = make_deadline(wait_seconds * 1s);
   if (!call[0].get_bool()) {
     background_promotion.request_promotion(node, deadline);

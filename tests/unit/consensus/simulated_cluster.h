@@ -50,6 +50,7 @@ class SimulatedCluster {
     bool is_inside_record(Lsn) const override { return false; }
     TimePoint get_disk_wait_start() const override { return disk_progress_at; }
     TimePoint get_read_wait_start() const override { return read_started_at; }
+    bool is_disk_full() const override { return has_full_disk; }
     ReplayProgress get_replay_progress() const override { return replay_progress; }
     void begin_term(Term term) override;
     void end_term() override { open_term = 0; }
@@ -76,6 +77,7 @@ class SimulatedCluster {
     bool has_connections = false;
     bool is_paused = false;
     bool is_disk_stalled = false;
+    bool has_full_disk = false;
     bool is_writing_large_record = false;  // The disk works, but the flush position stays.
     TimePoint disk_progress_at = kNoDeadline;
     Duration sync_duration{};  // If positive, a sync covers the records that it found at its start.

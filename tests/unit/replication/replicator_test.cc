@@ -151,13 +151,19 @@ TEST_F(ClusterTest, NodeWithItsOwnUncommittedRemovalPassesOnTheLog) {
   const Lsn end_lsn = std::ranges::min({get_node(2).wal->get_insert_position().lsn,
                                         get_node(3).wal->get_insert_position().lsn,
                                         get_node(4).wal->get_insert_position().lsn});
+  std::string records;  // The same bytes on each node, because a term's first record is random.
   for (const NodeId id : {2, 3, 4}) {
     wal::Wal& wal = *get_node(id).wal;
     wal.truncate(end_lsn);
-    wal.begin_term(term);
-    std::ignore =
-        wal.append(wal::RecordType::kMembership, encode_membership(joint, kFormatVersion1), term);
-    if (id == 2) {
+    if (id != 2) {
+      ASSERT_TRUE(wal.append_replicated(wal.get_insert_position(), records));
+    } else {
+      wal.begin_term(term);
+      std::ignore =
+          wal.append(wal::RecordType::kMembership, encode_membership(joint, kFormatVersion1), term);
+      while (end_lsn + records.size() < wal.get_insert_position().lsn) {
+        records += wal.read_batch(end_lsn + records.size(), kMaxLsn, 1).bytes;
+      }
       std::ignore = wal.append(wal::RecordType::kMembership,
                                encode_membership(joint.finish_change(), kFormatVersion1), term);
     }

@@ -13,6 +13,7 @@
 #include "common/memory_budget.h"
 #include "runtime/event_loop.h"
 #include "storage/batch.h"
+#include "storage/temporary_store.h"
 #include "tests/unit/common/test_support.h"
 
 namespace walshift::storage {
@@ -420,6 +421,29 @@ TEST_F(StoreTest, ExportedCheckpointHasItsAppliedLsn) {
   reopen_store("copy");
   EXPECT_EQ(store->get_applied_lsn(), 1);
   EXPECT_EQ(read_key("key"), "exported");
+}
+
+TEST_F(StoreTest, PatchOfAKeyThatTheBatchHasErasedIsAnError) {
+  write_key(MutationType::kPut, "key", "value");
+  batch.add_mutation({MutationType::kErase, ++lsn, "key", ""});
+  EXPECT_EQ(capture_sql_state([&] { write_key(MutationType::kPatch, "key", "x"); }), "XX001");
+  EXPECT_EQ(read_key("key"), "value");
+}
+
+TEST_F(StoreTest, MissingFileOfATemporaryStoreIsNoCorruptionOfTheNode) {
+  clear_checksum_failure();
+  const Path path = directory.get_path() / "temporary";
+  TemporaryStore temporary_store(path);
+  std::filesystem::rename(path, directory.get_path() / "moved");
+  const std::string value(size_t{1} << 20, 'x');
+  const auto fill_store = [&] {
+    for (int index = 0; index < 1000; ++index) {
+      const std::string key = std::to_string(index);
+      temporary_store.put_items(std::array{TemporaryStore::Item{key, value}});
+    }
+  };
+  EXPECT_THROW(fill_store(), Error);
+  EXPECT_FALSE(has_checksum_failure());
 }
 
 }  // namespace

@@ -1,11 +1,29 @@
 // Opening a log must truncate every torn write, and never drop a synced record silently.
 
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include "tests/unit/common/test_support.h"
 #include "tests/unit/wal/record_support.h"
 #include "wal/segment.h"
 #include "wal/wal.h"
+
+namespace {
+bool is_truncation_interrupted = false;
+}  // namespace
+
+// Emulates a power loss after the end of the last block, but not the new size, has become durable.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): glibc's names are reserved.
+extern "C" int ftruncate(int descriptor, off_t size) noexcept {
+  if (!is_truncation_interrupted) {
+    return static_cast<int>(syscall(SYS_ftruncate, descriptor, size));
+  }
+  const std::string zeros(4096 - size % 4096, '\0');
+  std::ignore = pwrite(descriptor, zeros.data(), zeros.size(), size);
+  errno = EIO;
+  return -1;
+}
 
 namespace walshift::wal {
 namespace {
@@ -152,6 +170,22 @@ TEST_F(RecoveryTest, TruncationRemovesTheRecordsOfAFailedWrite) {
               encode_record(RecordType::kLeanTransaction, payload, end_lsn));
   wal.truncate(end_lsn);
   EXPECT_EQ(read_file(first_path).find("never synced"), std::string::npos);
+}
+
+TEST_F(RecoveryTest, InterruptedTruncationIsNoCorruption) {
+  Lsn kept_end_lsn = kInvalidLsn;
+  {
+    Wal wal({.directory = path});
+    kept_end_lsn = wal.begin_term(1).end_lsn;
+    end_lsn = wal.append(RecordType::kLeanTransaction, std::string(10'000, 'x'), 1).end_lsn;
+  }
+  SyncMarker(path).write_contents(kept_end_lsn, TermHistory::load(path));
+  is_truncation_interrupted = true;
+  EXPECT_THROW(Segment(path, kFirstLsn, File::Mode::kReadWrite).truncate(kept_end_lsn), Error);
+  is_truncation_interrupted = false;
+  const LogExtent extent = inspect_log(path);
+  EXPECT_FALSE(extent.has_lost_records());
+  EXPECT_EQ(extent.end_lsn, kept_end_lsn);
 }
 
 }  // namespace

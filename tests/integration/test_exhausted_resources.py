@@ -1,0 +1,92 @@
+"""A node without disk space or threads keeps running, is reported, and is not chosen to lead."""
+
+import contextlib
+import errno
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from bench.system import run_command, wait_until
+
+
+def list_problems(node):
+    return [problem["code"] for problem in node.get_status()["problems"]]
+
+
+def test_standby_with_a_full_disk_is_not_promoted(cluster, restart_with_faults):
+    primary, full_standby, *_ = cluster.nodes
+    faults = restart_with_faults(full_standby)
+    with faults.fail_calls("write_errno", errno.ENOSPC, ".wal"):
+        primary.execute("CREATE TABLE items (id int)")
+        wait_until(lambda: list_problems(full_standby) == ["disk_full"], "the problem", 20)
+        with pytest.raises(psycopg.errors.DiskFull):
+            full_standby.execute("SELECT pg_promote()")
+        assert "is full" in cluster.run_command("switchover", "--to=node2", check=False).stderr
+        cluster.run_command("restart", "--node", primary.name)
+        primary.pid = primary.get_status()["pid"]
+        cluster.get_primary().execute("INSERT INTO items VALUES (1)")
+    wait_until(lambda: not list_problems(full_standby), "the end of the problem")
+
+
+def test_reads_continue_while_a_commit_waits_for_space(cluster, restart_with_faults):
+    def try_insert():
+        faults.write_errno = errno.ENOSPC
+        with contextlib.suppress(psycopg.errors.DiskFull):  # Another write has failed first.
+            primary.execute("INSERT INTO items VALUES (1)")
+            return True
+        faults.write_errno = 0
+        wait_until(lambda: not list_problems(primary), "free space")
+
+    primary = cluster.nodes[1]
+    faults = restart_with_faults(primary)
+    cluster.switch_primary(primary)
+    cluster.nodes[-1].stop()  # A transfer would now need the primary's vote, so there is none.
+    primary.execute("CREATE TABLE items (id int)")
+    with ThreadPoolExecutor() as executor, faults.fail_calls("write_errno", 0, ".wal"):
+        executor.submit(wait_until, try_insert).result(timeout=20)
+        assert primary.fetch_value("SELECT count(*) FROM items") == 1
+        assert list_problems(primary) == ["disk_full"]
+    cluster.kill()
+    cluster.start()
+    assert cluster.get_primary().fetch_value("SELECT count(*) FROM items") == 1
+
+
+def test_vote_waits_for_space(cluster, restart_with_faults):
+    standby = cluster.nodes[2]
+    faults = restart_with_faults(standby)
+    with faults.fail_calls("write_errno", errno.ENOSPC, "/vote"):
+        cluster.switch_primary(cluster.nodes[1])
+        wait_until(lambda: faults.failure_count > 1, "a retry", 20)
+    cluster.get_primary().execute("CREATE TABLE items (id int)")
+    cluster.wait_for_replay()
+
+
+def test_backup_commands_fail_on_a_full_volume(node, tmp_path, base_port, process_faults,
+                                               fault_environment):
+    def run_backup_command(path_substring, *arguments):
+        with process_faults.fail_calls("write_errno", errno.ENOSPC, path_substring):
+            result = run_command(node.cluster.binary, "backup", *arguments, check=False,
+                                 timeout=30, env=fault_environment)
+        assert result.returncode == 1 and "is full" in result.stderr
+
+    creation = "create", "--dsn", node.dsn, "--output-directory", tmp_path / "backup"
+    run_backup_command(".wal$", *creation)
+    assert not (tmp_path / "backup").exists()
+    run_command(node.cluster.binary, "backup", *creation)
+    run_backup_command("terms.tmp", "restore", "--backup-directory", tmp_path / "backup",
+                       "--data-directory", tmp_path / "data", "--base-port", base_port)
+
+
+def test_node_survives_the_limit_on_threads(node, restart_with_faults):
+    faults = restart_with_faults(node)
+    node.execute("CREATE TABLE items AS SELECT md5(i::text) FROM generate_series(1, 1000) AS i")
+    faults.thread_errno = errno.EAGAIN
+    with ThreadPoolExecutor(8) as executor:
+        assert set(executor.map(node.fetch_value, [
+            "SELECT count(*) FROM generate_series(1, 300000)"] * 8)) == {300000}
+    with pytest.raises(psycopg.errors.InsufficientResources):
+        node.execute("SELECT repeat('ab', 5000000) ~ '(a|b)*a(a|b){100}c'")
+    node.execute("TRUNCATE items")
+    node.execute("INSERT INTO items SELECT repeat('x', 1000) FROM generate_series(1, 100000)")
+    assert node.fetch_value("SELECT count(*) FROM items") == 100000

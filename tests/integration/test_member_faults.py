@@ -1,0 +1,139 @@
+"""Members that return from a removal or an older copy, or whose source of WAL fails."""
+
+import shutil
+
+import psycopg
+import pytest
+
+from bench.system import wait_until
+from tests.integration.node_support import flip_bit, write_stable_table_file
+from tests.integration.test_history_loss import (check_row_counts, create_orders, insert_orders,
+                                                 launch_nodes, replace_directory, wait_for_problem)
+
+WRITE_TWO_SEGMENTS = ("CREATE TABLE padding AS "
+                      "SELECT repeat('x', 1000) FROM generate_series(1, 34000)")
+
+
+def test_oldest_member_exits_after_a_removal_in_its_absence(cluster):
+    oldest = cluster.nodes[0]
+    oldest.kill()
+    cluster.get_primary().execute("SELECT walshift_remove_node('node1')")
+    launch_nodes(oldest)
+    oldest.wait_for_exit()
+    assert "has been removed" in oldest.read_log()
+
+
+def test_copy_from_before_the_cluster_grew_waits_for_the_newer_members(node, tmp_path):
+    cluster = node.cluster
+    create_orders(cluster)
+    node.stop()
+    shutil.copytree(node.directory, tmp_path / "copy")
+    node.start()
+    others = [cluster.add_node(), cluster.add_node()]
+    insert_orders(cluster)
+    cluster.kill()
+    for member in cluster.nodes:
+        member.remove_witness()
+    replace_directory(node, tmp_path / "copy")
+    launch_nodes(node)
+    assert "start node2 and node3" in wait_for_problem(node, "election_wait")
+    launch_nodes(*others)
+    wait_for_problem(node, "history_conflict")
+    assert cluster.get_primary().fetch_value("SELECT count(*) FROM orders") == 100
+    node.kill()
+    shutil.rmtree(node.directory)
+    node.start()
+    check_row_counts(cluster, 100)
+
+
+def test_logs_that_differ_only_before_their_last_record_are_a_conflict(start_cluster, tmp_path):
+    """All machines return to a snapshot, and later one of them gets its original disk back."""
+    def try_start_term_2():
+        cluster.kill()
+        for node in cluster.nodes:
+            replace_directory(node, tmp_path / node.name)
+            node.remove_witness()
+        cluster.start()
+        return cluster.get_primary().get_status()["term"] == 2  # A split vote skips it.
+
+    def run_from_snapshot(note):
+        wait_until(try_start_term_2, "a primary of term 2")
+        for row in (1, note), (2, "end"):
+            cluster.get_primary().execute("INSERT INTO orders VALUES (%s, %s)", row)
+        cluster.wait_for_replay()
+
+    cluster = start_cluster(3)
+    cluster.get_primary().execute("CREATE TABLE orders (id int PRIMARY KEY, note text)")
+    cluster.wait_for_replay()
+    cluster.kill()
+    for node in cluster.nodes:
+        shutil.copytree(node.directory, tmp_path / node.name)
+    run_from_snapshot("old")
+    cluster.kill()
+    for node in cluster.nodes:
+        shutil.copytree(node.directory, tmp_path / "original" / node.name)
+    run_from_snapshot("new")
+    standby = cluster.get_standbys()[0]
+    standby.kill()
+    replace_directory(standby, tmp_path / "original" / standby.name)
+    launch_nodes(standby)
+    wait_for_problem(standby, "history_conflict")
+
+
+def test_reseed_needs_no_commit_of_the_new_primary(start_cluster):
+    cluster = start_cluster(2)
+    primary, standby = cluster.nodes
+    create_orders(cluster)
+    primary.execute("CREATE TABLE items AS SELECT md5(i::text) FROM generate_series(1, 5000) i")
+    insert_orders(cluster)
+    cluster.wait_for_replay()
+    path = write_stable_table_file(standby)
+    with standby.connect() as session:
+        primary.kill()
+        primary.remove_witness()
+        (primary.directory / "committed").unlink(missing_ok=True)
+        flip_bit(path)
+        with pytest.raises(psycopg.errors.DataCorrupted):
+            session.execute("SELECT max(md5) FROM items")
+    wait_until(lambda: "will replace it" in standby.read_log(), "the request for a reseed")
+    launch_nodes(primary)
+    wait_until(lambda: "installed the seed" in standby.read_log(), "the reseed", 30)
+    check_row_counts(cluster, 100)
+
+
+def test_cascading_standby_returns_to_an_upstream_that_lacked_wal(cluster):
+    def try_remove_segment():
+        upstream.execute("CHECKPOINT")
+        return not first_segment.exists()
+
+    primary, _, upstream, standby = cluster.nodes
+    [first_segment] = upstream.directory.glob("wal/*.wal")
+    primary.execute(WRITE_TWO_SEGMENTS)
+    cluster.wait_for_replay()
+    wait_until(try_remove_segment, "the removal of WAL")
+    standby.kill()
+    shutil.rmtree(standby.directory)
+    launch_nodes(standby)
+    for expected in primary, upstream:
+        wait_until(lambda: standby.get_status()["upstream"] == expected.name, expected.name, 30)
+    assert "reseed" not in standby.read_log()
+
+
+def test_standby_avoids_or_reports_a_source_that_cannot_read_its_wal(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    *sources, standby = cluster.nodes
+    create_orders(cluster)
+    standby.kill()
+    sources[0].execute(WRITE_TWO_SEGMENTS)
+    insert_orders(cluster)
+    cluster.wait_for_replay()
+    paths = [min(node.directory.glob("wal/*.wal")) for node in sources]
+    for index, path in enumerate(paths):
+        shutil.move(path, tmp_path / str(index))
+        path.symlink_to(path)
+    launch_nodes(standby)
+    wait_for_problem(standby, "replication_stalled")
+    paths[1].unlink()
+    shutil.move(tmp_path / "1", paths[1])
+    check_row_counts(cluster, 100)
+    assert standby.get_status()["problems"] == [] and "reseed" not in standby.read_log()

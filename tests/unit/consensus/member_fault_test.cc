@@ -1,0 +1,73 @@
+// One member that is slow, full or rolled back must not stop commits or cast a vote.
+
+#include <gtest/gtest.h>
+
+#include "tests/unit/consensus/simulated_cluster.h"
+
+namespace walshift::consensus {
+namespace {
+
+TEST(MemberFaultTest, RemovalMustNotDependOnAVoterThatCannotWrite) {
+  using Node = SimulatedCluster::Node;
+  for (bool Node::* fault : {&Node::is_disk_stalled, &Node::has_full_disk}) {
+    SimulatedCluster cluster(3, 1);
+    ASSERT_TRUE(cluster.run_until_commit(5s));
+    cluster.get_node(3).*fault = true;
+    cluster.run_for(2s);
+    EXPECT_FALSE(cluster.remove_member(1, 2));
+    EXPECT_TRUE(cluster.remove_member(1, 3));
+    EXPECT_TRUE(cluster.run_until_commit(1s));
+  }
+}
+
+TEST(MemberFaultTest, MemberWithAFullDiskSucceedsLast) {
+  for (const bool is_transfer : {false, true}) {
+    SimulatedCluster cluster(3, 1);
+    ASSERT_TRUE(cluster.run_until_commit(5s));
+    cluster.get_node(2).has_full_disk = true;
+    cluster.run_for(1s);
+    if (is_transfer) {
+      cluster.get_node(1).consensus->decline_leadership();
+    } else {
+      cluster.get_node(1).open_term = 0;  // Lets both standbys get the same log.
+      cluster.run_for(20ms);
+      cluster.crash_node(1);
+    }
+    cluster.run_for(2s);
+    EXPECT_EQ(cluster.find_primary(), 3) << is_transfer;
+  }
+}
+
+TEST(MemberFaultTest, PausedStandbyDoesNotStopCommitsAfterARemoval) {
+  for (const NodeId paused_id : {2, 4}) {
+    SimulatedCluster cluster(4, 1);
+    ASSERT_TRUE(cluster.run_until_commit(5s));
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.get_node(4).consensus->get_upstream_id(), 2);
+    ASSERT_TRUE(cluster.remove_member(1, 3));
+    cluster.run_for(1s);
+    cluster.get_node(paused_id).is_paused = true;
+    EXPECT_TRUE(cluster.run_until_commit(200ms)) << paused_id;
+  }
+}
+
+// As after its machine has resumed from a snapshot of its memory.
+TEST(MemberFaultTest, RunningNodeWithLessThanAPeerRemembersRecovers) {
+  SimulatedCluster cluster(3, 1);
+  ASSERT_TRUE(cluster.run_until_commit(5s));
+  cluster.run_for(2s);
+  SimulatedCluster::Node& node = cluster.get_node(2);
+  Consensus& consensus = *node.consensus;
+  consensus.handle_message(1,
+                           ProbeReply{.probe_sent_at = cluster.get_time(),
+                                      .term = consensus.get_term(),
+                                      .highest_durable_lsn = node.get_flush_position().lsn + 1,
+                                      .membership = consensus.get_membership()},
+                           cluster.get_time());
+  EXPECT_FALSE(consensus.is_voter());
+  EXPECT_FALSE(cluster.run_until([&] { return consensus.is_voter(); }, 1s));
+  EXPECT_TRUE(cluster.run_until([&] { return consensus.is_voter(); }, 2s));
+}
+
+}  // namespace
+}  // namespace walshift::consensus
