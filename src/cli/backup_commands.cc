@@ -123,6 +123,7 @@ Lsn download_seed(SqlConnection& connection, const Path& directory) {
     throw Error(sql_state::kDataCorrupted, "the backup was corrupted in transit");
   }
   replication::install_seed(directory);
+  node::check_recovery_files(directory);  // A source of release 0.2.0 does not.
   return end_lsn;
 }
 
@@ -293,6 +294,7 @@ void restore_backup(const Path& backup_directory, const Path& data_directory,
   const std::vector<NodeLayout> nodes = load_nodes(staging_directory);
   const server::Configuration& first = nodes.front().configuration;
   copy_files(entries, backup_directory, first.data_directory);
+  node::check_recovery_files(first.data_directory);
   adopt_data(nodes);
   for (const NodeLayout& node : nodes) {
     node::write_initialization_marker(

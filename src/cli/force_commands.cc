@@ -135,6 +135,23 @@ void check_forced_primary(const Json& nodes, const NodeLayout& node, std::string
   }
 }
 
+// Keeps a node running, and so readable, that could not start again.
+void check_running_wal(const Json& target, const Path& directory) {
+  if (target["role"] == "down") {
+    return;
+  }
+  const Lsn applied_lsn = parse_lsn(target.value("applied_lsn", "0/0")).value();
+  const wal::LogExtent extent =
+      wal::inspect_log(node::get_wal_directory(directory),
+                       node::read_control(directory).value().checkpoint.redo_lsn);
+  if (extent.has_lost_records() && extent.end_lsn < applied_lsn) {
+    throw Error(sql_state::kDataCorrupted, "the WAL of {} is corrupt at {}, before its rows at {}",
+                target["name"].get<std::string>(), format_lsn(extent.end_lsn),
+                format_lsn(applied_lsn))
+        .with_hint("Run CHECKPOINT on that node, so that it needs no earlier WAL, and try again.");
+  }
+}
+
 }  // namespace
 
 void force_primary(const Path& data_directory, std::string_view node_name, bool accepts_data_loss) {
@@ -142,7 +159,6 @@ void force_primary(const Path& data_directory, std::string_view node_name, bool 
   const server::Configuration& configuration = node.configuration;
   check_node_directory_owner(configuration.data_directory);
   const std::string action = fmt::format("force {} to be the primary", configuration.node_name);
-  consensus::DurableState previous_vote;
   {
     const DirectoryLock lock(data_directory);
     const Json nodes =
@@ -153,26 +169,22 @@ void force_primary(const Path& data_directory, std::string_view node_name, bool 
     for (const Json& member : nodes) {
       highest_term = std::max(highest_term, member.value("term", Term{0}));
     }
+    check_running_wal(*find_by_name(nodes, configuration.node_name), configuration.data_directory);
     stop_node_processes({node});
     const auto own_member = std::ranges::find(configuration.members, configuration.node_name,
                                               &server::MemberConfiguration::name);
     const node::Directory directory(configuration.data_directory, configuration.system_identifier,
                                     own_member->id, node::LockHolder::kCommand);
     // Before the vote changes, so that no interruption leaves a force that the node refuses.
-    node::check_forced_start(directory);
-    previous_vote = replication::load_vote_file(configuration.data_directory);
+    node::check_recovery_files(directory.get_path());
     replication::force_primary_at_next_start(configuration.data_directory, highest_term);
   }
   try {
     start_cluster(data_directory, {}, node.get_qualified_name(), node.get_host());
-  } catch (const Error&) {
-    // A node that has failed to start must not be forced at its next start.
-    const DirectoryLock lock(data_directory);
-    if (!find_node_process(node) &&
-        replication::load_vote_file(configuration.data_directory).is_primary_forced) {
-      replication::save_vote_file(configuration.data_directory, previous_vote);
-    }
-    throw;
+  } catch (const Error& error) {
+    // The start may have truncated the WAL, so only a forced start can follow.
+    throw Error(error).with_hint(fmt::format("{} remains forced. Remove the cause, and start it.",
+                                             node.get_qualified_name()));
   }
   fmt::print("\n{} is forced. Start the members that are down only with empty data directories.\n",
              node.get_qualified_name());

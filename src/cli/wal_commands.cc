@@ -7,6 +7,7 @@
 #include "node/directory.h"
 #include "slot/command.h"
 #include "transaction/record/commit_record.h"
+#include "wal/segment.h"
 #include "wal/verifier.h"
 
 namespace walshift::cli {
@@ -108,7 +109,15 @@ void verify_wal(const Path& node_directory) {
     uint64_t record_count = 0;
     uint64_t byte_count = 0;
   };
+  load_checkpoint(node_directory);  // Reports a wrong directory.
+  // Listed first, because a running node removes segments only after a later checkpoint.
+  const std::vector<Lsn> start_lsns =
+      wal::Segment::list_segments(node::get_wal_directory(node_directory));
   const node::Checkpoint checkpoint = load_checkpoint(node_directory);
+  if (!start_lsns.empty() && start_lsns.front() > checkpoint.redo_lsn) {
+    throw Error(sql_state::kDataCorrupted, "the WAL is missing from redo_lsn {} to {}",
+                format_lsn(checkpoint.redo_lsn), format_lsn(start_lsns.front()));
+  }
   std::map<wal::RecordType, Total> totals;
   wal::Verifier verifier;
   wal::scan_log(node::get_wal_directory(node_directory), [&](const wal::Record& record) {

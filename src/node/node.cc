@@ -30,10 +30,17 @@ bool can_recover_from_peers(const NodeOptions& options) {
   return member_count >= 3;
 }
 
+bool is_primary_forced(const Path& directory) {
+  try {
+    return replication::load_vote_file(directory).is_primary_forced;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 bool try_quarantine_records(const NodeOptions& options, Lsn end_lsn) {
   const bool can_truncate =
-      (can_recover_from_peers(options) ||
-       replication::load_vote_file(options.directory).is_primary_forced) &&
+      (can_recover_from_peers(options) || is_primary_forced(options.directory)) &&
       storage::read_applied_lsn(get_store_directory(options.directory)) <= end_lsn;
   if (can_truncate) {
     quarantine_wal(options.directory, end_lsn);
@@ -80,14 +87,13 @@ Lsn verify_recovery_state(wal::Wal& wal, const storage::Store& store, Lsn redo_l
                              redo_lsn);
 }
 
-void check_forced_start(const Directory& directory) {
-  const Path wal_directory = get_wal_directory(directory.get_path());
-  const Lsn redo_lsn = directory.load_checkpoint().redo_lsn;
+void check_recovery_files(const Path& directory) {
+  const Path wal_directory = get_wal_directory(directory);
+  const Lsn redo_lsn = read_control(directory).value().checkpoint.redo_lsn;
   wal::load_term_history(wal_directory);
   const wal::LogExtent extent = wal::inspect_log(wal_directory, redo_lsn);
   verify_replay_range(extent.oldest_lsn, extent.end_lsn,
-                      storage::read_applied_lsn(get_store_directory(directory.get_path())),
-                      redo_lsn);
+                      storage::read_applied_lsn(get_store_directory(directory)), redo_lsn);
 }
 
 std::string_view get_role_name(Role role) {
@@ -230,7 +236,7 @@ std::vector<Problem> Node::list_problems() const {
                                     replayer_->get_failure())});
   }
   // A standby replaces corrupt data by itself, and so does a primary that has a successor.
-  if (has_checksum_failure() && get_writable_term() != 0) {
+  if (has_checksum_failure() && replicator_.get_status().leadership.is_primary) {
     problems.push_back({"corrupt_data",
                         "stored data is corrupt or missing, and no standby has become the primary; "
                         "start the other nodes, or restore a backup"});
@@ -322,6 +328,9 @@ std::unique_ptr<Node> open_node(const NodeOptions& options) {
   } catch (const Error& error) {
     if (error.get_state() != sql_state::kDataCorrupted) {
       throw;
+    }
+    if (is_primary_forced(options.directory)) {
+      throw Error(error).with_hint("A forced or restored node has no peer to recover from.");
     }
     if (!can_recover_from_peers(options)) {
       throw Error(error).with_hint(

@@ -117,6 +117,7 @@ class Node final : private replication::Listener {
   consensus::ReplayProgress get_replay_progress() const override;
   void on_reopen_required() override { options_.on_reopen_required(); }
   void export_seed(const Path& output_directory, NodeId recipient_id) override;
+  Lsn get_redo_lsn() const override { return directory_.load_checkpoint().redo_lsn; }
   void verify_seed_file(const Path& path) override;
 
   const NodeOptions options_;
@@ -143,8 +144,9 @@ class Node final : private replication::Listener {
 // `redo_lsn` and reach the end of `wal`.
 Lsn verify_recovery_state(wal::Wal& wal, const storage::Store& store, Lsn redo_lsn);
 
-// Throws XX001 unless a forced primary can start from the files in `directory`. Changes no file.
-void check_forced_start(const Directory& directory);
+// Throws XX001 unless the row store in `directory` opens, and its intact WAL continues it. Changes
+// no file.
+void check_recovery_files(const Path& directory);
 
 // Constructs a Node. If its files are corrupt (XX001) and it has enough peers to recover from, it
 // quarantines them and starts empty.

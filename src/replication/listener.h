@@ -33,6 +33,9 @@ class Listener {
 
   // Throws if an exported file is corrupt. Runs like export_seed, just before the file is sent.
   virtual void verify_seed_file(const Path& path) = 0;
+
+  // Returns an LSN before which the next export needs no WAL. Blocks on the disk.
+  virtual Lsn get_redo_lsn() const { return kInvalidLsn; }
 };
 
 }  // namespace walshift::replication

@@ -266,10 +266,8 @@ class Replicator::Implementation final : private consensus::Environment {
           return send_wal_stream(*channel, wal_, commit_watermark_, options_.election_timeout);
         case ChannelPurpose::kSeed:
           check_caught_up();
-          // The seed must contain the recipient's log, whose end may commit only with its help.
-          return send_seed(
-              make_seed_transport(*channel), channel->get_peer_id(), options_, wal_,
-              consensus_.is_primary() ? wal_.get_insert_watermark() : commit_watermark_, listener_);
+          return send_seed(make_seed_transport(*channel), channel->get_peer_id(), options_, wal_,
+                           commit_watermark_, listener_, consensus_.is_primary());
       }
     } catch (const Error& error) {
       handshake_count_ -= channel ? 0 : 1;

@@ -10,6 +10,7 @@
 
 #include "common/check.h"
 #include "common/checksum.h"
+#include "common/corruption.h"
 #include "consensus/validation.h"
 #include "replication/wal_stream.h"
 #include "runtime/background_job.h"
@@ -246,8 +247,17 @@ SeedTransport make_seed_transport(Channel& channel) {
 }
 
 void send_seed(const SeedTransport& transport, NodeId recipient_id, const Options& options,
-               wal::Wal& wal, const runtime::Watermark& end_watermark, Listener& listener) {
+               wal::Wal& wal, const runtime::Watermark& commit_watermark, Listener& listener,
+               bool is_from_primary) {
+  // The seed must contain the recipient's log, whose end may commit only with its help.
+  const runtime::Watermark& end_watermark =
+      is_from_primary ? wal.get_insert_watermark() : commit_watermark;
   const auto hold = wal.get_retention().acquire_oldest_hold("a seed or backup");
+  // The corruption may be in WAL that recovery does not need. A primary is the last source, and may
+  // need the recipient for its quorum.
+  if (has_checksum_failure() && is_from_primary) {
+    run_blocking([&] { hold->advance_to(listener.get_redo_lsn()); });
+  }
   static std::atomic<uint64_t> export_count = 0;
   const Path output_directory =
       options.directory / kExportDirectory / std::to_string(++export_count);

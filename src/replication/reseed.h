@@ -22,10 +22,11 @@ struct SeedTransport {
 // `channel` must outlive the result.
 SeedTransport make_seed_transport(Channel& channel);
 
-// Runs in a coroutine of the source. `recipient_id` is kNoNode for a backup. The seed's WAL ends
-// at `end_watermark`.
+// Runs in a coroutine of the source. `recipient_id` is kNoNode for a backup. Only with
+// `is_from_primary` does the seed have uncommitted WAL.
 void send_seed(const SeedTransport& transport, NodeId recipient_id, const Options& options,
-               wal::Wal& wal, const runtime::Watermark& end_watermark, Listener& listener);
+               wal::Wal& wal, const runtime::Watermark& commit_watermark, Listener& listener,
+               bool is_from_primary = false);
 
 struct ReceivedSeed {
   Lsn end_lsn = kInvalidLsn;

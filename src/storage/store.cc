@@ -9,6 +9,7 @@
 
 #include "common/check.h"
 #include "common/checksum.h"
+#include "common/corruption.h"
 #include "common/memory_budget.h"
 #include "runtime/row_admission.h"
 #include "runtime/task.h"
@@ -369,11 +370,25 @@ void Store::check_files_exist() const {
 
 void Store::export_checkpoint(const Path& output_directory) {
   check_files_exist();
+  const Lsn flushed_lsn = get_applied_lsn();
   flush();
   rocksdb::Checkpoint* checkpoint = nullptr;
   check_status(rocksdb::Checkpoint::Create(database_.get(), &checkpoint), "export");
   check_status(std::unique_ptr<rocksdb::Checkpoint>(checkpoint)->CreateCheckpoint(output_directory),
                "export");
+  // RocksDB takes a manifest record with a damaged length for a torn tail, and reports nothing.
+  try {
+    if (const Lsn lsn = read_applied_lsn(output_directory); lsn < flushed_lsn) {
+      throw Error(sql_state::kDataCorrupted,
+                  "the row store's manifest is corrupt: it ends at {}, but had reached {}",
+                  format_lsn(lsn), format_lsn(flushed_lsn));
+    }
+  } catch (const Error& error) {
+    if (error.get_state() == sql_state::kDataCorrupted) {
+      record_checksum_failure();
+    }
+    throw;
+  }
 }
 
 }  // namespace walshift::storage

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import shutil
+import socket
 import subprocess
 import time
 
@@ -222,3 +223,66 @@ def test_old_configuration_without_data_starts_no_cluster(node, is_generated):
             node.cluster.get_primary()
         finally:
             process.terminate()
+
+
+def test_force_stays_in_effect_after_a_failed_start(node):
+    node.execute("SELECT pg_create_logical_replication_slot('search', 'test_decoding')")
+    node.execute("CREATE TABLE items (label text)")
+    node.execute("CHECKPOINT")
+    node.execute("INSERT INTO items VALUES ('damaged')")
+    node.kill()
+    node.remove_witness()
+    [segment] = node.directory.glob("wal/*.wal")
+    flip_bit(segment, segment.read_bytes().index(b"damaged"))
+    with socket.create_server(("127.0.0.1", node.port)):
+        assert node.cluster.run_command("force-primary", "--to", node.name, "--accept-data-loss",
+                                        check=False).returncode == 1
+    node.start()
+    assert node.fetch_value("SELECT invalidation_reason FROM pg_replication_slots") == (
+        "history_lost")
+
+
+def test_force_keeps_the_data_of_a_survivor_with_corrupt_wal(start_cluster):
+    def force_survivor():
+        return cluster.run_command("force-primary", "--to", survivor.name, "--accept-data-loss",
+                                   check=False)
+
+    cluster = start_cluster(3)
+    survivor, *lost_nodes = cluster.nodes
+    create_orders(cluster)
+    insert_orders(cluster)
+    cluster.kill(lost_nodes)
+    wait_until(lambda: survivor.get_status()["role"] == "standby", "the loss of the quorum")
+    [segment] = survivor.directory.glob("wal/*.wal")
+    flip_bit(segment, segment.read_bytes().index(b"orders"))
+    assert "Run CHECKPOINT" in force_survivor().stderr
+    survivor.execute("CHECKPOINT")
+    assert force_survivor().returncode == 0
+    survivor.wait_for_exit()
+    for node in lost_nodes:
+        shutil.rmtree(node.directory)
+    cluster.start()  # Their seeds must start after the corrupt record.
+    wait_until(lambda: "installed the seed" in survivor.read_log(), "the survivor's repair")
+    check_row_counts(cluster, 100)
+
+
+def test_backup_refuses_a_manifest_whose_record_has_a_damaged_length(node, tmp_path):
+    create_orders(node.cluster)
+    write_stable_table_file(node)
+    [path] = node.directory.glob("store/MANIFEST-*")
+    offset = path.stat().st_size
+    insert_orders(node.cluster)
+    node.execute("CHECKPOINT")
+    with path.open("r+b") as file:
+        file.seek(offset + 5)  # The high byte of the length, after a checksum of 4 bytes.
+        file.write(b"\x40")
+    assert create_backup(node, tmp_path / "backup").returncode == 1
+    assert [problem["code"] for problem in node.get_status()["problems"]] == ["corrupt_data"]
+
+
+def test_wal_without_its_redo_segment_fails_verification(node):
+    node.execute("CREATE TABLE items AS SELECT repeat('x', 1000) FROM generate_series(1, 30000)")
+    node.kill()
+    min(node.directory.glob("wal/*.wal")).unlink()
+    result = run_command(node.cluster.binary, "wal", "verify", node.directory, check=False)
+    assert result.returncode == 1 and "missing from redo_lsn" in result.stderr
