@@ -7,12 +7,19 @@ import math
 
 from bench.server import format_lsn
 from tests.fault.datasets.checker import check_datasets
-from tests.fault.history import (ACCOUNT_COUNT, ERROR, SUCCESS, Creation, Drop, Fault, FinalState,
-                                 LevelCheck, Listing, Read, Stream, Transfer, Violation)
+from tests.fault.history import (ACCOUNT_COUNT, ERROR, SUCCESS, Creation, DatasetChange, Drop,
+                                 Fault, FinalState, IndexBuild, LeadershipChange, LevelCheck,
+                                 Listing, RacingInsert, Read, Stream, Transfer, Violation)
 from tests.fault.member_lists import check_member_lists
 
-# Connection, read-only, rollback, no such slot, slot state and operator intervention.
-EXPECTED_SQLSTATE_PREFIXES = ("08", "25006", "40001", "42704", "55000", "55006", "57")
+# Faults that part no node from another.
+HARMLESS_KINDS = ("none", "duplication", "abandoned_slot")
+# A read that takes this long shows a stall, which peers cannot tell from a pause.
+STALL_SECONDS = 0.5
+# How long after a change of the primary its former sessions may still be ended.
+FAILOVER_SECONDS = 6
+# How long a failed creation waits for the primary to remove its slot.
+RELEASE_SECONDS = 1
 # How long after its client gave up a creation may still reach the primary.
 LATE_CREATION_SECONDS = 30
 
@@ -26,13 +33,14 @@ def find_violations(history):
         checker.check_snapshots(), checker.check_primary_reads(), checker.check_deliveries(),
         checker.check_streams(), checker.check_slot_contents(), checker.check_stream_errors(),
         checker.check_listings(), checker.check_levels(), checker.check_sqlstates(),
-        checker.check_polls(), check_datasets(history), check_member_lists(history)))
+        checker.check_polls(), checker.check_undone_creations(), check_datasets(history),
+        check_member_lists(history)))
 
 
 def count_operations(history):
     counts = collections.Counter(
         " ".join(filter(None, [type(each).__name__, vars(each).get("dataset"), each.outcome]))
-        for each in history.operations if type(each) is not Fault)
+        for each in history.operations if type(each) not in (Fault, LeadershipChange))
     counts.update("DatasetDelivery" for stream in history.select(Stream)
                   for _ in stream.dataset_deliveries)
     counts["Delivery"] = sum(len(stream.deliveries) for stream in history.select(Stream))
@@ -47,6 +55,7 @@ class Checker:
         self.history = history
         self.final_states = history.select(FinalState, SUCCESS)
         self.faults = history.select(Fault)
+        self.disruptions = list(self._generate_disruptions())
         self.streams = history.select(Stream)
         self.creations = {each.slot: each for each in history.select(Creation)}
         self.transfers = {each.id: each for each in history.select(Transfer)}
@@ -210,7 +219,10 @@ class Checker:
             faults = self._find_faults(creation.start_time, stream.end_time)
             if stream.sqlstate and stream.is_inside_transaction:
                 yield Violation("P2", f"{stream} failed inside a transaction")
-            if (stream.is_slot_invalidated() and not creation.is_local
+            # An off record invalidates the local slots of standbys.
+            may_be_on_standby = creation.is_local and (
+                not creation.is_on_primary or self._is_disrupted(stream, creation.start_time))
+            if (stream.is_slot_invalidated() and not may_be_on_standby
                     and not any(fault.is_disk_filled for fault in faults)):
                 yield Violation("P2", f"{stream} found its slot invalidated without a cause")
             # Another standby may not have replayed the creation yet.
@@ -230,8 +242,26 @@ class Checker:
                         and not self._is_local_slot_replaced(creation, listing.end_time)):
                     yield Violation("P4", f"{listing} has the dropped slot {creation.slot}")
 
+    def check_undone_creations(self):
+        """A node that answered 08007 drops the unused slot before it creates the next one."""
+        used_slots = {each.slot for each in self.streams + self.history.select(Drop)}
+        for creation in self.creations.values():
+            if not creation.has_lost_quorum() or creation.slot in used_slots:
+                continue
+            undo_time = min((each.end_time for each in self.history.select(Creation, SUCCESS)
+                             if each.node == creation.node and not each.is_local
+                             and each.start_time > creation.end_time), default=math.inf)
+            if all(creation.node in fault.surviving_nodes
+                   for fault in self._find_faults(creation.start_time, undo_time)):
+                for listing in self.history.select(Listing, SUCCESS):
+                    if (listing.start_time > undo_time and creation.slot in listing.slots
+                            and (listing.is_on_primary or listing.node == creation.node)):
+                        yield Violation("P4", f"{listing} has the slot of the undone {creation}")
+
     def check_levels(self):
-        failures = [each for each in self.creations.values() if each.outcome != SUCCESS]
+        # The others were answered only after the primary had removed their slots.
+        failures = [each for each in self.creations.values() if each.outcome != SUCCESS and (
+            each.end_time - each.start_time >= RELEASE_SECONDS or self._is_disrupted(each))]
         previous_time = 0
         for check in self.history.select(LevelCheck, SUCCESS):
             # The primary cannot know at once that a node which it cannot reach has given up a
@@ -247,23 +277,79 @@ class Checker:
 
     def check_sqlstates(self):
         for each in self.history.operations:
-            if not each.sqlstate or each.sqlstate.startswith(EXPECTED_SQLSTATE_PREFIXES):
-                continue
-            # A large transaction may not use the disk's reserve, so it fails earlier.
-            if each.sqlstate == "53100" and any(
-                    fault.name.startswith("full_disk")
-                    or fault.is_disk_filled and "large transaction" in each.message
-                    for fault in self._find_faults(each.start_time, each.end_time)):
-                continue
-            if each.sqlstate == "XX001" and any(
-                    fault.name.startswith("flip") and each.node in [*fault.nodes, None]
-                    for fault in self._find_faults(0, each.end_time)):
-                continue
-            if each.sqlstate == "58030" and any(
-                    fault.name.startswith("failed_sync") and each.node in [*fault.nodes, None]
-                    for fault in self._find_faults(each.start_time, each.end_time)):
-                continue
-            yield Violation("clear errors", f"no fault explains {each}")
+            if each.sqlstate and not self._is_error_explained(each):
+                yield Violation("clear errors", f"no fault explains {each}")
+
+    def _is_error_explained(self, operation):
+        kind, message = type(operation), operation.message or ""
+        is_local_creation = kind is Creation and operation.is_local
+        match operation.sqlstate:
+            case "42P07" | "42704" | "55006" if kind is IndexBuild:
+                return self._has_concurrent_build(operation)
+            case "42704" | "55006":  # See also check_stream_errors and check_polls.
+                return kind in (Stream, Drop)
+            case "57014":
+                return kind is Creation and operation.has_timeout
+            case "40001" if "concurrent update" in message:
+                return kind is Transfer and operation.is_repeatable_read
+            case "40001" if "concurrent schema change" in message:
+                return kind in (DatasetChange, IndexBuild, RacingInsert)
+            case "55000" if kind is Stream and operation.is_slot_invalidated():
+                return True  # See check_stream_errors.
+            case "40001" | "55000" if is_local_creation and not operation.is_on_primary:
+                return True  # The primary is lean, or an off record follows.
+            case "55000":
+                return (kind is Stream or is_local_creation) and self._is_disrupted(operation)
+            case "08006" | "08007" | "25006" | "40001" | "57P01" | "57P03":
+                return self._is_disrupted(operation)
+            case "53100":
+                # A large transaction may not use the disk's reserve, so it fails earlier.
+                return any(fault.name.startswith("full_disk")
+                           or fault.is_disk_filled and "large transaction" in message
+                           for fault in self._find_faults(operation.start_time, operation.end_time))
+            case "XX001":
+                return any(fault.name.startswith("flip") and self._may_run_on(operation, fault)
+                           and not any(fault.nodes[0] in later.intact_nodes for later in self.faults
+                                       if fault.end_time <= later.start_time < operation.start_time)
+                           for fault in self._find_faults(0, operation.end_time))
+            case "58030":
+                return any(fault.name.startswith("failed_sync")
+                           and self._may_run_on(operation, fault)
+                           for fault in self._find_faults(operation.start_time, operation.end_time))
+        return False
+
+    def _may_run_on(self, operation, fault):
+        """A relayed session runs on the fault's target only if that is or becomes the primary."""
+        if operation.node in fault.nodes:
+            return True
+        return operation.node is None and (fault.name.endswith(":primary") or any(
+            each.is_on_primary and each.node in fault.nodes and each.end_time > fault.start_time
+            and each.start_time < operation.end_time + FAILOVER_SECONDS
+            for each in self.history.operations))
+
+    def _has_concurrent_build(self, build):
+        """A former primary's builder moves to the successor, which has a builder of its own."""
+        return any(other.node != build.node and other.sqlstate != "42P07"
+                   and other.start_time < build.end_time and build.start_time < other.end_time
+                   for other in self.history.select(IndexBuild))
+
+    def _is_disrupted(self, operation, start_time=None):
+        """Whether nodes may have lost contact between `start_time` and the operation's end."""
+        if start_time is None:
+            start_time = operation.start_time - operation.idle_seconds
+        return any(start <= operation.end_time and start_time <= end
+                   for start, end in self.disruptions)
+
+    def _generate_disruptions(self):
+        """Yields the intervals of injected faults, and of those that a loaded machine causes."""
+        for fault in self.faults:
+            if fault.name.split(":")[0] not in HARMLESS_KINDS:
+                yield fault.start_time, fault.end_time
+        for change in self.history.select(LeadershipChange):
+            yield change.start_time - STALL_SECONDS, change.end_time + FAILOVER_SECONDS
+        for read in self.history.select(Read):
+            if read.end_time - read.start_time >= STALL_SECONDS:
+                yield read.start_time, read.end_time + FAILOVER_SECONDS
 
     def _check_version_sequence(self, creation, deliveries):
         versions = {account.id: account.version for account in creation.accounts}

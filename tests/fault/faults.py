@@ -233,7 +233,8 @@ def remove_files(trial, targets, patterns):
         else:
             os.truncate(path, trial.random.randint(0, len(path.read_bytes().rstrip(b"\0"))))
         print_progress(f"{'Truncated' if path.exists() else 'Removed'} {path}")
-        node.may_be_corrupt = True
+        # A missing segment is a gap for as long as an earlier one exists.
+        node.record_damage([path, *(each for each in path.parent.glob("*.wal") if each < path)])
         yield
 
 
@@ -285,7 +286,7 @@ def flip_bits(trial, targets, patterns):
             used_size = len(contents.rstrip(b"\0")) or len(contents)
             contents[trial.random.randrange(used_size)] ^= 1 << trial.random.randrange(8)
             path.write_bytes(contents)
-        node.may_be_corrupt = True
+            node.record_damage([path])
         yield
 
 
@@ -301,6 +302,21 @@ def scan_after_fault(trial, targets, inject):
         yield
     trial.wait_until(lambda: trial.workload.try_on_node(node.index, compute_digests),
                      f"a scan of all tables on {node.name}", 120)
+
+
+@contextlib.contextmanager
+def scan_during_outage(trial, targets, inject):
+    """Lets the target find its corruption while another node is absent. The scan may fail."""
+    def scan_tables(session):
+        session.execute(f"SET statement_timeout = {ELECTION_SECONDS * 1000}")
+        compute_digests(session)
+
+    [node] = targets
+    with overlap_outage(trial, targets, inject):
+        with contextlib.suppress(TimeoutError):
+            trial.wait_until(lambda: trial.workload.try_on_node(node.index, scan_tables),
+                             "a scan", ELECTION_SECONDS)
+        yield
 
 
 def choose_outage(trial, targets):
@@ -421,14 +437,16 @@ FAULTS = {
 OVERLAPPED_KINDS = ["flip_wal", "missing_file", "full_disk_checkpoint", "full_disk_wal"]
 FAULTS |= {f"{kind}_and_outage": (bind(overlap_outage, inject=FAULTS[kind][0]), ROLES[:2])
            for kind in OVERLAPPED_KINDS}
+FAULTS["flip_store_and_outage"] = (bind(scan_during_outage, inject=FAULTS["flip_store"][0]), [])
 FAULTS |= {kind: (bind(scan_after_fault, inject=inject), targets)
            for kind, (inject, targets) in FAULTS.items() if kind.startswith("flip_")}
 FAULT_NAMES = [f"{kind}:{target}" for kind, (_, targets) in FAULTS.items() for target in targets]
 # Not drawn at random, so that each seed keeps its sequence of faults.
-EXPLICIT_FAULT_NAMES = [f"hung_disk:{role}" for role in ROLES]
+EXPLICIT_FAULT_NAMES = [f"{kind}:{role}" for kind in ("hung_disk", "flip_store_and_outage")
+                        for role in ROLES]
 DISK_REPLACING_KINDS = {"interrupted_reseed", "wipe", "rollback", "flip_wal", "flip_store",
                         "flip_metadata", "rejoin", "rollback_quorum", "missing_file",
-                        "flip_wal_and_outage", "missing_file_and_outage"}
+                        "flip_wal_and_outage", "flip_store_and_outage", "missing_file_and_outage"}
 RESTARTING_KINDS = {"kill", "stop", "interrupted_election", "failed_sync", *DISK_REPLACING_KINDS,
                     *(kind for kind in FAULTS if kind.startswith("full_disk_"))}
 DISK_FILLING_KINDS = {"full_disk", "abandoned_slot"}

@@ -8,8 +8,11 @@ import bisect
 import itertools
 import json
 import os
+import re
 import threading
 from dataclasses import dataclass, field
+from datetime import datetime
+from time import monotonic
 from typing import NamedTuple
 
 ACCOUNT_COUNT = 16
@@ -63,6 +66,8 @@ class Operation:
     message: str | None = None
     # Whether the session had been told, before start_time, that its node is the primary.
     is_on_primary: bool = False
+    # How long the session had been idle at start_time. An error can date from that time.
+    idle_seconds: float = 0
     accounts: list = field(default_factory=list)
 
     def __post_init__(self):
@@ -77,6 +82,7 @@ class Transfer(Operation):
     source: int
     target: int
     amount: int
+    is_repeatable_read: bool = False
     # When COMMIT was sent, or None if it was not.
     commit_time: float | None = None
 
@@ -98,7 +104,12 @@ class Creation(Operation):
 
     slot: str
     is_local: bool = False
+    has_timeout: bool = False
     start_lsn: int = 0
+
+    def has_lost_quorum(self):
+        """Whether the node answered 08007. The driver omits the SQLSTATE of a fatal error."""
+        return self.outcome == UNKNOWN and "no quorum confirmed" in (self.message or "")
 
 
 @dataclass(kw_only=True)
@@ -214,6 +225,15 @@ class Fault(Operation):
     nodes: list
     is_disk_replaced: bool = False
     is_disk_filled: bool = False
+    # The nodes that had no damaged file at start_time.
+    intact_nodes: list = field(default_factory=list)
+    # The nodes whose processes ran from the end of the previous fault to end_time.
+    surviving_nodes: list = field(default_factory=list)
+
+
+@dataclass(kw_only=True)
+class LeadershipChange(Operation):
+    """A node may have lost its primary. On a loaded machine, that needs no injected fault."""
 
 
 OPERATION_TYPES = {each.__name__: each for each in Operation.__subclasses__()}
@@ -225,6 +245,12 @@ class HistoryWriter:
     def __init__(self, directory):
         self._file = (directory / f"history-{os.getpid()}.jsonl").open("a", buffering=1)
         self._lock = threading.Lock()
+
+    def append_leadership_changes(self, log):
+        clock_offset = datetime.now().timestamp() - monotonic()
+        for timestamp in re.findall(r"(?m)^(\S+Z) \w+: term \d+: primary is ", log):
+            log_time = datetime.fromisoformat(timestamp).timestamp() - clock_offset
+            self.append(LeadershipChange(start_time=log_time, end_time=log_time))
 
     def append(self, operation):
         line = json.dumps({"type": type(operation).__name__, **vars(operation)}) + "\n"

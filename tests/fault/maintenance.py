@@ -65,6 +65,8 @@ def run_operations(cluster, dsns, options, operations):
                 fault.end_time = time.monotonic()
                 workload.history.append(fault)
         workload.finish()
+        for node in cluster.nodes:
+            workload.history.append_leadership_changes(node.read_log())
     cluster.verify_wal()
     return load_history(cluster.directory), order_load.read_commits()
 

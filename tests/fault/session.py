@@ -31,6 +31,7 @@ class Session:
             self.connection.autocommit = True
         self.cursor = self.connection.cursor()
         self._is_on_primary = False
+        self._request_time = time.monotonic()
 
     def __enter__(self):
         return self
@@ -39,6 +40,7 @@ class Session:
         self.connection.close()
 
     def execute(self, statement, *parameters):
+        self._request_time = time.monotonic()
         self.cursor.execute(statement, parameters or None)
         return self.cursor.fetchall() if self.cursor.description else []
 
@@ -64,6 +66,7 @@ class Session:
     def record(self, operation):
         operation.node, operation.is_on_primary = self.node, self._is_on_primary
         operation.start_time = time.monotonic()
+        operation.idle_seconds = operation.start_time - self._request_time
         try:
             yield operation
         except psycopg2.Error as error:

@@ -47,6 +47,7 @@ class Consumer:
             if creation.is_local:
                 session.execute("SET logical_slot_scope = 'local'")
             if is_cancelled:
+                creation.has_timeout = True
                 session.execute(f"SET statement_timeout = {random.randint(1, 3)}")
             if barrier:
                 barrier.wait()
@@ -66,6 +67,8 @@ class Consumer:
         """Streams from changing nodes until it has received a transfer begun after a deadline."""
         if self.create_slot(is_cancelled, barrier) == ERROR:
             return
+        if self._creation.has_lost_quorum() and random.random() < 0.5:
+            return  # The node must undo the creation of an unused slot by itself.
         node, deadline = self._creation.node, time.monotonic() + random.uniform(0.05, 0.8)
         idle_timeouts = itertools.count(1)
         while (self._is_slot_usable and self._last_transfer_time < deadline

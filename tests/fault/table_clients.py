@@ -48,7 +48,7 @@ def run_blind_transfer(session, transfer):
 
 
 def run_interactive_transfer(session, transfer):
-    is_computed_by_client = random.random() < 0.3
+    is_computed_by_client = transfer.is_repeatable_read = random.random() < 0.3
     session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ" if is_computed_by_client else "BEGIN")
     for account_id, change in transfer.get_balance_changes().items():
         operands = "version + 1", "balance"

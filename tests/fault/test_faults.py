@@ -10,6 +10,8 @@ import pytest
 
 from bench.cluster import REPOSITORY
 
+# `./run test` builds it.
+PREVIOUS_RELEASE_BINARY = REPOSITORY / "build/previous_release/build/release/walshift"
 FAULT_GROUPS = {
     "processes": "kill:primary pause:primary kill:two kill:all interrupted_election:primary "
                  "interrupted_switchover:cascading clock_jump:all",
@@ -65,6 +67,6 @@ def test_maintenance_keeps_the_guarantees(walshift_binary):
 
 
 def test_upgrade_keeps_the_guarantees(walshift_binary):
-    old_binary = os.environ.get("WALSHIFT_OLD_BINARY", walshift_binary)
+    old_binary = os.environ.get("WALSHIFT_OLD_BINARY", PREVIOUS_RELEASE_BINARY)
     run_scenario(walshift_binary, "upgrade", f"--old-binary={old_binary}", "--warmup=1",
                  "--no-extended")

@@ -1,14 +1,20 @@
 """The checker accepts a correct history and detects each kind of violation in it."""
 
+import time
+from datetime import datetime, timezone
+
 import pytest
 
 from tests.fault.checker import find_violations
 from tests.fault.history import (ACCOUNT_COUNT, ERROR, UNKNOWN, Account, Creation, Drop, Fault,
-                                 FinalState, History, HistoryWriter, LevelCheck, Listing, Read,
-                                 Stream, Transfer, load_history)
+                                 FinalState, History, HistoryWriter, IndexBuild, LeadershipChange,
+                                 LevelCheck, Listing, Read, Stream, Transfer, load_history)
 
 IDS = [1, 2, 3, 4]
 INVALIDATION = {"outcome": ERROR, "sqlstate": "55000", "message": "the slot was invalidated"}
+CONFLICT = {"outcome": ERROR, "sqlstate": "40001", "message": "due to concurrent update"}
+LOST_TRANSACTION = {"outcome": ERROR, "sqlstate": "40001", "message": "lost its primary"}
+CANCELLATION = {"outcome": ERROR, "sqlstate": "57014", "has_timeout": True}
 
 
 def build_transfer(number, **fields):
@@ -26,8 +32,31 @@ def build_accounts(ids):
             *(Account(number, 0, 0, 0, 0) for number in range(2, ACCOUNT_COUNT))]
 
 
-def build_read(ids, time, **fields):
-    return Read(accounts=build_accounts(ids), start_time=time, end_time=time + 1, **fields)
+def build_read(ids, start_time, **fields):
+    return Read(accounts=build_accounts(ids), start_time=start_time, end_time=start_time + 1,
+                **fields)
+
+
+def build_failed_read(sqlstate, **fields):
+    return Read(outcome=ERROR, sqlstate=sqlstate, start_time=50, end_time=50, **fields)
+
+
+def build_fault(name, start_time=40, **fields):
+    return Fault(**{"name": name, "nodes": [0], "start_time": start_time,
+                    "end_time": start_time + 20, **fields})
+
+
+def build_undone_creation(surviving_nodes):
+    return [Creation(slot="search", outcome=UNKNOWN, message="no quorum confirmed", start_time=41,
+                     end_time=51),
+            build_fault("partition:two", surviving_nodes=surviving_nodes),
+            Creation(slot="next", start_time=58, end_time=59),
+            Listing(slots=["search"], start_time=61)]
+
+
+def build_index_builds(second_start_time):
+    return [IndexBuild(outcome=ERROR, sqlstate="42P07", start_time=50, end_time=52),
+            IndexBuild(node=1, start_time=second_start_time, end_time=60)]
 
 
 def build_delivery(number):
@@ -54,7 +83,7 @@ def build_history(*operations):
 
 def test_correct_history_passes_after_a_round_trip(tmp_path):
     history = build_history(
-        build_transfer(5, outcome=UNKNOWN), build_transfer(6, outcome=ERROR, sqlstate="40001"),
+        build_transfer(5, outcome=UNKNOWN), build_transfer(6, **LOST_TRANSACTION),
         build_read([1], 35), build_read([1, 2], 31, is_on_primary=True), build_stream([2, 3]),
         build_stream([2, 3], confirmed_lsn=200), build_stream([4], requested_lsn=300),
         build_stream([], **INVALIDATION), LevelCheck(checkpoint_count=2, level="replica"),
@@ -117,8 +146,52 @@ def test_correct_history_passes_after_a_round_trip(tmp_path):
     ("clear errors", "58030", [LevelCheck(outcome=ERROR, sqlstate="58030"),
                                Fault(name="failed_sync:standby", nodes=[1], end_time=1)]),
     ("clear errors", "53100", [build_transfer(5, outcome=ERROR, sqlstate="53100")]),
+    *(("clear errors", sqlstate, [build_failed_read(sqlstate), build_fault("kill:all", 0)])
+      for sqlstate in ("08006", "08007", "25006", "40001", "57P01", "57P03")),
+    *(("clear errors", sqlstate, [build_failed_read(sqlstate), build_fault("kill:all")])
+      for sqlstate in ("08P01", "42704", "55000", "55006", "57014")),
+    ("clear errors", "40001", [build_transfer(5, **CONFLICT), build_fault("kill:all")]),
+    ("clear errors", "40001",
+     [build_transfer(5, **LOST_TRANSACTION), build_fault("duplication:all")]),
+    ("clear errors", "55000", [Creation(slot="search", outcome=ERROR, sqlstate="55000")]),
+    ("clear errors", "42P07", build_index_builds(53)),
+    ("clear errors", "58030",
+     [build_failed_read("58030", node=None), build_fault("failed_sync:standby")]),
+    ("clear errors", "XX001",
+     [build_failed_read("XX001", node=None), build_fault("flip_store:standby")]),
+    ("clear errors", "XX001", [build_failed_read("XX001"), build_fault("flip_store:standby", 0),
+                               build_fault("kill:all", intact_nodes=[0])]),
+    ("P2", "without a cause", [Creation(slot="search", is_local=True, is_on_primary=True),
+                               build_stream([], slot="search", **INVALIDATION)]),
+    ("P4", "undone", build_undone_creation([0])),
+    ("P4", "two checkpoints", [Creation(slot="search", start_time=50, end_time=50, **CANCELLATION),
+                               LevelCheck(end_time=52, checkpoint_count=3, level="replica")]),
 ])
 def test_violation_is_detected(guarantee, description, operations):
     violations = find_violations(build_history(*operations))
     assert any(each.guarantee == guarantee and description in each.description
                for each in violations), violations
+
+
+@pytest.mark.parametrize("operations", [
+    [build_transfer(5, is_repeatable_read=True, **CONFLICT)],
+    [build_failed_read("57P01"), build_fault("kill:all")],
+    [build_failed_read("57P01", idle_seconds=31), build_fault("kill:all", 0)],
+    [build_failed_read("40001"), LeadershipChange(start_time=49, end_time=49)],
+    [build_failed_read("58030", node=None), build_fault("failed_sync:primary")],
+    [build_failed_read("XX001"), build_fault("flip_store:standby", 0), build_fault("kill:all")],
+    [Creation(slot="search", is_local=True, outcome=ERROR, sqlstate="55000")],
+    [Creation(slot="search", start_time=50, end_time=51, **CANCELLATION),
+     LevelCheck(end_time=52, checkpoint_count=3, level="replica")],
+    build_index_builds(51),
+    build_undone_creation([1]),
+])
+def test_outcome_with_a_cause_is_accepted(operations):
+    assert find_violations(build_history(*operations)) == []
+
+
+def test_logged_leadership_change_gets_the_monotonic_time(tmp_path):
+    HistoryWriter(tmp_path).append_leadership_changes(
+        f"{datetime.now(timezone.utc):%Y-%m-%dT%H:%M:%S.%f}Z info: term 2: primary is node1\n")
+    [change] = load_history(tmp_path).select(LeadershipChange)
+    assert change.start_time == pytest.approx(time.monotonic(), abs=60)

@@ -56,8 +56,8 @@ class Node(Server):
         self.disk = local_node.directory.with_suffix(".disk")
         self.directory = self.disk / "data"
         self.process = None
-        # Set by a bit flip, which the node may detect at any later time.
         self.may_be_corrupt = False
+        self._damaged_paths = set()
         self.may_be_removed = False
         self.peer_address = f"{self.address}:{local_node.port + 6}"
         self._local_node = local_node
@@ -114,10 +114,25 @@ class Node(Server):
         if self.process and self.process.poll() is not None:
             if self.may_be_removed and self.process.returncode == 0:
                 return
-            log_tail = self._local_node.read_log()[-1500:]
+            log_tail = self.read_log()[-1500:]
             if not (self.may_be_corrupt and "corrupt" in log_tail.lower()):
                 raise Violation(f"{self.name} exited with {self.process.returncode}:\n{log_tail}")
             self.start()
+
+    def record_damage(self, paths):
+        self.may_be_corrupt = True
+        # The other files are read whole at each start.
+        self._damaged_paths.update(path for path in paths if path.suffix in (".wal", ".sst"))
+
+    def update_damage(self):
+        """For a node that has recovered: it can find corruption only while a damaged file exists.
+
+        The paths are kept, because a rollback of the directory can restore a file.
+        """
+        self.may_be_corrupt = any(path.exists() for path in self._damaged_paths)
+
+    def read_log(self):
+        return self._local_node.read_log()
 
     def remove_witness(self):
         self._local_node.remove_witness()

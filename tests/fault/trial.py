@@ -45,6 +45,7 @@ class Trial:
         # No fault ends their processes.
         self.long_lived_nodes = []
         self._seeds = random.Random(seed)
+        self._processes = [node.process for node in nodes]
 
     def run_fault(self, name, seconds):
         """Holds the fault KIND:TARGET for `seconds`, heals it and waits for all clients.
@@ -59,9 +60,12 @@ class Trial:
                    else self.random.sample(self.nodes, 2) if target == "two" else self.nodes)
         if kind in RESTARTING_KINDS and set(targets) & set(self.long_lived_nodes):
             return None
+        for node in self.nodes:
+            node.update_damage()
         fault = Fault(name=name, nodes=[node.index for node in targets],
                       start_time=time.monotonic(), is_disk_replaced=kind in DISK_REPLACING_KINDS,
-                      is_disk_filled=kind in DISK_FILLING_KINDS)
+                      is_disk_filled=kind in DISK_FILLING_KINDS,
+                      intact_nodes=[node.index for node in self.nodes if not node.may_be_corrupt])
         print_progress(f"{name} on {targets} for {seconds:.1f} s at "
                        f"{time.strftime('%T', time.gmtime())} (monotonic {fault.start_time:.2f})")
         with FAULTS[kind][0](self, targets):
@@ -71,6 +75,9 @@ class Trial:
         recovery_seconds = self.wait_for_clients(self.recovery_timeout)
         print_progress(f"{name} healed; all clients resumed in {recovery_seconds:.2f} s")
         fault.end_time = time.monotonic()
+        fault.surviving_nodes = [node.index for node in self.nodes
+                                 if node.process in self._processes]
+        self._processes = [node.process for node in self.nodes]
         self.workload.history.append(fault)
         return fault
 
@@ -113,8 +120,10 @@ def run_workload(options, nodes, directory, seed, consumer_count=0, check_result
         workload.finish()
     for node in nodes:
         trial.wait_until(node.has_removed_old_wal, f"{node.name} to remove its old WAL")
+        node.update_damage()
         if not node.may_be_corrupt:
             run_command(options.binary, "wal", "verify", node.directory)
+        workload.history.append_leadership_changes(node.read_log())
     history = load_history(directory)
     check_history(history)
     order_commits = order_load.read_commits()

@@ -14,7 +14,7 @@ from bench.system import wait_until
 from bench.workload import compute_percentile, load_schema
 from tests.fault.availability import compute_throughput, compute_write_gap
 from tests.fault.checker import count_operations
-from tests.fault.history import SUCCESS, Creation, Fault, Transfer, load_history
+from tests.fault.history import SUCCESS, Creation, Fault, LeadershipChange, Transfer, load_history
 from tests.fault.order_load import PARCEL_COUNT, OrderLoad, format_multi_host_dsn
 from tests.fault.session import Session
 from tests.fault.slot_clients import switch_modes
@@ -85,6 +85,9 @@ class Drill:
         yield phase
         phase.end_time = time.monotonic()
         self.phases.append(phase)
+        if not name.endswith("switches"):
+            self._workload.history.append(
+                LeadershipChange(start_time=phase.start_time, end_time=phase.end_time))
         if phase.nodes:
             role = "primary included" if primary.node in phase.nodes else "standbys only"
             phase.name = f"{len(phase.nodes)} down, {role}"

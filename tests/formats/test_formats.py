@@ -17,12 +17,17 @@ ARCHIVE_NAMES = sorted({"version_1.tar.xz",
 
 
 def check_results(node, results):
-    """A migration may be running. Its copies of indexes are then listed, and must disappear."""
+    """While a migration runs, two catalogs also list its copies of indexes and checks."""
     for query, expected_rows in results.items():
-        rows = [list(row) for row in node.execute(query)
-                if not re.fullmatch(r"pg_unicode_\d+", str(row[0]))]
-        assert rows == expected_rows, query
-        wait_until(lambda: len(node.execute(query)) == len(expected_rows), "the migration to end")
+        def fetch_rows():
+            return [list(row) for row in node.execute(query)]
+
+        if re.search(r"FROM pg_(indexes|constraint) ", query):
+            assert [row for row in fetch_rows()
+                    if not re.fullmatch(r"pg_unicode_\d+", row[0])] == expected_rows, query
+            wait_until(lambda: fetch_rows() == expected_rows, f"the migration to end: {query}")
+        else:
+            assert fetch_rows() == expected_rows, query
 
 
 def restore_archive(archive_name, node, tmp_path):

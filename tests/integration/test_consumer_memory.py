@@ -11,7 +11,7 @@ from bench.stalled_consumers import (FunctionConsumer, StreamConsumer, create_do
 from bench.system import wait_until
 
 BUDGET = 128 * MIB
-CONSUMER_COUNT = 10
+CONSUMER_COUNT = 16
 ROW_SIZE = 4 * MIB
 
 
@@ -40,7 +40,8 @@ def test_stalled_consumers_release_their_memory(start_cluster, consumer_type, pl
         expected = read_to_end_marker(consumers[-1])
         assert expected[0] > 4 * ROW_SIZE
         wait_until(lambda: get_work_memory(node) <= BUDGET / 16 + MIB, "the memory's release")
-        assert node.fetch_value("SELECT count(DISTINCT i) FROM generate_series(1, 9000) i") == 9000
+        query = "SELECT count(DISTINCT i) FROM generate_series(1, 50000) i"
+        assert node.fetch_value(query) == 50000
         assert [read_to_end_marker(consumer) for consumer in consumers[:2]] == [expected] * 2
         assert read_peak_memory(node.pid) - initial_peak < BUDGET
     wait_until(lambda: get_work_memory(node) < MIB, "the release of the queues")

@@ -33,6 +33,28 @@ bool is_scan_ascending(const MemtableTree& tree) {
   return true;
 }
 
+// Each seek of an entry that a backward scan has found must return that entry.
+bool do_seeks_match_backward_scan(const MemtableTree& tree) {
+  MemtableTree::Cursor scan(tree);
+  MemtableTree::Cursor lookup(tree);
+  MemtableTree::Entry previous = nullptr;
+  for (scan.seek_to_last(); scan.is_valid(); scan.move_backward()) {
+    const MemtableTree::Entry entry = scan.get_entry();
+    if (previous != nullptr && BytewiseComparator()(previous, entry) <= 0) {
+      return false;
+    }
+    for (const auto seek :
+         {&MemtableTree::Cursor::seek_at_or_after, &MemtableTree::Cursor::seek_at_or_before}) {
+      (lookup.*seek)(MemtableTree::get_internal_key(entry));
+      if (!lookup.is_valid() || lookup.get_entry() != entry) {
+        return false;
+      }
+    }
+    previous = entry;
+  }
+  return true;
+}
+
 // The trees are small, so that the reader often descends to the leaf that is being split.
 TEST(MemtableTreeTest, ScanDuringSplitsReturnsNoEntryTwice) {
   constexpr size_t kTreeCount = 20000;
@@ -53,12 +75,14 @@ TEST(MemtableTreeTest, ScanDuringSplitsReturnsNoEntryTwice) {
   };
   std::atomic<size_t> unordered_scan_count = 0;
   {
-    const auto scan_trees = [&](const std::stop_token& stop) {
+    const auto scan_trees = [&](const std::stop_token& stop, bool (*check)(const MemtableTree&)) {
       while (!stop.stop_requested()) {
-        unordered_scan_count += is_scan_ascending(*load_tree()) ? 0 : 1;
+        unordered_scan_count += check(*load_tree()) ? 0 : 1;
       }
     };
-    const std::array readers{std::jthread(scan_trees), std::jthread(scan_trees)};
+    const std::array readers{std::jthread(scan_trees, is_scan_ascending),
+                             std::jthread(scan_trees, is_scan_ascending),
+                             std::jthread(scan_trees, do_seeks_match_backward_scan)};
     for (size_t count = 0; count < kTreeCount; ++count) {
       const auto tree = std::make_shared<MemtableTree>(comparator);
       {
