@@ -242,6 +242,15 @@ def test_row_filter_error_in_the_last_chunk_keeps_the_transaction_whole(node):
     assert bytes(data[0] for (data,) in rows) == b"BR" + b"I" * 5001 + b"C"
 
 
+def test_row_filter_without_memory_in_the_last_chunk_sends_no_message(node):
+    node.execute("SELECT pg_create_logical_replication_slot('orders', 'pgoutput')")
+    node.execute(f"{format_insert(1, 5000)}; ALTER PUBLICATION p SET TABLE items"
+                 " WHERE (repeat('x', id) <> ''); INSERT INTO items VALUES (1, 60000000)")
+    with open_cursor(node) as stream, pytest.raises(psycopg2.errors.OutOfMemory):
+        stream.start_replication("orders", options={"proto_version": "1", "publication_names": "p"})
+        wait_until(stream.read_message, "the error")
+
+
 def test_slow_consumer_keeps_its_wal_after_an_invalidation(node):
     node.restart({"max_slot_wal_keep_size": "48MB"})
     create_slot(node, "orders")
