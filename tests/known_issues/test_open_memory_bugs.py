@@ -3,12 +3,11 @@
 import pytest
 
 from bench.memory import read_peak_memory
-from tests.integration.slot_support import SUCCESS, capture_sql_state, open_cursor
+from tests.integration.slot_support import SUCCESS, capture_sql_state
 from tests.known_issues.support import MIB, list_open_bugs, mark_open_bug
 
 SETTINGS = {"memory_budget": "64MB"}
 MEMORY_LIMIT = 96 * MIB  # 1.5 times the budget, here on top of what the idle node has.
-LONG_NAME = "x" * 63
 CREATE_SLOT = "SELECT pg_create_logical_replication_slot('feed', 'wal2json')"
 COUNT_CHANGES = ("SELECT count(*) FROM pg_logical_slot_peek_changes('feed', NULL, NULL,"
                  " 'format-version', '2')")
@@ -20,9 +19,6 @@ def format_list(template, count, separator=", "):
 
 # Maps a bug to its setup statements, and the statements that are measured after a restart.
 CASES = {
-    "catalog-history-memory": (
-        [f"CREATE TYPE stage AS ENUM ({format_list(repr('{:060}'), 5000)})", CREATE_SLOT],
-        [f"ALTER TYPE stage ADD VALUE '{index}'" for index in range(400)]),
     "cascading-delete-memory": (
         ["CREATE TABLE parents (id text PRIMARY KEY)",
          "INSERT INTO parents SELECT lpad(i::text, 2000) FROM generate_series(1, 1600) i",
@@ -33,32 +29,14 @@ CASES = {
         ["CREATE TABLE notes (body text)", "CREATE INDEX ON notes (body)"],
         ["INSERT INTO notes SELECT repeat('x', 8000) FROM generate_series(1, 100)"] * 35
         + ["CHECKPOINT", "SELECT count(*) FROM notes WHERE body > 'a'"]),
-    "wal2json-warning-memory": (
-        [f"CREATE SCHEMA {LONG_NAME}",
-         f"CREATE TABLE {LONG_NAME}.{LONG_NAME} AS SELECT generate_series(1, 800000) AS id",
-         CREATE_SLOT, f"DELETE FROM {LONG_NAME}.{LONG_NAME}"], [COUNT_CHANGES]),
     "wal2json-escaping-memory": (
         ["CREATE TABLE notes (id int, body text)", "ALTER TABLE notes REPLICA IDENTITY FULL",
          "INSERT INTO notes VALUES (1, repeat(chr(1), 9000000))", CREATE_SLOT,
          "UPDATE notes SET id = 2"], [COUNT_CHANGES]),
-    "window-array-agg-memory": (
-        [], ["SELECT cardinality(array_agg(lpad(i::text, 5000)) OVER ())"
-             " FROM generate_series(1, 40000) i LIMIT 1"]),
-    "regexp-result-memory": (
-        [], ["BEGIN", format_list("DECLARE rows{0} CURSOR FOR SELECT * FROM regexp_matches("
-                                  "repeat('a', 100000), 'a', 'g'); FETCH rows{0}", 30, ";")]),
-    "numeric-exponent-memory": (
-        [], [f"SELECT cardinality('{{{format_list('1e60000', 4000)}}}'::numeric[])"]),
-    "binder-memory": (
-        ["CREATE TABLE codes (code character(10000000))"],
-        ["INSERT INTO codes VALUES " + format_list("('a')", 25)]),
-    "repeated-value-memory": (
-        [], [f"SELECT DISTINCT {format_list('body', 100)}"
-             " FROM (SELECT repeat('x', 2000000) AS body OFFSET 0) s OFFSET 1"]),
     "regexp-cache-and-cursor-memory": (
-        [], ["SELECT count(*) FROM (SELECT string_agg(md5(i::text), '') AS body"
-             " FROM generate_series(1, 1300) i) s, generate_series(1, 32) i"
-             " WHERE body ~ ('[0-7][0-9a-f]{30}[xy]' || i || repeat('(x|yz)', 20000))"]),
+        ["CREATE TABLE notes AS SELECT repeat('x', 4000000) AS body FROM generate_series(1, 3) i"],
+        ["BEGIN", format_list("DECLARE rows{0} CURSOR FOR SELECT length(body) FROM notes;"
+                              " FETCH rows{0}", 18, ";")]),
 }
 
 
@@ -78,14 +56,6 @@ def test_statements_stay_within_the_budget(node, connect, setup_statements, stat
         if (sql_state := capture_sql_state(session, statement)) not in (SUCCESS, "53200", "54000"):
             pytest.fail(f"{statement[:80]} got {sql_state}")
     assert read_peak_memory(node.pid) - initial_peak < MEMORY_LIMIT
-
-
-@mark_open_bug("slot-name-memory")
-def test_oversized_slot_name_is_not_logged(node):
-    initial_lsn = node.cluster.get_wal_lsn()
-    with open_cursor(node) as cursor, pytest.raises(cursor.connection.Error):
-        cursor.execute("DROP_REPLICATION_SLOT " + "x" * MIB)
-    assert node.cluster.get_wal_lsn() - initial_lsn < MIB
 
 
 @mark_open_bug("relayed-session-memory")

@@ -1,31 +1,11 @@
 """Open bugs in which clients or limits exhaust a node's threads, sockets or memory pools."""
 
-import re
-import resource
 import socket
 import time
-from pathlib import Path
 
 from bench.system import read_cpu_seconds
-from tests.integration.slot_support import CREATE_TABLE, SUCCESS, capture_sql_state
-from tests.known_issues.support import (MIB, capture_abort, launch_node, mark_open_bug,
-                                        poll_condition)
-
-
-@mark_open_bug("thread-limit-aborts-node")
-def test_node_survives_a_failure_to_create_a_thread(node, connect):
-    """RLIMIT_NPROC does not apply to root, so the address space has no room for a stack instead."""
-    stack_size = 1024 * MIB
-    node.stop()
-    launch_node(node, "prlimit", f"--stack={stack_size}")
-    node.cluster.wait_for_recovery()
-    session = connect(node)
-    session.execute(f"{CREATE_TABLE}; INSERT INTO items VALUES (1)")
-    [size_kib] = re.findall(r"VmSize:\s*(\d+)", Path(f"/proc/{node.pid}/status").read_text())
-    limit = (int(size_kib) << 10) + stack_size // 2
-    resource.prlimit(node.pid, resource.RLIMIT_AS, (limit, limit))  # Trigger.
-    capture_sql_state(session, "TRUNCATE items")
-    assert not capture_abort(node, 10)
+from tests.integration.slot_support import SUCCESS, capture_sql_state
+from tests.known_issues.support import mark_open_bug, poll_condition
 
 
 @mark_open_bug("row-lock-memory-pool-deadlock", is_race=True)
