@@ -1,8 +1,13 @@
 # Bug: cancel hits later statement
 
-A cancel request that has already returned can abort the next statement.
+**Found by** an independent tester of the sessions (a model), on release 0.2.0.
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/gateway/gateway.cc`.
+**Symptom.** Through a relay, a completed cancel request cancelled a later statement.
 
-The bug is open. It has no expected-failure test yet.
+**Cause.** The relay closed the request's connection once it had queued the request.
+
+**Fix.** It waits until the nodes that have its sessions have handled the request, or their links have failed.
+
+**Test.** `test_cancel_request_ends_when_the_node_has_handled_it` in `tests/integration/test_link_failures.py`.
+
+**Cost.** A cancel request waits for a paused node, as a direct one does.

@@ -1,9 +1,16 @@
 # Bug: chained rollback drops transaction modes
 
-After a failover, `ROLLBACK AND CHAIN` resets the isolation level and read-only mode, which permits lost
-updates.
+**Found by** an independent tester of the sessions (a model), on release 0.2.0.
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/server/session/transaction_block.cc`.
+**Symptom.** `ROLLBACK AND CHAIN` of a lost block began a `READ COMMITTED`, writable transaction, which lost an
+update. Without any move, `AND CHAIN` also dropped `DEFERRABLE`.
 
-The bug is open. The case `chained-rollback-drops-transaction-modes` in `tests/known_issues` shows it.
+**Cause.** The session's state had no transaction modes, and the chain copied only two of the three.
+
+**Fix.** The state has the modes from cluster version 3, and the chain copies all three. Where they are unknown (an
+older cluster version, or `BEGIN` or `SET` inside the lost request), `AND CHAIN` gets 0A000 and the block stays
+failed. The scenario `transaction_modes` of `test_wire_protocol.py` compares `DEFERRABLE` with PostgreSQL.
+
+**Test.** `test_lost_block_chains_its_modes` in `tests/integration/test_link_failures.py`.
+
+**Cost.** A new key in the session's state, which is sent only when the modes differ from the previous block's.

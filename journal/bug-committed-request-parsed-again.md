@@ -1,8 +1,13 @@
 # Bug: committed request parsed again
 
-A committed request can report an error, because its recovery parses it again.
+**Found by** an independent tester of the sessions (a model), on release 0.2.0.
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/server/query_processor.cc`.
+**Symptom.** The recovery of a committed request failed with 08007 if one of its Parse messages depended on a local
+setting.
 
-The bug is open. It has no expected-failure test yet.
+**Cause.** The next primary repeated the Parse outside its transaction.
+
+**Fix.** A Parse that fails there leaves a statement that is prepared at its first use. That use does not compare
+the result columns with the original ones, which only the lost node knew.
+
+**Test.** `test_recovery_does_not_depend_on_local_settings` in `tests/integration/test_link_failures.py`.

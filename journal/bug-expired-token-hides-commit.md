@@ -1,9 +1,17 @@
 # Bug: expired token hides commit
 
-A relayed session that resumes with an expired token gets 28000 for a committed request, which a retry then
-duplicates.
+**Found by** a review (a model) of the project's manual and journal; an independent tester of the sessions (a
+model) reproduced it.
 
-Listed by a review (a model) of the project's manual, journal and earlier work. The suspected cause is in
-`src/server/client.cc`, `src/server/relay/token_authority.cc`.
+**Symptom.** A session whose token had expired got 28000 at its resumption although its pending request had
+committed, so a retry applied it twice.
 
-The bug is open. It has no expected-failure test yet.
+**Cause.** Tokens were renewed only between requests, and the token was checked before the code that turns errors
+into 08007.
+
+**Fix.** The relay turns any refusal of a resumption into 08007 while input may have been executed, as does a node
+that takes its own session back. Probes renew the token during a request, so that it no longer expires.
+
+**Test.** `test_refused_token_does_not_report_a_failure` in `tests/integration/test_link_failures.py`.
+
+**Cost.** Both parts need a gateway of this release.

@@ -1,8 +1,12 @@
 # Bug: gateway rejects added host
 
-When a node on an added host becomes the primary, gateways refuse its certificate and serve nobody.
+**Found by** an independent tester of the operator's tools (a model).
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/cli/cluster_layout.cc`, `src/runtime/certificate.cc`, `src/runtime/tls.cc`.
+**Symptom.** Gateways rejected a node on an added host, so all their clients were down once it was the primary.
 
-The bug is open. It has no expected-failure test yet.
+**Cause.** The members' certificate names only the hosts of `cluster init`, and a gateway verified the host name.
+
+**Fix.** A relay accepts a trusted, self-signed certificate with the name `walshift` for any host. All members
+share its key, so the host name proved nothing more. Other certificates must name their host.
+
+**Test.** `test_idle_gateway_finds_a_primary_on_an_added_host` in `tests/integration/test_former_primaries.py`.

@@ -1,8 +1,19 @@
 # Bug: gateway repeats crashing request
 
-A gateway retries a request that crashes its node on each new primary, until the quorum is lost.
+**Found by** independent testers of the connectors and of the code (models).
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/server/logical/change_functions.cc`, `src/sql/functions/character_rules.cc`.
+**Symptom.** A gateway repeated a request that had crashed the primary, until the cluster had no quorum.
 
-The bug is open. It has no expected-failure test yet.
+**Cause.** A relay cannot tell that request from the others that were running. A limit on repetitions is not
+enough, because the second crash already costs the quorum of three or four nodes.
+
+**Fix.** The handler of a fatal signal sends the other members a prepared notice with the ID of the running
+session. The next primary ends that session with 08007 and repeats the others' requests. If the signal came in no
+session's task, such as a parallel worker, all uncommitted running requests get 40001. A kill for lack of memory
+sends no notice; a request during which two primaries died gets 40001
+(`test_request_is_not_repeated_after_two_primaries_died`). Such a request can therefore still end two nodes, and a
+client's own retry is not limited.
+
+**Test.** `test_request_that_crashes_the_primary_is_not_repeated` in `tests/integration/test_former_primaries.py`.
+
+**Cost.** A crashing process lives up to 400 ms longer. An innocent request can get 40001 instead of a repetition.

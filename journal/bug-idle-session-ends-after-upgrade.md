@@ -1,8 +1,12 @@
 # Bug: idle session ends after upgrade
 
-The first switchover after an upgrade disconnects sessions that stayed idle.
+**Found by** an independent tester of the sessions (a model), on release 0.2.0.
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/server/session/session.cc`.
+**Symptom.** A session that had been idle since an upgrade from 0.1.0 ended with 57P01 at the next switchover.
 
-The bug is open. It has no expected-failure test yet.
+**Cause.** Its published `can_move` flag included the cluster version at its last ReadyForQuery.
+
+**Fix.** The flag describes only the session, and the demotion policy reads the current version.
+
+**Test.** None in the suite, because it needs the binary of release 0.1.0. The tester's script, which upgrades from
+that release, passes.

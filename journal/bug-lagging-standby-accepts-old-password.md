@@ -1,7 +1,16 @@
 # Bug: lagging standby accepts old password
 
-An old password still gives access to the primary through a relay link to a lagging standby.
+**Found by** a review (a model) of the project's manual and journal; an independent tester of the sessions (a
+model) reproduced it.
 
-Listed by a review (a model) of the project's manual, journal and earlier work.
+**Symptom.** A gateway logged in on a standby that had not replayed a password change, and the primary accepted the
+session's token.
 
-The bug is open. It has no expected-failure test yet.
+**Cause.** A resumption checked the role's attributes, but not its password.
+
+**Fix.** From cluster version 3, a token has a keyed digest of the verifier that the login used, and each
+resumption compares it with the current one. That includes the password of `postgres`.
+
+**Test.** `test_resumption_needs_what_a_login_needs` in `tests/integration/test_link_failures.py`.
+
+**Cost.** After a password change, the role's older sessions end at their next move.

@@ -1,9 +1,15 @@
 # Bug: moved statement skips column check
 
-After a session moves, `FETCH` or `EXECUTE` can return other column types than it described, which clients
-misread.
+**Found by** an independent tester of the sessions (a model), on release 0.2.0.
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/server/session/statement_registry.cc`.
+**Symptom.** A moved prepared `FETCH` or `EXECUTE` accepted other result columns, so that asyncpg read 1.5 as
+1069547520.
 
-The bug is open. It has no expected-failure test yet.
+**Cause.** A utility statement moved as text, and was described again at its first use.
+
+**Fix.** From cluster version 3 it moves with its columns, and gets 0A000 if they differ. A statement that a relay
+received before that version moves without them.
+
+**Test.** `test_moved_statement_checks_its_columns` in `tests/integration/test_link_failures.py`.
+
+**Cost.** A new kind of exported statement.

@@ -1,9 +1,18 @@
 # Bug: relay error inside message
 
-A relay that stops in mid-message corrupts that message: a client reads wrong rows, or a consumer a wrong LSN,
-and so skips transactions.
+**Found by** an independent tester of the sessions (a model), on release 0.2.0, and an independent tester that
+checked recorded histories (a model).
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/gateway/relay.cc`, `src/gateway/gateway.cc`, `src/server/client.cc`.
+**Symptom.** A stopping relay wrote its error into a partly sent message. Clients got corrupt rows, and consumers a
+corrupt LSN. A commit in flight got 57P01 although it could take effect.
 
-The bug is open. It has no expected-failure test yet.
+**Cause.** Only one of the paths that end a relay checked for a partly sent message, and none but that one
+considered the pending request.
+
+**Fix.** Every exception that leaves `Relay::run` passes `throw_final_error`. Inside a message it closes the
+connection, and with input that a node may have executed it gives 08007. Messages up to 16 KiB are passed on only
+whole.
+
+**Test.** `test_stopping_gateway_sends_no_wrong_bytes` in `tests/integration/test_link_failures.py`.
+
+**Cost.** A stopping gateway also gives 08007 for a running read, because it does not parse requests.

@@ -1,7 +1,16 @@
 # Bug: resumption ignores require ssl
 
-A session can be resumed without TLS despite `require_ssl`.
+**Found by** a review (a model) of the project's manual and journal; an independent tester of the sessions (a
+model) reproduced it.
 
-Listed by a review (a model) of the project's manual, journal and earlier work.
+**Symptom.** A session resumed over an unencrypted link on a node with `require_ssl`.
 
-The bug is open. It has no expected-failure test yet.
+**Cause.** The resumption returned before the check.
+
+**Fix.** A resumption makes the same check: of the link for a gateway's session, and of the client's own
+connection, which the token records, for a session that a node relays.
+
+**Test.** `test_resumption_needs_what_a_login_needs` in `tests/integration/test_link_failures.py`.
+
+**Cost.** Before cluster version 3 the link is checked in both cases, so a cluster on one host that has
+`require_ssl` and no member certificate ends its direct sessions at a switchover.

@@ -1,9 +1,16 @@
 # Bug: savepoint hides lost transaction
 
-If a driver rolls back to a savepoint after a failover, its `commit()` succeeds although the transaction is lost
-(psycopg 3, pgjdbc).
+**Found by** an independent tester of the sessions (a model), on release 0.2.0.
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/server/session/transaction_block.cc`, `src/server/utility/transaction_statements.cc`.
+**Symptom.** After a change of primary, a driver's own `ROLLBACK TO SAVEPOINT` took the only 40001. `commit()` then
+returned normally in psycopg 3 and pgjdbc, and nothing was stored.
 
-The bug is open. The case `savepoint-hides-lost-transaction` in `tests/known_issues` shows it.
+**Cause.** `COMMIT` of a lost block failed only while the loss was unreported. Afterward it answered with the tag
+`ROLLBACK`, which drivers do not check.
+
+**Fix.** `COMMIT` of a lost block always gets 40001, also after a second move.
+`test_open_transaction_fails_on_a_usable_connection` expected the old answer, and now expects the error.
+
+**Test.** `test_commit_fails_after_the_driver_has_consumed_the_error` in `tests/integration/test_link_failures.py`.
+
+**Cost.** A block that had failed before its move also gets 40001 instead of the tag `ROLLBACK`.

@@ -1,8 +1,16 @@
 # Bug: select reports unknown outcome
 
-A read-only `SELECT` can get 08007 when its node crashes.
+**Found by** an independent tester of the sessions (a model), on release 0.2.0.
 
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/gateway/output_filter.cc`.
+**Symptom.** A crash gave 08007 for a partly answered `SELECT` in the extended protocol, for a batch in an open
+block, and for a login.
 
-The bug is open. It has no expected-failure test yet.
+**Cause.** The relay took every ParseComplete and CommandComplete for irrevocable.
+
+**Fix.** It counts the completed Parse and Close messages and notes `BEGIN`. The next primary restores those
+statements and the failed block, and gives 40001. A lost login gets 57P03. A request stays irrevocable once the
+client has seen `COMMIT`, `ROLLBACK`, `DISCARD` or a session-level lock.
+
+**Test.** `test_partly_answered_request_fails_on_a_usable_connection` in `tests/integration/test_link_failures.py`.
+
+**Cost.** New fields in a resumption.

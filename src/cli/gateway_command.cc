@@ -48,7 +48,7 @@ std::string format_metrics(const gateway::RelayContext& context) {
             {{.counter = {value}, .gauge = {value}}}};
   };
   return prometheus::TextSerializer().Serialize({
-      make_family(Gauge, "sessions", context.session_count, "Open sessions."),
+      make_family(Gauge, "sessions", context.router.get_session_count(), "Open sessions."),
       make_family(Gauge, "links", context.router.get_link_count(), "Connected nodes."),
       make_family(Gauge, "has_primary", context.router.find_primary() != nullptr,
                   "Whether a connected node is the primary."),

@@ -47,7 +47,7 @@ void Gateway::serve_client(protocol::Connection& client) {
   const protocol::FirstRequest request =
       read_first_request(client, options_.tls.get(), make_deadline(kStartupTimeout));
   if (const auto* cancel_request = std::get_if<protocol::CancelRequest>(&request)) {
-    return router_.send_cancel_request(*cancel_request);
+    return context_.cancel_request(*cancel_request);
   }
   const auto* startup_request = std::get_if<protocol::StartupRequest>(&request);
   if (startup_request == nullptr) {

@@ -54,6 +54,7 @@ void Link::run(protocol::Connection& connection, const Callbacks& callbacks) {
     }
     take_output(connection.get_output());
     const bool is_flushed = connection.try_flush();
+    is_sending_ = !is_flushed;
     if (callbacks.accept_stream && connection.get_unsent_size() > kMaxUnsentSize) {
       connection.flush(now + kSilenceTimeout);
     }
@@ -69,6 +70,7 @@ void Link::take_output(std::string& output) {
   if (is_closed_) {
     throw Error(sql_state::kConnectionFailure, "the link was closed").mark_fatal();
   }
+  is_sending_ = true;
   if (output.empty()) {
     output.swap(output_);
   } else {
@@ -95,9 +97,26 @@ void Link::handle_frame(const protocol::Message& frame, const Callbacks& callbac
     streams_[stream_id] = stream.get();
     guard.unlock();
     callbacks.accept_stream(std::move(stream));
-  } else if (const auto entry = streams_.find(stream_id); entry != streams_.end()) {
+  } else if (const auto entry = streams_.find(stream_id); entry == streams_.end()) {
+    return;
+  } else if (type != FrameType::kProbe) {
     entry->second->handle_frame_unlocked(type, reader, wakeups);
+  } else if (const LinkStream::ProbeHandler handle_probe = entry->second->probe_handler_) {
+    guard.unlock();
+    const std::string reply = handle_probe();
+    guard.lock();
+    add_frame_unlocked(FrameType::kProbeReply, stream_id, reply, wakeups);
   }
+}
+
+bool Link::has_unsent_output() const {
+  const std::lock_guard guard(mutex_);
+  return !output_.empty() || is_sending_;
+}
+
+bool Link::has_streams() const {
+  const std::lock_guard guard(mutex_);
+  return !streams_.empty();
 }
 
 void Link::add_frame_unlocked(FrameType type, uint64_t stream_id, std::string_view payload,

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "common/format_version.h"
 #include "protocol/connection.h"
 #include "runtime/wait.h"
 
@@ -29,7 +30,13 @@ class Link : public std::enable_shared_from_this<Link> {
   };
 
   // The task that will call run must construct it.
-  explicit Link(runtime::Address peer_address) : peer_address_(std::move(peer_address)) {}
+  explicit Link(runtime::Address peer_address, FormatVersion version = kNewestFormatVersion)
+      : peer_address_(std::move(peer_address)), version_(version) {}
+
+  // The newest version that both ends have.
+  FormatVersion get_version() const { return version_; }
+  bool has_streams() const;
+  bool has_unsent_output() const;
 
   // Exchanges frames until the connection fails, which it throws. All streams are then lost.
   [[noreturn]] void run(protocol::Connection& connection, const Callbacks& callbacks);
@@ -56,6 +63,8 @@ class Link : public std::enable_shared_from_this<Link> {
     kClose = 'x',
     kDeliveryRequest = 'w',  // A Transport::OutputState.
     kDelivery = 'a',
+    kProbe = 'p',  // From version 3.
+    kProbeReply = 'r',
   };
 
   void add_frame_unlocked(FrameType type, uint64_t stream_id, std::string_view payload,
@@ -64,6 +73,7 @@ class Link : public std::enable_shared_from_this<Link> {
   void take_output(std::string& output);
 
   const runtime::Address peer_address_;
+  const FormatVersion version_;
   const std::shared_ptr<runtime::Task> task_ = runtime::Task::get_current().shared_from_this();
   std::atomic<Duration> silence_timeout_ = kSilenceTimeout;
   std::atomic<bool> is_status_requested_ = true;
@@ -71,6 +81,7 @@ class Link : public std::enable_shared_from_this<Link> {
   mutable AdaptiveMutex mutex_;  // Guards the members below, and those of the streams.
   bool is_closed_ = false;
   std::string output_;
+  std::atomic<bool> is_sending_ = false;  // The connection has output that take_output gave it.
   uint64_t last_stream_id_ = 0;
   absl::flat_hash_map<uint64_t, LinkStream*> streams_;
 };

@@ -51,6 +51,10 @@ void LinkStream::handle_frame_unlocked(Link::FrameType type, protocol::MessageRe
     case Link::FrameType::kDelivery:
       is_delivered_ = true;
       return;
+    case Link::FrameType::kProbeReply:
+      probe_reply_ = reader.get_remaining();
+      return;
+    case Link::FrameType::kProbe:
     case Link::FrameType::kStatus:
     case Link::FrameType::kOpen:
       break;
@@ -90,6 +94,26 @@ LinkStream::Events LinkStream::take_input(std::string& input) {
 }
 
 void LinkStream::confirm_delivery() { send_frame(Link::FrameType::kDelivery, {}); }
+
+bool LinkStream::is_writable() const {
+  const std::lock_guard guard(link_->mutex_);
+  return credit_size_ > 0 && is_open_unlocked();
+}
+
+void LinkStream::set_probe_handler(ProbeHandler handler) {
+  const std::lock_guard guard(link_->mutex_);
+  probe_handler_ = std::move(handler);
+}
+
+void LinkStream::send_probe() {
+  take_probe_reply();
+  send_frame(Link::FrameType::kProbe, {});
+}
+
+std::string LinkStream::take_probe_reply() {
+  const std::lock_guard guard(link_->mutex_);
+  return std::exchange(probe_reply_, {});
+}
 
 std::optional<size_t> LinkStream::try_read(std::span<char> buffer) {
   WakeupList wakeups;

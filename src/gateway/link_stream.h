@@ -32,6 +32,14 @@ class LinkStream final : public runtime::Transport {
   // Appends all input that has arrived to `input`, and returns the events that follow it.
   Events take_input(std::string& input);
   void confirm_delivery();
+  bool is_writable() const;
+
+  // The peer's link answers a probe with the result of the peer's `handler`, which it calls in its
+  // own task, possibly after the stream's end. A probe discards a reply that was not taken.
+  using ProbeHandler = std::function<std::string()>;
+  void set_probe_handler(ProbeHandler handler);
+  void send_probe();
+  std::string take_probe_reply();  // Empty if there is none.
 
   size_t read_some(std::span<char> buffer, TimePoint deadline,
                    runtime::Interrupts interrupts) override;
@@ -66,6 +74,8 @@ class LinkStream final : public runtime::Transport {
 
   // The link's mutex guards these.
   std::shared_ptr<runtime::Task> task_;
+  ProbeHandler probe_handler_;
+  std::string probe_reply_;
   std::string input_;
   size_t consumed_size_ = 0;  // The input for which the peer has not got its credit back.
   size_t credit_size_ = kWindowSize;

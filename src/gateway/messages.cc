@@ -5,12 +5,21 @@
 
 namespace walshift::gateway {
 
-std::string encode_status(const NodeStatus& status) {
-  return codec::encode(status, kFormatVersion2);
+std::string encode_status(const NodeStatus& status, FormatVersion version) {
+  return codec::encode(status, version);
 }
 
 NodeStatus decode_status(std::string_view bytes) {
   return codec::decode<NodeStatus>(bytes, "a node status", sql_state::kProtocolViolation);
+}
+
+std::string encode_progress(const SessionProgress& progress) {
+  return codec::encode(progress, kFormatVersion3);
+}
+
+SessionProgress decode_progress(std::string_view bytes) {
+  return codec::decode<SessionProgress>(bytes, "a session's progress",
+                                        sql_state::kProtocolViolation);
 }
 
 void write_resume_point(std::string& output, const ResumePoint& point) {
@@ -22,10 +31,11 @@ ResumePoint decode_resume_point(std::string_view body) {
   return codec::decode<ResumePoint>(body, "a resume point", sql_state::kProtocolViolation);
 }
 
-void write_resumption(std::string& output, std::string_view token, const Resumption& resumption) {
+void write_resumption(std::string& output, std::string_view token, const Resumption& resumption,
+                      FormatVersion version) {
   write_request(output, protocol::ResumeRequest{std::string(token)});
   const protocol::MessageWriter writer(output, protocol::BackendType::kResumePoint);
-  codec::encode(resumption, kFormatVersion2, output);
+  codec::encode(resumption, version, output);
 }
 
 Resumption decode_resumption(std::string_view body) {

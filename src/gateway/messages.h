@@ -6,15 +6,19 @@
 #include <vector>
 
 #include "common/clock.h"
-#include "common/format_version.h"
+#include "common/codec_fields.h"
 #include "common/identifiers.h"
 
 // What a relay and a node tell each other, apart from a client's own messages (docs/gateway.md).
 // The decoders throw 08P01.
 namespace walshift::gateway {
 
-// A relay asks for a new token when its session has been idle this long.
+// A relay asks for a new token when it has had one this long.
 inline constexpr Duration kTokenRenewalInterval = 1min;
+
+// A relay that has sessions sends this status, so that each node keeps its last seconds of WAL for
+// a search for their commits.
+inline constexpr std::string_view kRetentionRequest = "w";
 
 // A node sends this on each link, periodically and when its role changes.
 struct NodeStatus {
@@ -23,8 +27,12 @@ struct NodeStatus {
   Lsn applied_lsn = kInvalidLsn;
   // The members' client addresses. Empty until a session of the link has authenticated.
   std::vector<std::string> addresses;
+  bool has_primary = false;  // The node is a standby, and has recently known a primary.
 
-  auto get_fields() { return std::tie(system_identifier, writable_term, applied_lsn, addresses); }
+  auto get_fields() {
+    return std::tie(system_identifier, writable_term, applied_lsn, addresses, codec::kSinceVersion3,
+                    has_primary);
+  }
 };
 
 enum class TransactionState : uint8_t { kIdle, kImplicit, kInBlock, kInFailedBlock };
@@ -53,23 +61,60 @@ struct ResumePoint {
   }
 };
 
+// What the client has seen complete after a resume point, apart from work that a rollback undoes.
+struct CompletedWork {
+  uint64_t statement_change_count = 0;  // Parse and Close messages.
+  bool has_begun_block = false;
+  bool may_have_set_modes = false;  // The transaction modes of the resume point can be outdated.
+
+  bool operator==(const CompletedWork&) const = default;
+  auto get_fields() {
+    return std::tie(statement_change_count, has_begun_block, may_have_set_modes);
+  }
+};
+
 // Follows the token with which a relay resumes a session.
 struct Resumption {
   ResumePoint point;        // Its `lsn` is invalid if no node can have executed later input.
   bool has_output = false;  // The client has a partial result of later input.
+  CompletedWork completed_work;
+  uint64_t input_end_offset = 0;  // How much input the client has sent.
+  // These describe the request that follows the point.
+  bool is_canceled = false;
+  bool may_crash_primary = false;  // Primaries have failed while they ran it.
 
-  auto get_fields() { return std::tie(point, has_output); }
+  auto get_fields() {
+    return std::tie(point, has_output, codec::kSinceVersion3, completed_work, input_end_offset,
+                    is_canceled, may_crash_primary);
+  }
 };
 
-std::string encode_status(const NodeStatus& status);
+// From version 3, a node answers a relay's probe of a session with this, whatever the session is
+// doing.
+struct SessionProgress {
+  std::string token;
+  // The commits of the input after `commit_offset` follow `lsn`.
+  uint64_t commit_offset = 0;
+  Lsn lsn = kInvalidLsn;
+  // The end of the last message that has committed without a response in its commit record.
+  uint64_t unrecoverable_offset = 0;
+
+  auto get_fields() { return std::tie(token, commit_offset, lsn, unrecoverable_offset); }
+};
+
+std::string encode_status(const NodeStatus& status, FormatVersion version = kNewestFormatVersion);
 NodeStatus decode_status(std::string_view bytes);
+
+std::string encode_progress(const SessionProgress& progress);
+SessionProgress decode_progress(std::string_view bytes);
 
 // Appends a backend message.
 void write_resume_point(std::string& output, const ResumePoint& point);
 ResumePoint decode_resume_point(std::string_view body);
 
 // Appends the first packet of a resumed session, and a message with `resumption`.
-void write_resumption(std::string& output, std::string_view token, const Resumption& resumption);
+void write_resumption(std::string& output, std::string_view token, const Resumption& resumption,
+                      FormatVersion version);
 Resumption decode_resumption(std::string_view body);
 
 }  // namespace walshift::gateway

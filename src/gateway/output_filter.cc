@@ -9,6 +9,9 @@ using enum protocol::BackendType;
 
 constexpr size_t kHeaderSize = 1 + sizeof(uint32_t);
 
+// An error can follow only a whole message, so a smaller one waits for its end.
+constexpr size_t kMaxBufferedMessageSize = size_t{16} << 10;
+
 bool is_for_relay(protocol::BackendType type) {
   return type == kResumePoint || type == kResumeToken || type == kResumeRetry ||
          type == kSideEffect;
@@ -17,10 +20,30 @@ bool is_for_relay(protocol::BackendType type) {
 bool is_partial_result(protocol::BackendType type) {
   return type == kDataRow || type == kRowDescription || type == kBindComplete || type == kNoData ||
          type == kParameterDescription || type == kNoticeResponse || type == kCopyOutResponse ||
-         type == kCopyData;
+         type == kCopyData || type == kCopyDone || type == kPortalSuspended ||
+         type == kEmptyQueryResponse;
 }
 
 }  // namespace
+
+// `body` is empty for a large message.
+OutputFilter::Progress OutputFilter::record_message(protocol::BackendType type,
+                                                    std::string_view body) {
+  if (type == kParseComplete || type == kCloseComplete) {
+    ++completed_work_.statement_change_count;
+    return Progress::kPartialResult;
+  }
+  if (type != kCommandComplete) {
+    return is_partial_result(type) ? Progress::kPartialResult : Progress::kIrrevocable;
+  }
+  const std::string_view command = body.substr(0, body.find_first_of(std::string_view(" \0", 2)));
+  const bool is_begin = command == "BEGIN" || command == "START";
+  completed_work_.has_begun_block |= is_begin;
+  completed_work_.may_have_set_modes |= is_begin || command == "SET";
+  return command == "COMMIT" || command == "ROLLBACK" || command == "DISCARD"
+             ? Progress::kIrrevocable
+             : Progress::kPartialResult;
+}
 
 void OutputFilter::filter_input(std::string& output, Handler handle_message) {
   std::string_view input = input_;
@@ -41,19 +64,26 @@ void OutputFilter::filter_input(std::string& output, Handler handle_message) {
     if (size < kHeaderSize) {
       throw Error(sql_state::kProtocolViolation, "a node sent a message of length {}", size - 1);
     }
-    if (!is_for_relay(type)) {
-      remaining_size_ = size;
-      progress_ = std::max(
-          progress_, is_partial_result(type) ? Progress::kPartialResult : Progress::kIrrevocable);
-      continue;
-    }
-    if (input.size() < size) {
+    const bool is_buffered = is_for_relay(type) || size <= kMaxBufferedMessageSize;
+    if (is_buffered && input.size() < size) {
       break;
     }
-    if (type == kResumePoint || type == kSideEffect) {
-      progress_ = type == kSideEffect ? Progress::kIrrevocable : Progress::kNothing;
+    const std::string_view body = input.substr(kHeaderSize, is_buffered ? size - kHeaderSize : 0);
+    if (!is_for_relay(type)) {
+      remaining_size_ = size;
+      progress_ = std::max(progress_, record_message(type, body));
+      if (type == kBackendKeyData) {
+        handle_message(type, body);
+      }
+      continue;
     }
-    handle_message(type, input.substr(kHeaderSize, size - kHeaderSize));
+    if (type == kResumePoint) {
+      progress_ = Progress::kNothing;
+      completed_work_ = {};
+    } else if (type == kSideEffect) {
+      progress_ = Progress::kIrrevocable;
+    }
+    handle_message(type, body);
     input.remove_prefix(size);
   }
   // A new string, so that an idle session keeps no buffer.

@@ -1,5 +1,7 @@
 #include "gateway/relay.h"
 
+#include "common/crypto.h"
+
 namespace walshift::gateway {
 namespace {
 
@@ -17,6 +19,13 @@ constexpr Duration kHandoverTimeout = 200ms;
 
 constexpr Duration kRetryInterval = 10ms;
 
+// A checkpoint can remove the WAL from an old LSN on, so a long request's LSN is kept recent.
+constexpr Duration kProbeInterval = 1s;
+
+// A request may have ended its primaries in a way that they could not report, such as by exhausting
+// their memory.
+constexpr size_t kMaxLostPrimaryCount = 2;
+
 // The end of the input can follow a Terminate message, after which a client expects no error.
 std::string_view read_client_input(protocol::Connection& client) {
   try {
@@ -27,29 +36,105 @@ std::string_view read_client_input(protocol::Connection& client) {
   }
 }
 
+// Returns the detail of the ErrorResponse at the start of `input`, or else its message.
+std::string read_error_cause(std::string_view input) {
+  protocol::MessageReader reader(input);
+  reader.read_bytes(1 + sizeof(uint32_t));
+  std::string cause;
+  while (const char code = reader.read_fixed<char>()) {
+    if (const std::string_view value = reader.read_c_string(); code == 'M' || code == 'D') {
+      cause = value;
+    }
+  }
+  return cause;
+}
+
 }  // namespace
+
+void RelayContext::cancel_request(const protocol::CancelRequest& request) {
+  {
+    runtime::WakeupList wakeups;
+    const std::lock_guard guard(mutex);
+    for (auto [entry, end] = relays.equal_range(request.process_id); entry != end; ++entry) {
+      if (Relay& relay = *entry->second;
+          are_secrets_equal(relay.cancel_request_.cancel_key, request.cancel_key)) {
+        relay.has_cancel_request_ = true;
+        wakeups.add_task(relay.task_);
+      }
+    }
+  }
+  router.send_cancel_request(request);
+}
 
 Relay::Relay(RelayContext& context, protocol::Connection& client,
              const protocol::StartupRequest& request)
-    : Relay(context, client, "", {.is_pinned = true}) {
+    : Relay(context, client, {.is_pinned = true}) {
   write_request(first_request_, request);
 }
 
 Relay::Relay(RelayContext& context, protocol::Connection& client, std::string token,
-             ResumePoint point)
+             ResumePoint point, protocol::CancelRequest cancel_request)
+    : Relay(context, client, std::move(point)) {
+  token_ = std::move(token);
+  register_cancel_request(std::move(cancel_request));
+}
+
+Relay::Relay(RelayContext& context, protocol::Connection& client, ResumePoint point)
     : context_(context),
       client_(client),
-      token_(std::move(token)),
       point_(std::move(point)),
-      input_start_(point_.input_offset),
       sent_offset_(point_.input_offset) {
   point_.lsn = kInvalidLsn;
-  ++context_.session_count;
+  for (auto& [key, value] : std::exchange(point_.state, {})) {
+    state_.set_value(key, std::move(value));
+  }
+  context_.router.add_session();
+}
+
+Relay::~Relay() {
+  unregister_cancel_request();
+  context_.router.remove_session();
+}
+
+void Relay::register_cancel_request(protocol::CancelRequest request) {
+  unregister_cancel_request();
+  cancel_request_ = std::move(request);
+  const std::lock_guard guard(context_.mutex);
+  context_.relays.emplace(cancel_request_.process_id, this);
+}
+
+void Relay::unregister_cancel_request() {
+  const std::lock_guard guard(context_.mutex);
+  for (auto [entry, end] = context_.relays.equal_range(cancel_request_.process_id); entry != end;
+       ++entry) {
+    if (entry->second == this) {
+      context_.relays.erase(entry);
+      return;
+    }
+  }
+}
+
+// Call it before adding input, to which an earlier cancel request does not apply.
+void Relay::take_cancel_request() {
+  if (has_cancel_request_ && has_cancel_request_.exchange(false)) [[unlikely]] {
+    is_canceled_ = has_pending_input();
+  }
 }
 
 bool Relay::run() {
+  try {
+    return relay_bytes();
+  } catch (const Error& error) {
+    throw_final_error(error);
+  } catch (const std::exception& exception) {
+    throw_final_error(Error(sql_state::kInternalError, "{}", exception.what()));
+  }
+}
+
+bool Relay::relay_bytes() {
   while (true) {
-    runtime::Task::get_current().check_interrupts(runtime::Interrupts::kFatalOnly);
+    task_->check_interrupts(runtime::Interrupts::kFatalOnly);
+    take_cancel_request();
     if (stream_ && !receive_output()) {
       client_.flush(make_deadline(Link::kSilenceTimeout));
       return false;
@@ -75,6 +160,7 @@ bool Relay::run() {
     if (stream_) {
       deadline = std::min(deadline, renew_token());
       send_input();
+      deadline = std::min(deadline, probe_session());
     }
     wait_and_read_client(deadline);
   }
@@ -82,17 +168,45 @@ bool Relay::run() {
 
 // Returns false if the node has ended the session.
 bool Relay::receive_output() {
+  receive_progress();
+  const auto record_output = [this] {
+    if (route_->superseded_time.load() != kNoDeadline) [[unlikely]] {
+      superseded_output_time_ = get_monotonic_time();
+    }
+  };
   if (!client_.try_flush() && client_.get_unsent_size() >= kMaxBacklogSize) {
+    record_output();
     return true;
   }
-  const auto [state, delivery_request] = stream_->take_input(filter_.get_input());
-  filter_.filter_input(
-      client_.get_output(),
-      [this](protocol::BackendType type, std::string_view body) { handle_message(type, body); });
+  const bool was_resuming = is_resuming_;
+  std::string& input = filter_.get_input();
+  const size_t old_size = input.size();
+  const auto [state, delivery_request] = stream_->take_input(input);
+  if (input.size() != old_size) {
+    record_output();
+  }
+  // The client would take a refused resumption for the failure of a request that may have
+  // committed.
+  if (!is_resuming_ || point_.lsn == kInvalidLsn ||
+      !input.starts_with(static_cast<char>(protocol::BackendType::kErrorResponse))) {
+    filter_.filter_input(
+        client_.get_output(),
+        [this](protocol::BackendType type, std::string_view body) { handle_message(type, body); });
+  } else if (state == LinkStream::State::kClosed) {
+    end_session(Error(sql_state::kConnectionFailure, "{}", read_error_cause(input)));
+  }
   if (!stream_) {
     return true;
   }
+  // A cancel request that came during the resumption has found no statement to cancel.
+  if (was_resuming && !is_resuming_ && is_canceled_ && !has_sent_cancellation_) {
+    detach();
+    return true;
+  }
   if (state == LinkStream::State::kLost) {
+    if (!is_resuming_ && point_.lsn != kInvalidLsn) {
+      lost_terms_.insert(route_term_);
+    }
     detach();
   } else if (delivery_request) {
     client_.flush();
@@ -113,7 +227,14 @@ void Relay::handle_message(protocol::BackendType type, std::string_view body) {
     token_ = body;
     renewal_time_ = make_deadline(kTokenRenewalInterval);
     primary_deadline_ = kNoDeadline;
-    context_.move_count += std::exchange(is_resuming_, false) ? 1 : 0;
+    if (std::exchange(is_resuming_, false)) {
+      ++context_.move_count;
+      send_probe();  // The node then revokes the previous token.
+    }
+  } else if (type == protocol::BackendType::kBackendKeyData) {
+    protocol::MessageReader reader(body);
+    register_cancel_request(
+        {reader.read_big_endian<int32_t>(), std::string(reader.get_remaining())});
   } else if (type == protocol::BackendType::kResumeRetry) {
     retry_time_ = make_deadline(kRetryInterval);
     detach();
@@ -125,16 +246,16 @@ void Relay::advance_point(ResumePoint point) {
     throw Error(sql_state::kProtocolViolation, "a node reported input offset {}, expected {}..{}",
                 point.input_offset, point_.input_offset, sent_offset_);
   }
-  for (auto& [key, value] : point.state) {
-    if (value.empty()) {
-      point_.state.erase(key);
-    } else {
-      point_.state[key] = std::move(value);
-    }
+  for (auto& [key, value] : std::exchange(point.state, {})) {
+    state_.set_value(key, std::move(value));
   }
-  point.state = std::move(point_.state);
+  if (point.input_offset > point_.input_offset) {
+    is_canceled_ = false;
+    has_sent_cancellation_ = false;
+    lost_terms_.clear();
+  }
   point_ = std::move(point);
-  discard_input(point_.input_offset);
+  input_.discard_bytes(point_.input_offset);
   if (point_.is_handover || point_.input_offset == sent_offset_) {
     point_.lsn = kInvalidLsn;
   }
@@ -144,11 +265,15 @@ void Relay::advance_point(ResumePoint point) {
 }
 
 bool Relay::can_move() const {
-  return !point_.is_pinned && input_start_ == point_.input_offset &&
+  return !point_.is_pinned && input_.get_start_offset() <= point_.input_offset &&
          filter_.get_progress() != Progress::kIrrevocable;
 }
 
 void Relay::detach() {
+  if (token_.empty()) {
+    end_session(Error(sql_state::kCannotConnectNow,
+                      "the connection to the node was lost during the login"));
+  }
   if (!can_move()) {
     end_session(has_pending_input()
                     ? Error(sql_state::kTransactionResolutionUnknown,
@@ -159,7 +284,12 @@ void Relay::detach() {
                             "cannot move"));
   }
   stream_ = nullptr;
+  is_probing_ = false;
   route_ = nullptr;
+  if (!first_request_.empty()) {
+    std::string().swap(first_request_);
+    first_request_memory_ = nullptr;
+  }
   filter_.get_input().clear();
   sent_offset_ = point_.input_offset;
 }
@@ -171,8 +301,13 @@ TimePoint Relay::leave_superseded_node() {
       [[likely]] {
     return kNoDeadline;
   }
-  if (has_pending_input() && get_monotonic_time() < superseded_time + kHandoverTimeout) {
-    return superseded_time + kHandoverTimeout;
+  // Only this node has the response of such a commit.
+  if (unrecoverable_offset_ > point_.input_offset) {
+    return kNoDeadline;
+  }
+  const TimePoint deadline = std::max(superseded_time, superseded_output_time_) + kHandoverTimeout;
+  if (has_pending_input() && get_monotonic_time() < deadline) {
+    return deadline;
   }
   detach();
   return kNoDeadline;
@@ -194,40 +329,107 @@ TimePoint Relay::attach() {
   if (!route_) {
     return primary_deadline_;
   }
-  stream_ = route_->link->open_stream();
+  const FormatVersion version = route_->link->get_version();
+  if (version < kFormatVersion3 && filter_.get_completed_work() != CompletedWork()) {
+    end_session(Error(sql_state::kFeatureNotSupported,
+                      "the primary's release cannot continue a partly answered request"));
+  }
+  route_term_ = route_->writable_term;
   is_resuming_ = !token_.empty();
   if (is_resuming_) {
-    first_request_.clear();
-    write_resumption(first_request_, token_, make_resumption());
+    first_request_memory_ = state_.reserve_memory();
+    write_resumption(first_request_, token_, make_resumption(), version);
+    has_sent_cancellation_ = is_canceled_ || version < kFormatVersion3;
   }
+  stream_ = route_->link->open_stream();
   // The link can have failed or been superseded before the stream existed.
   return get_monotonic_time();
 }
 
 Resumption Relay::make_resumption() const {
-  return {point_, filter_.get_progress() != Progress::kNothing};
+  Resumption resumption{.point = point_,
+                        .has_output = filter_.get_progress() != Progress::kNothing,
+                        .completed_work = filter_.get_completed_work(),
+                        .input_end_offset = get_input_end(),
+                        .is_canceled = is_canceled_,
+                        .may_crash_primary = lost_terms_.size() >= kMaxLostPrimaryCount};
+  resumption.point.state = state_.read_state();
+  return resumption;
 }
 
-void Relay::return_input() { client_.prepend_input(input_); }
+void Relay::return_input() {
+  std::string bytes;
+  for (std::string buffer; point_.input_offset + bytes.size() < get_input_end();) {
+    bytes += input_.read_bytes(point_.input_offset + bytes.size(), buffer);
+  }
+  client_.prepend_input(bytes);
+}
 
-// A node answers Flush with a resume point, and with a token if one is due. Returns when to call it
-// again. In a transaction, Flush would restart idle_in_transaction_session_timeout.
+// A node of version 2 has no probes, but answers Flush with a token if one is due. Returns when to
+// call it again. In a transaction, Flush would restart idle_in_transaction_session_timeout.
 TimePoint Relay::renew_token() {
-  if (!is_between_transactions()) {
+  if (route_->link->get_version() >= kFormatVersion3 || !is_between_transactions()) {
     return kNoDeadline;
   }
   if (get_monotonic_time() >= renewal_time_) {
     renewal_time_ = make_deadline(kTokenRenewalInterval);
-    ByteWriter writer(input_);
+    std::string message;
+    ByteWriter writer(message);
     writer.write_fixed(protocol::FrontendType::kFlush);
     writer.write_big_endian(uint32_t{sizeof(uint32_t)});
+    input_.append_bytes(message);
   }
   return renewal_time_;
+}
+
+// Returns when to call it again.
+TimePoint Relay::probe_session() {
+  if (is_resuming_ || token_.empty() || point_.is_pinned) {
+    return kNoDeadline;
+  }
+  const Duration interval =
+      route_->superseded_time.load() == kNoDeadline ? kProbeInterval : kHandoverTimeout / 4;
+  const auto get_deadline = [&] {
+    return std::max(probe_time_ + interval,
+                    point_.lsn == kInvalidLsn ? renewal_time_ : TimePoint());
+  };
+  if (get_monotonic_time() >= get_deadline()) {
+    send_probe();
+  }
+  return get_deadline();
+}
+
+void Relay::send_probe() {
+  probe_time_ = get_monotonic_time();
+  is_probing_ = route_->link->get_version() >= kFormatVersion3;
+  if (is_probing_) {
+    stream_->send_probe();
+  }
+}
+
+void Relay::receive_progress() {
+  const std::string reply = is_probing_ ? stream_->take_probe_reply() : std::string();
+  if (reply.empty()) [[likely]] {
+    return;
+  }
+  is_probing_ = false;
+  SessionProgress progress = decode_progress(reply);
+  if (get_monotonic_time() >= renewal_time_) {
+    token_ = std::move(progress.token);
+    renewal_time_ = make_deadline(kTokenRenewalInterval);
+  }
+  if (point_.lsn != kInvalidLsn && progress.commit_offset <= point_.input_offset) {
+    point_.lsn = std::max(point_.lsn, progress.lsn);
+  }
+  unrecoverable_offset_ = progress.unrecoverable_offset;
 }
 
 void Relay::send_input() {
   if (!first_request_.empty()) {
     first_request_.erase(0, stream_->try_write(first_request_)).shrink_to_fit();
+    if (first_request_.empty()) {
+      first_request_memory_ = nullptr;
+    }
   }
   // Input waits for the node's reply, so that a resumption that arrives late executes nothing.
   if (!first_request_.empty() || is_resuming_ || sent_offset_ == get_input_end()) {
@@ -235,21 +437,15 @@ void Relay::send_input() {
   }
   if (point_.lsn == kInvalidLsn) {
     point_.lsn = route_->applied_lsn;
+    probe_time_ = get_monotonic_time();
   }
-  sent_offset_ += stream_->try_write(std::string_view(input_).substr(sent_offset_ - input_start_));
-  if (sent_offset_ - input_start_ >= 2 * kRetainedInputSize) {
-    discard_input(sent_offset_ - kRetainedInputSize);
+  for (std::string buffer; sent_offset_ < get_input_end() && stream_->is_writable();) {
+    sent_offset_ += stream_->try_write(input_.read_bytes(sent_offset_, buffer));
   }
-}
-
-void Relay::discard_input(uint64_t end_offset) {
-  constexpr size_t kMaxIdleBufferSize = size_t{8} << 10;
-  if (end_offset > input_start_) {
-    input_.erase(0, end_offset - std::exchange(input_start_, end_offset));
+  if (sent_offset_ - input_.get_start_offset() >= 2 * kRetainedInputSize) {
+    input_.discard_bytes(sent_offset_ - kRetainedInputSize);
   }
-  if (input_.empty() && input_.capacity() > kMaxIdleBufferSize) {
-    input_.shrink_to_fit();
-  }
+  input_.store_bytes(sent_offset_);
 }
 
 // Events of the stream and of the router end the wait too, by unparking the task.
@@ -269,15 +465,26 @@ void Relay::wait_and_read_client(TimePoint deadline) {
     task.park(is_flushed ? deadline : std::min(deadline, make_deadline(kRetryInterval)));
   } else if (client_.has_buffered_input() ||
              client_.get_transport().wait_ready(!is_flushed, deadline)) {
-    input_ += read_client_input(client_);
+    take_cancel_request();
+    input_.append_bytes(read_client_input(client_));
     runtime::yield_if_due(runtime::Interrupts::kFatalOnly);
   }
 }
 
 void Relay::end_session(Error error) {
   ++context_.failed_move_count;
+  throw std::move(error);
+}
+
+void Relay::throw_final_error(Error error) {
   if (filter_.is_inside_message()) {
     client_.get_transport().shut_down();  // The client would read the error as part of a value.
+  }
+  if (!token_.empty() && point_.lsn != kInvalidLsn &&
+      error.get_state() != sql_state::kTransactionResolutionUnknown) {
+    error = Error(sql_state::kTransactionResolutionUnknown,
+                  "the session has ended, and the outcome of its last request is unknown")
+                .with_detail(error.get_message());
   }
   throw std::move(error).mark_fatal();
 }

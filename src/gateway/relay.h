@@ -2,9 +2,12 @@
 
 #include "gateway/link_stream.h"
 #include "gateway/output_filter.h"
+#include "gateway/retained_data.h"
 #include "gateway/router.h"
 
 namespace walshift::gateway {
+
+class Relay;
 
 // What the relays of one process share.
 struct RelayContext {
@@ -13,6 +16,8 @@ struct RelayContext {
   Duration primary_timeout;
   // Inside a node: returns whether that node is the primary.
   std::function<bool()> is_local_primary = [] { return false; };
+  // Inside a node: keeps what sessions retain within the memory budget.
+  ByteStore store_bytes;
 
   // While this is set, the next session that is between transactions clears it and ends.
   std::atomic<bool> should_close_session = false;
@@ -26,7 +31,12 @@ struct RelayContext {
     }
   }
 
-  std::atomic<uint64_t> session_count = 0;
+  // Passes `request` to the nodes, and to its session's relay for a later resumption.
+  void cancel_request(const protocol::CancelRequest& request);
+
+  std::mutex mutex;
+  std::multimap<int32_t, Relay*> relays;  // By the process ID of their cancel requests.
+
   std::atomic<uint64_t> move_count = 0;
   std::atomic<uint64_t> failed_move_count = 0;
 };
@@ -40,26 +50,39 @@ class Relay {
   Relay(RelayContext& context, protocol::Connection& client,
         const protocol::StartupRequest& request);
   // For a session that a node has handed over.
-  Relay(RelayContext& context, protocol::Connection& client, std::string token, ResumePoint point);
-  ~Relay() { --context_.session_count; }
+  Relay(RelayContext& context, protocol::Connection& client, std::string token, ResumePoint point,
+        protocol::CancelRequest cancel_request);
+  ~Relay();
 
   // Returns false when the session has ended, or throws the error that ends it. Returns true if
   // the local node should resume the session; if that node cannot, call it again.
   bool run();
 
   // These are for the local node. The last passes the unexecuted input back to the connection.
+  RetainedState& get_state() { return state_; }
   const std::string& get_token() const { return token_; }
   Resumption make_resumption() const;
   void return_input();
 
+  // Throws `error` as a fatal one, or 08007 if a node may have executed the pending input.
+  [[noreturn]] void throw_final_error(Error error);
+
  private:
-  uint64_t get_input_end() const { return input_start_ + input_.size(); }
+  friend struct RelayContext;
+
+  Relay(RelayContext& context, protocol::Connection& client, ResumePoint point);
+
+  uint64_t get_input_end() const { return input_.get_end_offset(); }
   bool has_pending_input() const { return token_.empty() || get_input_end() > point_.input_offset; }
   bool is_between_transactions() const {
     return !has_pending_input() && point_.transaction_state == TransactionState::kIdle;
   }
   bool can_move() const;
 
+  void register_cancel_request(protocol::CancelRequest request);
+  void unregister_cancel_request();
+  void take_cancel_request();
+  bool relay_bytes();
   bool receive_output();
   void handle_message(protocol::BackendType type, std::string_view body);
   void advance_point(ResumePoint point);
@@ -67,8 +90,10 @@ class Relay {
   TimePoint leave_superseded_node();
   TimePoint attach();
   TimePoint renew_token();
+  TimePoint probe_session();
+  void send_probe();
+  void receive_progress();
   void send_input();
-  void discard_input(uint64_t end_offset);
   void wait_and_read_client(TimePoint deadline);
   [[noreturn]] void end_session(Error error);
 
@@ -79,17 +104,34 @@ class Relay {
   std::string token_;  // Empty until the client has authenticated.
   TimePoint renewal_time_ = make_deadline(kTokenRenewalInterval);
   ResumePoint point_;  // Its `lsn` is invalid unless a node may have executed later input.
+  RetainedState state_{context_.store_bytes};  // Replaces that of point_.
 
-  std::string input_;  // The client's bytes from the offset input_start_ on.
-  uint64_t input_start_ = 0;
+  RetainedInput input_{context_.store_bytes, point_.input_offset};
   uint64_t sent_offset_ = 0;
 
   std::shared_ptr<Route> route_;
   std::shared_ptr<LinkStream> stream_;
   std::string first_request_;  // The unsent part of what precedes the input on stream_.
+  runtime::MemoryPool::GrantPtr first_request_memory_;
   bool is_resuming_ = false;
   TimePoint retry_time_;
   TimePoint primary_deadline_ = kNoDeadline;
+
+  TimePoint probe_time_;  // Of the last probe, or the start of the pending request.
+  bool is_probing_ = false;
+  uint64_t unrecoverable_offset_ = 0;  // See SessionProgress.
+  TimePoint superseded_output_time_;   // When a superseded node last had output for the client.
+
+  // These describe the request that follows point_.
+  bool is_canceled_ = false;
+  bool has_sent_cancellation_ = false;  // With the last resumption.
+  std::set<Term> lost_terms_;           // Of the primaries whose links failed while they ran it.
+  Term route_term_ = 0;
+
+  // RelayContext uses these from other tasks.
+  const std::shared_ptr<runtime::Task> task_ = runtime::Task::get_current().shared_from_this();
+  protocol::CancelRequest cancel_request_;
+  std::atomic<bool> has_cancel_request_ = false;
 };
 
 }  // namespace walshift::gateway

@@ -12,6 +12,9 @@ constexpr Duration kConnectionTimeout = 2s;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kDiscoveryInterval = 1s;
 
+// A standby that still knows a primary after this long follows one that the router does not know.
+constexpr Duration kElectionTimeout = 2s;
+
 }  // namespace
 
 void Router::start() {
@@ -28,13 +31,19 @@ void Router::maintain_links() {
       const std::lock_guard guard(mutex_);
       addresses_ = {configured_addresses.begin(), configured_addresses.end()};
       addresses_.insert(learned_addresses_.begin(), learned_addresses_.end());
+      addresses_.insert(standby_addresses_.begin(), standby_addresses_.end());
       for (const std::string& address : addresses_) {
         if (connector_addresses_.insert(address).second) {
           loop_.spawn([this, address] { maintain_link(address); });
         }
       }
     }
-    change_count_.wait_for(change_count + 1, make_deadline(kDiscoveryInterval));
+    if (!change_count_.wait_for(change_count + 1, make_deadline(kDiscoveryInterval))) {
+      const std::lock_guard guard(mutex_);
+      if (!primary_) {
+        select_primary_unlocked();  // The result of find_login_route depends on the time.
+      }
+    }
   }
 }
 
@@ -64,19 +73,26 @@ void Router::run_link(const std::string& address) {
   }
   const TimePoint deadline = make_deadline(kConnectionTimeout);
   protocol::Connection connection(runtime::Socket::connect(loop_, peer, deadline));
-  request_link(connection, options_.tls ? options_.security : protocol::LinkSecurity::kNone,
-               options_.tls.get(), deadline);
+  const FormatVersion version =
+      request_link(connection, options_.tls ? options_.security : protocol::LinkSecurity::kNone,
+                   options_.tls.get(), deadline);
 
   const auto route = std::make_shared<Route>();
-  route->link = std::make_shared<Link>(peer);
+  route->link = std::make_shared<Link>(peer, version);
   const absl::Cleanup remove_route = [&] {
     const std::lock_guard guard(mutex_);
     routes_.erase(address);
     select_primary_unlocked();
   };
-  route->link->run(connection, {.handle_status = [&](std::string_view status) {
-                     handle_status(address, route, decode_status(status));
-                   }});
+  uint64_t status_position = 0;
+  const auto make_status = [&] {
+    std::string status = options_.make_status(status_position);
+    return status.empty() && session_count_ > 0 ? std::string(kRetentionRequest) : status;
+  };
+  route->link->run(connection,
+                   {.make_status = make_status, .handle_status = [&](std::string_view status) {
+                      handle_status(address, route, decode_status(status));
+                    }});
 }
 
 void Router::handle_status(const std::string& address, const std::shared_ptr<Route>& route,
@@ -93,10 +109,16 @@ void Router::handle_status(const std::string& address, const std::shared_ptr<Rou
   }
   bool has_changed = routes_.try_emplace(address, route).second;
   has_changed |= route->writable_term.exchange(status.writable_term) != status.writable_term;
-  if (!status.addresses.empty() && status.addresses != learned_addresses_ &&
+  route->has_primary = status.has_primary;
+  route->has_sent_addresses |= !status.addresses.empty();
+  if (!status.addresses.empty() &&
       (learned_addresses_.empty() || status.writable_term >= std::max<Term>(primary_term_, 1))) {
-    learned_addresses_ = status.addresses;
-    has_changed = true;
+    has_changed |= std::exchange(learned_addresses_, status.addresses) != status.addresses;
+    standby_addresses_.clear();
+  } else if (!primary_) {
+    for (const std::string& member_address : status.addresses) {
+      has_changed |= standby_addresses_.insert(member_address).second;
+    }
   }
   if (status.writable_term > primary_term_) {
     primary_term_ = status.writable_term;
@@ -112,7 +134,9 @@ void Router::select_primary_unlocked() {
   const auto is_primary = [this](const Route& route) {
     return primary_term_ != 0 && route.writable_term == primary_term_;
   };
-  primary_ = nullptr;
+  if (std::exchange(primary_, nullptr)) {
+    primary_loss_time_ = get_monotonic_time();
+  }
   for (const auto& [address, route] : routes_) {
     if (is_primary(*route)) {
       primary_ = route;
@@ -139,8 +163,20 @@ std::shared_ptr<Route> Router::find_primary() const {
 
 std::shared_ptr<Route> Router::find_login_route() const {
   const std::lock_guard guard(mutex_);
-  return primary_ || routes_.empty() || !learned_addresses_.empty() ? primary_
-                                                                    : routes_.begin()->second;
+  if (primary_ || routes_.empty()) {
+    return primary_;
+  }
+  if (learned_addresses_.empty()) {
+    return routes_.begin()->second;
+  }
+  if (get_monotonic_time() >= primary_loss_time_ + kElectionTimeout) {
+    for (const auto& [address, route] : routes_) {
+      if (route->has_primary && !route->has_sent_addresses) {
+        return route;
+      }
+    }
+  }
+  return nullptr;
 }
 
 size_t Router::get_link_count() const {
@@ -151,9 +187,34 @@ size_t Router::get_link_count() const {
 void Router::send_cancel_request(const protocol::CancelRequest& request) const {
   std::string packet;
   write_request(packet, request);
+  std::vector<std::shared_ptr<LinkStream>> streams;
+  {
+    const std::lock_guard guard(mutex_);
+    for (const auto& [address, route] : routes_) {
+      const bool has_sessions = route->link->has_streams();
+      std::shared_ptr<LinkStream> stream = route->link->open_stream();
+      stream->try_write(packet);
+      if (has_sessions) {
+        streams.push_back(std::move(stream));
+      }
+    }
+  }
+  // A client may send its next statement as soon as the connection of its request has closed.
+  runtime::Task::get_current().wait_until(
+      [&] { return std::ranges::all_of(streams, &LinkStream::is_closed_by_peer); },
+      make_deadline(2 * Link::kSilenceTimeout));
+}
+
+void Router::add_session() {
+  if (session_count_++ == 0) {
+    request_statuses();
+  }
+}
+
+void Router::request_statuses() const {
   const std::lock_guard guard(mutex_);
   for (const auto& [address, route] : routes_) {
-    route->link->open_stream()->try_write(packet);
+    route->link->request_status();
   }
 }
 

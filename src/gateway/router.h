@@ -15,6 +15,10 @@ struct RouterOptions {
   // Without it, the router connects only to loopback addresses.
   std::shared_ptr<const runtime::TlsContext> tls;
   protocol::LinkSecurity security = protocol::LinkSecurity::kClientCertificate;  // With `tls`.
+  // Returns the next status for a node. `position` is 0 for a new link, and is kept between calls.
+  std::function<std::string(uint64_t& position)> make_status = [](uint64_t&) {
+    return std::string();
+  };
 };
 
 // A link, and what the node at its other end last reported.
@@ -24,6 +28,10 @@ struct Route {
   std::atomic<Lsn> applied_lsn = kInvalidLsn;
   // When the router learned that another node is the primary, or kNoDeadline.
   std::atomic<TimePoint> superseded_time = kNoDeadline;
+
+  // The router's mutex guards these.
+  bool has_primary = false;
+  bool has_sent_addresses = false;
 };
 
 // Keeps a link to every member, so that a new primary can be used at once. Thread-safe.
@@ -41,13 +49,22 @@ class Router {
   std::shared_ptr<Route> find_primary() const;
   std::shared_ptr<Route> find_login_route() const;
 
-  // Advances when one of those results may have changed.
+  // Advances when one of those results may have changed, and periodically without a primary.
   const runtime::Watermark& get_change_count() const { return change_count_; }
 
   size_t get_link_count() const;
 
-  // Sends `request` to every member, because its session can be on any of them.
+  // Sends `request` to every member, because its session can be on any of them. Returns once
+  // those that have sessions of this router have handled it, or their links have failed.
   void send_cancel_request(const protocol::CancelRequest& request) const;
+
+  // While the count is above 0, the links send kRetentionRequest.
+  void add_session();
+  void remove_session() { --session_count_; }
+  uint64_t get_session_count() const { return session_count_; }
+
+  // Makes each link send its status now.
+  void request_statuses() const;
 
  private:
   [[noreturn]] void maintain_links();
@@ -60,16 +77,20 @@ class Router {
   runtime::EventLoop& loop_;
   const RouterOptions options_;
   std::atomic<bool> is_started_ = false;
+  std::atomic<uint64_t> session_count_ = 0;
   runtime::Watermark change_count_;
 
   mutable std::mutex mutex_;
   std::vector<std::string> learned_addresses_;
+  std::set<std::string>
+      standby_addresses_;  // What standbys have listed while there was no primary.
   std::set<std::string> addresses_;
   std::set<std::string> connector_addresses_;  // Those for which maintain_link is running.
   std::map<std::string, std::shared_ptr<Route>> routes_;
   uint64_t system_identifier_ = 0;
   Term primary_term_ = 0;  // The highest writable term that a node has reported.
   std::shared_ptr<Route> primary_;
+  TimePoint primary_loss_time_;
 };
 
 }  // namespace walshift::gateway

@@ -1,5 +1,7 @@
 #include "protocol/connection.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -37,6 +39,12 @@ void check_no_waiters(const runtime::MemoryPool& pool, std::string_view holder) 
 }
 
 }  // namespace
+
+// Sets is_waiting_for_peer until the result is destroyed.
+auto Connection::record_wait() {
+  is_waiting_for_peer_.store(true, std::memory_order_relaxed);
+  return absl::Cleanup([this] { is_waiting_for_peer_.store(false, std::memory_order_relaxed); });
+}
 
 std::optional<Message> Connection::read_message(TimePoint deadline,
                                                 runtime::Interrupts interrupts) {
@@ -107,6 +115,7 @@ std::optional<std::string_view> Connection::read_frame(size_t type_size, TimePoi
   if (message_memory_ && input_start_ != 0) [[unlikely]] {
     shrink_input();
   }
+  const auto wait = record_wait();
   while (true) {
     const size_t frame_size = get_frame_size(type_size);
     if (frame_size != 0 && frame_size <= input_end_ - input_start_) {
@@ -251,6 +260,7 @@ void Connection::flush(TimePoint deadline) {
     return;
   }
   ++flush_count_;
+  const auto wait = record_wait();
   try {
     transport_->write_all(std::string_view(prepare_output()).substr(sent_size_), deadline);
   } catch (const Error&) {
@@ -264,6 +274,7 @@ void Connection::flush(TimePoint deadline) {
 void Connection::flush_pooled_output(const runtime::MemoryPool& pool) {
   while (!try_flush()) {
     const TimePoint deadline = make_deadline(kStallTimeout);
+    const auto wait = record_wait();
     try {
       transport_->wait_writable(deadline, runtime::Interrupts::kFatalOnly);
     } catch (const Error&) {

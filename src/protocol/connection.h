@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <span>
 #include <string>
@@ -109,6 +110,9 @@ class Connection {
     }
   }
 
+  // Whether the task is waiting for the peer to send or to receive. Any thread may call it.
+  bool is_waiting_for_peer() const { return is_waiting_for_peer_.load(std::memory_order_relaxed); }
+
   // Input is decrypted as it arrives, so a wait for the socket's readiness also works with TLS.
   runtime::Transport& get_transport() { return *transport_; }
 
@@ -121,6 +125,7 @@ class Connection {
                                              runtime::Interrupts interrupts);
   bool acquire_message_memory(size_t frame_size, TimePoint deadline,
                               runtime::Interrupts interrupts);
+  [[nodiscard]] auto record_wait();
   void wait_for_input(TimePoint deadline);
   void shrink_input();
   std::span<char> reserve_input();
@@ -136,6 +141,7 @@ class Connection {
   TimePoint stall_deadline_;                      // For the next bytes of that frame.
   runtime::MemoryPool::GrantPtr kept_memory_;
   bool holds_locks_ = false;
+  std::atomic<bool> is_waiting_for_peer_ = false;
   size_t input_start_ = 0;
   size_t input_end_ = 0;
   std::string output_;

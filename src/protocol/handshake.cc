@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "common/format_version.h"
-
 namespace walshift::protocol {
 namespace {
 
@@ -19,6 +17,7 @@ constexpr uint32_t kGssEncryptionRequestCode = 80877104;
 // Walshift's own requests. The low half is the newest format version of the sender.
 constexpr uint32_t kLinkRequestMajor = 0x574C;
 constexpr uint32_t kResumeRequestMajor = 0x5752;
+constexpr uint32_t kCrashNoticeMajor = 0x5743;
 constexpr char kLinkAcceptance = 'L';
 
 enum class AuthenticationCode : int32_t {
@@ -116,8 +115,12 @@ void write_request(std::string& output, const ResumeRequest& request) {
   write_packet(output, kResumeRequestMajor << 16 | kNewestFormatVersion, request.token);
 }
 
-void request_link(Connection& connection, LinkSecurity security, const runtime::TlsContext* tls,
-                  TimePoint deadline) {
+void write_request(std::string& output, const CrashNotice& notice) {
+  write_packet(output, kCrashNoticeMajor << 16 | kNewestFormatVersion, notice.body);
+}
+
+FormatVersion request_link(Connection& connection, LinkSecurity security,
+                           const runtime::TlsContext* tls, TimePoint deadline) {
   write_packet(connection.get_output(), kLinkRequestMajor << 16 | kNewestFormatVersion,
                std::string(1, static_cast<char>(security)));
   connection.flush(deadline);
@@ -125,6 +128,7 @@ void request_link(Connection& connection, LinkSecurity security, const runtime::
   if (static_cast<char>(reply.type) != kLinkAcceptance) {
     throw Error(sql_state::kConnectionFailure, "it refused: {}", find_error_message(reply.body));
   }
+  const auto node_version = MessageReader(reply.body).read_big_endian<FormatVersion>();
   // Members share one certificate, whose authority is their own.
   if (security != LinkSecurity::kNone) {
     connection.start_tls(*tls, deadline,
@@ -132,6 +136,7 @@ void request_link(Connection& connection, LinkSecurity security, const runtime::
                              ? ""
                              : connection.get_transport().get_peer_address().host);
   }
+  return std::clamp(node_version, kFormatVersion2, kNewestFormatVersion);
 }
 
 void accept_link(Connection& connection, const LinkRequest& request, const runtime::TlsContext* tls,
@@ -156,7 +161,11 @@ FirstRequest read_first_request(Connection& connection, const runtime::TlsContex
       return CancelRequest{reader.read_big_endian<int32_t>(), std::string(reader.get_remaining())};
     }
     if (code >> 16 == kLinkRequestMajor && !connection.is_encrypted()) {
-      return LinkRequest{reader.read_fixed<LinkSecurity>()};
+      return LinkRequest{reader.read_fixed<LinkSecurity>(),
+                         std::clamp(code & 0xFFFF, kFormatVersion2, kNewestFormatVersion)};
+    }
+    if (code >> 16 == kCrashNoticeMajor) {
+      return CrashNotice{std::string(reader.get_remaining())};
     }
     if (code >> 16 == kResumeRequestMajor) {
       return ResumeRequest{std::string(reader.get_remaining())};

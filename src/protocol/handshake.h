@@ -4,6 +4,7 @@
 #include <string>
 #include <variant>
 
+#include "common/format_version.h"
 #include "protocol/connection.h"
 #include "protocol/scram.h"
 
@@ -26,6 +27,7 @@ enum class LinkSecurity : uint8_t { kNone, kClientCertificate, kMemberCertificat
 // From a relay: makes the connection a gateway::Link.
 struct LinkRequest {
   LinkSecurity security = LinkSecurity::kNone;
+  FormatVersion version = kFormatVersion2;  // The newest that both ends have.
 };
 
 // From a relay, on a stream of a link: continues a session.
@@ -33,7 +35,13 @@ struct ResumeRequest {
   std::string token;
 };
 
-using FirstRequest = std::variant<StartupRequest, CancelRequest, LinkRequest, ResumeRequest>;
+// From a primary that is ending with a fatal signal (server/relay/crash_notifier.h).
+struct CrashNotice {
+  std::string body;
+};
+
+using FirstRequest =
+    std::variant<StartupRequest, CancelRequest, LinkRequest, ResumeRequest, CrashNotice>;
 
 // Starts TLS on request unless `tls` is null, declines GSS encryption, and negotiates a later minor
 // protocol version down to 3.2.
@@ -44,11 +52,12 @@ FirstRequest read_first_request(Connection& connection, const runtime::TlsContex
 void write_request(std::string& output, const StartupRequest& request);
 void write_request(std::string& output, const CancelRequest& request);
 void write_request(std::string& output, const ResumeRequest& request);
+void write_request(std::string& output, const CrashNotice& notice);
 
 // The two ends of a link's handshake. `tls` is null if this end has no such certificate. The first
-// throws the node's refusal.
-void request_link(Connection& connection, LinkSecurity security, const runtime::TlsContext* tls,
-                  TimePoint deadline);
+// returns the newest version that both ends have, or throws the node's refusal.
+FormatVersion request_link(Connection& connection, LinkSecurity security,
+                           const runtime::TlsContext* tls, TimePoint deadline);
 void accept_link(Connection& connection, const LinkRequest& request, const runtime::TlsContext* tls,
                  TimePoint deadline);
 

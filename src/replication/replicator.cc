@@ -15,6 +15,7 @@
 #include "replication/reseed.h"
 #include "replication/vote_file.h"
 #include "replication/witness_file.h"
+#include "runtime/handshake_queue.h"
 
 namespace walshift::replication {
 namespace {
@@ -236,7 +237,7 @@ class Replicator::Implementation final : private consensus::Environment {
     while (true) {
       try {
         auto socket = std::make_shared<runtime::Socket>(socket_listener_.accept(loop_));
-        if (handshake_count_ < kMaxHandshakeCount) {
+        if (handshake_count_ < kMaxHandshakeCount || handshakes_.interrupt_oldest()) {
           ++handshake_count_;
           loop_.spawn([this, socket] { serve_connection(std::move(*socket)); });
         }
@@ -252,7 +253,9 @@ class Replicator::Implementation final : private consensus::Environment {
     const std::string host = socket.get_peer_address().host;
     std::optional<Channel> channel;
     try {
+      runtime::HandshakeQueue::Entry handshake(handshakes_);
       channel = Channel::accept(std::move(socket), options_, incarnation_);
+      handshake.end_handshake();
       --handshake_count_;
       if (channel->get_purpose() != ChannelPurpose::kIdentity) {
         address_verifier_.verify_process(channel->get_peer_id(), channel->get_peer_incarnation());
@@ -569,6 +572,7 @@ class Replicator::Implementation final : private consensus::Environment {
   TimePoint disk_wait_deadline_ = kNoDeadline;  // When the current DiskWait becomes a problem.
   std::map<NodeId, Incarnation> peer_incarnations_;
   size_t handshake_count_ = 0;
+  runtime::HandshakeQueue handshakes_;
   FailureLog accept_failure_log_;
   std::string frame_buffer_;
 };

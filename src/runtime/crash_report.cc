@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstring>
 #include <span>
 
@@ -13,6 +14,8 @@ namespace {
 
 constexpr size_t kSignalStackSize = size_t{128} << 10;
 constexpr int kMaxFrameCount = 64;
+
+std::atomic<CrashObserver*> crash_observer = nullptr;
 
 // Neither allocates nor locks, unlike the logger.
 template <typename... Arguments>
@@ -27,6 +30,9 @@ void write_line(fmt::format_string<Arguments...> format, Arguments&&... argument
 void report_crash(int signal_number) {
   alarm(3);  // Ends the process if the report hangs.
   write_line("fatal signal SIG{}; backtrace:", sigabbrev_np(signal_number));
+  if (CrashObserver* observer = crash_observer.exchange(nullptr)) {
+    observer->handle_crash();
+  }
   void* frames[kMaxFrameCount];
   for (void* address : std::span(frames, backtrace(frames, kMaxFrameCount))) {
     char name[400];
@@ -49,6 +55,8 @@ void install_crash_handler() {
     sigaction(signal_number, &action, nullptr);
   }
 }
+
+void set_crash_observer(CrashObserver* observer) { crash_observer = observer; }
 
 SignalStack::SignalStack() : memory_(std::make_unique_for_overwrite<char[]>(kSignalStackSize)) {
   const stack_t stack{.ss_sp = memory_.get(), .ss_size = kSignalStackSize};

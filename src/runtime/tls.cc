@@ -59,6 +59,21 @@ int64_t get_not_after_seconds(const X509* certificate) {
   return ::timegm(&time);
 }
 
+// Overrides a name mismatch of a member certificate. The certificate must still be trusted.
+int accept_member_certificate(int is_valid, X509_STORE_CTX* store) {
+  const int error = X509_STORE_CTX_get_error(store);
+  X509* certificate = X509_STORE_CTX_get0_cert(store);
+  if (is_valid == 0 &&
+      (error == X509_V_ERR_HOSTNAME_MISMATCH || error == X509_V_ERR_IP_ADDRESS_MISMATCH) &&
+      X509_self_signed(certificate, /*verify_signature=*/1) == 1 &&
+      X509_check_host(certificate, "walshift", 0, X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr) ==
+          1) {
+    X509_STORE_CTX_set_error(store, X509_V_OK);
+    return 1;
+  }
+  return is_valid;
+}
+
 }  // namespace
 
 TlsSession::TlsSession(SSL_CTX& context, TlsRole role) : ssl_(SSL_new(&context), SSL_free) {
@@ -77,6 +92,7 @@ TlsSession::TlsSession(SSL_CTX& context, TlsRole role) : ssl_(SSL_new(&context),
 
 void TlsSession::require_peer_name(const std::string& name) {
   check_result(SSL_set1_host(ssl_.get(), name.c_str()));
+  SSL_set_verify(ssl_.get(), SSL_get_verify_mode(ssl_.get()), accept_member_certificate);
 }
 
 void TlsSession::add_ciphertext(std::string_view ciphertext) {

@@ -21,7 +21,8 @@ class TlsSession {
  public:
   TlsSession(SSL_CTX& context, TlsRole role);
 
-  // Makes the handshake fail unless the peer's certificate is for the host name or address `name`.
+  // Makes the handshake fail unless the peer's certificate is for the host name or address `name`,
+  // or is the one that all members of a cluster share, which cannot name the hosts added later.
   void require_peer_name(const std::string& name);
 
   void add_ciphertext(std::string_view ciphertext);

@@ -103,11 +103,12 @@ SessionOptions parse_session_options(const protocol::StartupRequest& request,
   return options;
 }
 
-std::optional<ScramVerifier> find_verifier(const ServerContext& server, const catalog::Role* role) {
+std::optional<ScramVerifier> find_verifier(const SettingSnapshot& settings,
+                                           const catalog::Role* role) {
   if (role == nullptr) {
     return std::nullopt;
   }
-  return role->oid == sql::kInitialRoleOid ? server.settings.get_snapshot()->superuser_verifier
+  return role->oid == sql::kInitialRoleOid ? settings.superuser_verifier
                                            : parse_scram_verifier(role->password_verifier);
 }
 
@@ -118,9 +119,11 @@ ScramVerifier make_mock_verifier(std::string_view user_name) {
           generate_random_bytes(kScramKeySize), generate_random_bytes(kScramKeySize)};
 }
 
-// Returns the user's OID.
-Oid authenticate_user(const ServerContext& server, protocol::Connection& connection,
-                      const protocol::StartupRequest& request, TimePoint deadline) {
+// Returns the user's OID and the digest of the password.
+std::pair<Oid, std::string> authenticate_user(const ServerContext& server,
+                                              protocol::Connection& connection,
+                                              const protocol::StartupRequest& request,
+                                              TimePoint deadline) {
   const auto user = request.parameters.find("user");
   if (user == request.parameters.end()) {
     throw Error(sql_state::kInvalidAuthorizationSpecification,
@@ -128,7 +131,8 @@ Oid authenticate_user(const ServerContext& server, protocol::Connection& connect
   }
   const catalog::CatalogPtr catalog = server.node.get_database().get_catalog();
   const catalog::Role* role = sql::find_role(*catalog, user->second);
-  const std::optional<ScramVerifier> verifier = find_verifier(server, role);
+  const std::shared_ptr<const SettingSnapshot> settings = server.settings.get_snapshot();
+  const std::optional<ScramVerifier> verifier = find_verifier(*settings, role);
   if (!authenticate_client(connection, verifier ? *verifier : make_mock_verifier(user->second),
                            verifier.has_value(), deadline) ||
       role == nullptr) {
@@ -138,30 +142,42 @@ Oid authenticate_user(const ServerContext& server, protocol::Connection& connect
                 error.what());
     throw error;
   }
-  return role->oid;
+  return {role->oid, compute_password_digest(server, *settings, *role)};
 }
 
-void handle_cancel_request(const ServerContext& server, const protocol::CancelRequest& request) {
-  server.sessions.visit_sessions([&request](const SessionStatus& status) {
+// Returns whether this node has the session.
+bool handle_cancel_request(const ServerContext& server, const protocol::CancelRequest& request) {
+  bool is_found = false;
+  server.sessions.visit_sessions([&](const SessionStatus& status) {
     if (status.cancel_process_id == request.process_id &&
         are_secrets_equal(status.cancel_key, request.cancel_key)) {
       cancel_statement(status);
+      is_found = true;
     }
   });
+  return is_found;
 }
 
 void serve_connection(const ServerContext& server, protocol::Connection& connection,
-                      LinkState* link, const RelayService::StreamAcceptor& accept_stream) {
+                      LinkState* link, runtime::HandshakeQueue& handshakes,
+                      const RelayService::StreamAcceptor& accept_stream) {
   const std::shared_ptr<const SettingSnapshot> settings = server.settings.get_snapshot();
   const TimePoint deadline =
       make_deadline(settings->values.get_duration(Setting::kAuthenticationTimeout));
   const runtime::TlsContext* tls = settings->tls && link == nullptr ? &*settings->tls : nullptr;
+  runtime::HandshakeQueue::Entry handshake(handshakes);
   const protocol::FirstRequest first_request = read_first_request(connection, tls, deadline);
+  if (!std::holds_alternative<protocol::StartupRequest>(first_request)) {
+    handshake.end_handshake();
+  }
   if (const auto* request = std::get_if<protocol::CancelRequest>(&first_request)) {
-    if (link == nullptr) {
+    if (!handle_cancel_request(server, *request) && link == nullptr) {
       server.relay.forward_cancel_request(*request);
     }
-    return handle_cancel_request(server, *request);
+    return;
+  }
+  if (const auto* notice = std::get_if<protocol::CrashNotice>(&first_request)) {
+    return server.relay.get_crash_notifier().receive_notice(notice->body);
   }
   if (const auto* request = std::get_if<protocol::LinkRequest>(&first_request); request && !link) {
     server.relay.serve_link(connection, *request, tls, deadline, accept_stream);
@@ -170,26 +186,24 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
     const SessionIdentity identity =
         server.relay.get_token_authority().verify_token(request->token);
     link->has_authenticated_session = true;
-    return resume_relayed_session(server, connection, identity, deadline);
+    return resume_relayed_session(server, connection, identity, link->is_encrypted, deadline);
   }
   const auto* request = std::get_if<protocol::StartupRequest>(&first_request);
   if (request == nullptr) {
     throw Error(sql_state::kProtocolViolation, "expected a startup packet");
   }
 
-  if (!(link != nullptr ? link->is_encrypted : connection.is_encrypted()) &&
-      settings->values.get_number(Setting::kRequireSsl) != 0) {
-    throw Error(sql_state::kInvalidAuthorizationSpecification, "the server requires TLS")
-        .with_hint(link != nullptr ? "Start the gateway with --ca-file."
-                                   : "Connect with sslmode=verify-full.");
-  }
+  check_encryption(server, link != nullptr ? link->is_encrypted : connection.is_encrypted(),
+                   link != nullptr);
   if (server.node.get_role() == node::Role::kRecovering) {
     throw Error(sql_state::kCannotConnectNow, "the database system is starting up")
         .with_detail("The node has not caught up with a primary yet.");
   }
-  const Oid user_oid = authenticate_user(server, connection, *request, deadline);
+  auto [user_oid, password_digest] = authenticate_user(server, connection, *request, deadline);
+  handshake.end_handshake();
   SessionOptions options = parse_session_options(*request, settings->values);
   options.user_oid = user_oid;
+  options.password_digest = std::move(password_digest);
   options.cancel_key = generate_random_bytes(request->cancel_key_size);
   authorize_connection(*server.node.get_database().get_catalog(), options);
   if (options.is_replication) {
@@ -208,10 +222,11 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
 }  // namespace
 
 void serve_client(const ServerContext& server, std::shared_ptr<runtime::Transport> transport,
-                  LinkState* link, const RelayService::StreamAcceptor& accept_stream) {
+                  LinkState* link, runtime::HandshakeQueue& handshakes,
+                  const RelayService::StreamAcceptor& accept_stream) {
   protocol::Connection connection(std::move(transport));
   try {
-    serve_connection(server, connection, link, accept_stream);
+    serve_connection(server, connection, link, handshakes, accept_stream);
   } catch (Error& error) {
     protocol::write_error(connection.get_output(), std::move(error).mark_fatal());
   }

@@ -43,11 +43,14 @@ void ClientListener::start_client(std::shared_ptr<runtime::Transport> transport,
                                   std::shared_ptr<LinkState> link) {
   // The margin admits handshakes, cancel requests, and the connections that will be sent 53300.
   constexpr size_t kConnectionMargin = 1000;
+  // In a burst of logins, each must have the time to finish.
+  constexpr Duration kMinHandshakeDuration = 1s;
   const auto settings = server_.settings.get_snapshot();
   session_loop_.set_max_thread_count(get_max_worker_count(settings->values));
   if (++connection_count_ >
-      std::min(settings->values.get_number(Setting::kMaxConnections) + kConnectionMargin,
-               get_max_client_socket_count())) {
+          std::min(settings->values.get_number(Setting::kMaxConnections) + kConnectionMargin,
+                   get_max_client_socket_count()) &&
+      !handshakes_.interrupt_oldest(kMinHandshakeDuration)) {
     --connection_count_;
     return;
   }
@@ -56,7 +59,7 @@ void ClientListener::start_client(std::shared_ptr<runtime::Transport> transport,
     if (link) {
       static_cast<gateway::LinkStream&>(*transport).bind_to_current_task();
     }
-    serve_client(server_, std::move(transport), link.get(),
+    serve_client(server_, std::move(transport), link.get(), handshakes_,
                  std::bind_front(&ClientListener::start_client, this));
   });
 }

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "runtime/handshake_queue.h"
 #include "runtime/socket.h"
 
 namespace walshift::server {
@@ -22,6 +23,7 @@ class ClientListener {
 
   const ServerContext& server_;
   std::atomic<size_t> connection_count_ = 0;
+  runtime::HandshakeQueue handshakes_;
   runtime::EventLoop session_loop_{"session"};
   runtime::EventLoop accept_loop_{"accept"};
   std::optional<runtime::Listener> listener_;

@@ -54,6 +54,27 @@ Target read_target(MessageReader& reader) {
   return target;
 }
 
+struct ParseMessage {
+  std::string_view name;
+  std::string_view text;
+  std::vector<Oid> parameter_oids;
+};
+
+ParseMessage read_parse_message(MessageReader& reader) {
+  ParseMessage message{reader.read_c_string(), reader.read_c_string()};
+  message.parameter_oids.resize(reader.read_big_endian<uint16_t>());
+  for (Oid& oid : message.parameter_oids) {
+    oid = reader.read_big_endian<Oid>();
+  }
+  reader.expect_end();
+  return message;
+}
+
+bool is_copy_message(FrontendType type) {
+  return type == FrontendType::kCopyData || type == FrontendType::kCopyDone ||
+         type == FrontendType::kCopyFail;
+}
+
 class QueryProcessor {
  public:
   explicit QueryProcessor(Session& session) : session_(session) {}
@@ -63,18 +84,31 @@ class QueryProcessor {
     if (resumed.commit) {
       return recover_response(*resumed.commit);
     }
-    const auto& [point, has_output] = resumed.resumption;
-    if (point.transaction_state >= kInBlock) {
-      block_.restore_lost_block(/*is_reported=*/point.transaction_state == kInFailedBlock);
+    const gateway::Resumption& resumption = resumed.resumption;
+    const gateway::ResumePoint& point = resumption.point;
+    const gateway::CompletedWork& work = resumption.completed_work;
+    for (uint64_t count = 0; count < work.statement_change_count;) {
+      count += repeat_statement_change(read_message()) ? 1 : 0;
+    }
+    if (point.transaction_state >= kInBlock || work.has_begun_block) {
+      block_.restore_lost_block(/*is_reported=*/point.transaction_state == kInFailedBlock,
+                                work.may_have_set_modes ? std::nullopt : resumed.transaction_modes);
     }
     is_skipping_until_sync_ = point.is_skipping_until_sync;
-    is_request_lost_ = has_output || point.transaction_state == kImplicit;
+    if (resumption.has_output || point.transaction_state == kImplicit ||
+        resumption.may_crash_primary) {
+      request_error_ = make_lost_transaction_error();
+    } else if (resumption.is_canceled && point.transaction_state == kIdle &&
+               !is_skipping_until_sync_) {
+      request_error_ = make_cancellation_error();
+    }
+    unrepeatable_end_offset_ = resumption.may_crash_primary ? resumption.input_end_offset : 0;
   }
 
   SessionEnd process_messages() {
     while (true) {
       if (block_.get_state() == TransactionBlock::State::kIdle && !is_skipping_until_sync_ &&
-          !is_request_lost_ && !admit_transaction()) {
+          !request_error_ && !admit_transaction()) {
         return SessionEnd::kHandover;
       }
       const protocol::Message message = read_message();
@@ -90,9 +124,9 @@ class QueryProcessor {
         session_.end_statement();
       }
       try {
-        if (is_request_lost_) [[unlikely]] {
-          is_request_lost_ = false;
-          throw make_lost_transaction_error();
+        // What remains of an earlier COPY gets no response.
+        if (request_error_ && !is_copy_message(message.type)) [[unlikely]] {
+          throw *std::exchange(request_error_, std::nullopt);
         }
         dispatch_message(message);
       } catch (const Error& error) {
@@ -105,7 +139,16 @@ class QueryProcessor {
       if (message.type == FrontendType::kSync || message.type == FrontendType::kQuery ||
           message.type == FrontendType::kFunctionCall) {
         is_skipping_until_sync_ = false;
+        if (std::exchange(unrepeatable_end_offset_, 0) > connection_.get_input_offset())
+            [[unlikely]] {
+          throw Error(sql_state::kConnectionFailure,
+                      "terminating connection because its pipeline may have crashed the primary")
+              .mark_fatal();
+        }
         session_.send_ready_for_query();
+        if (block_.get_state() == TransactionBlock::State::kFailed && should_move_failed_block()) {
+          return SessionEnd::kHandover;
+        }
       } else if (is_skipping_until_sync_) {
         flush_output();  // A client that sent Flush instead of Sync waits for the error.
       } else {
@@ -132,25 +175,62 @@ class QueryProcessor {
     return !session_.should_move();
   }
 
-  // Answers input that has committed on another node. Of its messages, only those that change the
-  // prepared statements run again.
-  void recover_response(const CommitTag& commit) {
+  // A client that begins its next block in the request that ends this one is never idle.
+  bool should_move_failed_block() {
+    const Term term = session_.get_status().primary_term;
+    if (term == 0) {
+      return false;
+    }
+    if (session_.should_move()) {
+      return true;
+    }
+    if (term != session_.get_status().primary_term) {  // This node is the primary again.
+      const bool is_reported = !block_.has_unreported_loss();
+      std::optional<TransactionModes> modes = block_.find_chained_modes();
+      block_.rollback();
+      block_.restore_lost_block(is_reported, std::move(modes));
+    }
+    return false;
+  }
+
+  // Applies what `message`, which has succeeded on another node, did to the prepared statements,
+  // and sends nothing. Returns true for Parse and Close.
+  bool repeat_statement_change(const protocol::Message& message) {
     const size_t output_size = connection_.get_output().size();
-    while (connection_.get_input_offset() < commit.input_offset) {
-      const protocol::Message message = read_message();
+    MessageReader reader(message.body);
+    if (message.type == FrontendType::kQuery) {
+      statements_.remove_statement("");
+    } else if (message.type == FrontendType::kClose) {
+      handle_close(read_target(reader));
+    } else if (message.type == FrontendType::kParse) {
+      const ParseMessage parse = read_parse_message(reader);
       try {
-        if (message.type == FrontendType::kParse || message.type == FrontendType::kClose) {
-          dispatch_message(message);
-        } else if (message.type == FrontendType::kQuery) {
-          statements_.remove_statement("");
-        }
+        handle_parse(parse);
       } catch (const Error& error) {
-        throw make_unknown_outcome_error(error.get_message());
+        if (error.is_fatal()) {
+          throw;
+        }
+        // It can have depended on its transaction, as on SET LOCAL search_path.
+        statements_.add_unprepared_statement(parse.name, parse.text, parse.parameter_oids,
+                                             find_utility);
       }
     }
     block_.rollback();
     session_.end_statement();
-    connection_.get_output().replace(output_size, std::string::npos, commit.response->output);
+    connection_.get_output().resize(output_size);
+    return message.type == FrontendType::kParse || message.type == FrontendType::kClose;
+  }
+
+  // Answers input that has committed on another node.
+  void recover_response(const CommitTag& commit) {
+    try {
+      while (connection_.get_input_offset() < commit.input_offset) {
+        repeat_statement_change(read_message());
+      }
+    } catch (const Error& error) {
+      throw make_unknown_outcome_error(error.get_message());
+    }
+    connection_.get_output() += commit.response->output;
     if (commit.response->ends_request) {
       session_.send_ready_for_query();
     }
@@ -198,7 +278,7 @@ class QueryProcessor {
       case FrontendType::kQuery:
         return handle_query(reader);
       case FrontendType::kParse:
-        return handle_parse(reader);
+        return handle_parse(read_parse_message(reader));
       case FrontendType::kBind:
         return handle_bind(reader);
       case FrontendType::kDescribe:
@@ -220,9 +300,14 @@ class QueryProcessor {
       case FrontendType::kFunctionCall:
         throw_unsupported("the fast-path function call protocol");
       case FrontendType::kCopyData:
+        return;  // The client has not yet seen the error that ended its COPY.
       case FrontendType::kCopyDone:
       case FrontendType::kCopyFail:
-        return;  // The client has not yet seen the error that ended its COPY.
+        // The relay must not take the rest of that COPY for a pending request.
+        if (connection_.get_output().empty() && !request_error_) {
+          flush_output();
+        }
+        return;
       case FrontendType::kSaslResponse:
       case FrontendType::kTerminate:
         break;
@@ -271,11 +356,16 @@ class QueryProcessor {
   void handle_query(MessageReader& reader) {
     const std::string_view text = reader.read_c_string();
     reader.expect_end();
+    // A replication connection can move only until its first statement begins.
+    const bool is_repeatable = session_.get_status().is_replication && session_.can_move();
     session_.begin_statement();
     statements_.remove_statement("");
     statements_.close_portal("");
     session_.release_request_memory();
     if (session_.get_status().is_replication && is_replication_command(text)) {
+      if (is_repeatable) {
+        session_.announce_side_effect();
+      }
       block_.check_not_failed();
       session_.get_status().task->set_statement_deadline(kNoDeadline);
       execute_replication_command(session_, text);
@@ -333,15 +423,8 @@ class QueryProcessor {
     session_.end_statement();
   }
 
-  void handle_parse(MessageReader& reader) {
-    const std::string_view name = reader.read_c_string();
-    const std::string_view text = reader.read_c_string();
-    std::vector<Oid> parameter_oids(reader.read_big_endian<uint16_t>());
-    for (Oid& oid : parameter_oids) {
-      oid = reader.read_big_endian<Oid>();
-    }
-    reader.expect_end();
-
+  void handle_parse(const ParseMessage& message) {
+    const auto& [name, text, parameter_oids] = message;
     session_.begin_statement();
     if (name.empty()) {
       statements_.remove_statement(name);
@@ -507,8 +590,9 @@ class QueryProcessor {
   Formats parameter_formats_;  // A member so that Bind reuses its capacity.
   bool is_skipping_until_sync_ = false;
   bool is_paused_by_flush_ = false;
-  bool has_bound_portal_ = false;  // In the current transaction.
-  bool is_request_lost_ = false;   // The next message gets 40001.
+  bool has_bound_portal_ = false;         // In the current transaction.
+  std::optional<Error> request_error_;    // For the next message.
+  uint64_t unrepeatable_end_offset_ = 0;  // The input before it must not run.
 };
 
 }  // namespace

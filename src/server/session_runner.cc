@@ -13,7 +13,7 @@ namespace {
 
 using Attachment = TokenAuthority::Attachment;
 
-Attachment attach_new_session(Session& session) {
+Attachment attach_new_session(Session& session, bool is_direct) {
   const SessionStatus& status = session.get_status();
   return {session.get_server().relay.get_token_authority(),
           {.session_id = generate_random_number(),
@@ -21,7 +21,10 @@ Attachment attach_new_session(Session& session) {
            .is_replication = status.is_replication,
            .client_address = status.client_address,
            .cancel_process_id = status.cancel_process_id,
-           .cancel_key = status.cancel_key},
+           .cancel_key = status.cancel_key,
+           .password_digest = session.get_password_digest(),
+           .is_direct = is_direct,
+           .is_direct_encrypted = is_direct && session.get_connection().is_encrypted()},
           *status.transport};
 }
 
@@ -38,16 +41,25 @@ SessionOptions make_resumed_options(const ServerContext& server, const SessionId
       .client_address = identity.client_address};
   options.database_name = options.settings.get_text(Setting::kDatabaseName);
   authorize_connection(*catalog, options);
+  // The node of the login can have been a lagging standby or a deposed primary.
+  options.password_digest = compute_password_digest(server, *server.settings.get_snapshot(), *role);
+  if (!identity.password_digest.empty() && identity.password_digest != options.password_digest) {
+    throw Error(sql_state::kInvalidPassword,
+                "cannot resume the session: the password of role \"{}\" has changed", role->name);
+  }
   return options;
 }
 
 std::unique_ptr<Session> restore_session(const ServerContext& server,
                                          protocol::Connection& connection,
-                                         const SessionIdentity& identity, ResumedSession& resumed) {
+                                         const SessionIdentity& identity, ResumedSession& resumed,
+                                         bool is_relayed) {
   try {
-    auto session =
-        std::make_unique<Session>(server, connection, make_resumed_options(server, identity));
-    import_state(*session, std::exchange(resumed.resumption.point.state, {}));
+    SessionOptions options = make_resumed_options(server, identity);
+    options.is_relayed_by_node = is_relayed && identity.is_direct;
+    auto session = std::make_unique<Session>(server, connection, std::move(options));
+    resumed.transaction_modes =
+        import_state(*session, std::exchange(resumed.resumption.point.state, {}));
     connection.set_input_offset(resumed.resumption.point.input_offset);
     return session;
   } catch (const Error& error) {
@@ -75,11 +87,18 @@ std::unique_ptr<gateway::Relay> process_direct_queries(Session& session,
   if (process_queries(session, resumed) == SessionEnd::kTerminated) {
     return nullptr;
   }
-  Attachment attachment = attach_new_session(session);
+  Attachment attachment = attach_new_session(session, /*is_direct=*/true);
   ResumeReporter reporter(session, attachment);
-  return std::make_unique<gateway::Relay>(session.get_server().relay.start_relaying(),
-                                          session.get_connection(), reporter.issue_token(),
-                                          reporter.make_resume_point());
+  auto relay = std::make_unique<gateway::Relay>(
+      session.get_server().relay.start_relaying(), session.get_connection(), reporter.issue_token(),
+      reporter.make_resume_point(),
+      protocol::CancelRequest{session.get_status().cancel_process_id,
+                              session.get_status().cancel_key});
+  // One at a time, because all sessions can move at once.
+  export_statements(session, [&](const std::string& key, std::string value) {
+    relay->get_state().set_value(key, std::move(value));
+  });
+  return relay;
 }
 
 void process_relayed_queries(Session& session, Attachment& attachment,
@@ -87,14 +106,17 @@ void process_relayed_queries(Session& session, Attachment& attachment,
   ResumeReporter reporter(session, attachment,
                           resumed != nullptr ? &resumed->resumption.point : nullptr);
   session.set_relay(&reporter);
+  session.get_server().relay.start_relaying();  // Its links carry the revocations of tokens.
+  session.get_status().relay_session_id = attachment.get_identity().session_id;
+  reporter.answer_probes(resumed != nullptr && resumed->commit ? resumed->commit->input_offset : 0);
   try {
     resumed != nullptr ? reporter.confirm_resumption() : complete_startup(session);
     if (process_queries(session, resumed) == SessionEnd::kHandover) {
       reporter.write_handover();
       session.get_connection().flush();
     }
-  } catch (const Error& error) {
-    if (error.get_state() == sql_state::kAdminShutdown) {
+  } catch (const Error&) {
+    if (session.get_status().is_terminated) {
       attachment.revoke_tokens();
     }
     throw;
@@ -116,6 +138,22 @@ void authorize_connection(const catalog::Catalog& catalog, const SessionOptions&
   authorizer.check_privilege(sql::kDatabaseOid, sql::privilege::kConnect);
 }
 
+void check_encryption(const ServerContext& server, bool is_encrypted, bool is_gateway) {
+  if (!is_encrypted &&
+      server.settings.get_snapshot()->values.get_number(Setting::kRequireSsl) != 0) {
+    throw Error(sql_state::kInvalidAuthorizationSpecification, "the server requires TLS")
+        .with_hint(is_gateway ? "Start the gateway with --ca-file."
+                              : "Connect with sslmode=verify-full.");
+  }
+}
+
+std::string compute_password_digest(const ServerContext& server, const SettingSnapshot& settings,
+                                    const catalog::Role& role) {
+  return server.relay.get_token_authority().compute_signature(
+      "password",
+      role.oid == sql::kInitialRoleOid ? settings.superuser_password_hash : role.password_verifier);
+}
+
 void run_direct_session(const ServerContext& server, protocol::Connection& connection,
                         SessionOptions options) {
   std::unique_ptr<gateway::Relay> relay;
@@ -126,13 +164,25 @@ void run_direct_session(const ServerContext& server, protocol::Connection& conne
   }
   TokenAuthority& authority = server.relay.get_token_authority();
   while (relay && relay->run()) {
-    const SessionIdentity identity = authority.verify_token(relay->get_token());
-    if (auto resumed = prepare_resumption(server.node, authority, identity,
-                                          relay->make_resumption(), connection.get_transport())) {
-      resumed->attachment->revoke_tokens();
+    SessionIdentity identity;
+    runtime::MemoryPool::GrantPtr state_memory;
+    std::optional<ResumedSession> resumed;
+    try {
+      state_memory = relay->get_state().reserve_memory();
+      identity = authority.verify_token(relay->get_token());
+      check_encryption(server, connection.is_encrypted(), /*is_gateway=*/false);
+      resumed = prepare_resumption(server.node, server.relay, identity, relay->make_resumption(),
+                                   connection.get_transport());
+    } catch (const Error& error) {
+      relay->throw_final_error(error);
+    }
+    if (resumed) {
+      authority.revoke_earlier_tokens(resumed->attachment->get_identity());
       resumed->attachment = nullptr;
       std::exchange(relay, nullptr)->return_input();
-      const auto session = restore_session(server, connection, identity, *resumed);
+      const auto session =
+          restore_session(server, connection, identity, *resumed, /*is_relayed=*/false);
+      state_memory = nullptr;
       relay = process_direct_queries(*session, &*resumed);
     }
   }
@@ -141,25 +191,30 @@ void run_direct_session(const ServerContext& server, protocol::Connection& conne
 void run_relayed_session(const ServerContext& server, protocol::Connection& connection,
                          SessionOptions options) {
   Session session(server, connection, std::move(options));
-  Attachment attachment = attach_new_session(session);
+  Attachment attachment = attach_new_session(session, /*is_direct=*/false);
   process_relayed_queries(session, attachment, nullptr);
 }
 
 void resume_relayed_session(const ServerContext& server, protocol::Connection& connection,
-                            const SessionIdentity& identity, TimePoint deadline) {
+                            const SessionIdentity& identity, bool is_link_encrypted,
+                            TimePoint deadline) {
+  // Members encrypt every link that leaves their host.
+  check_encryption(server, identity.is_direct ? identity.is_direct_encrypted : is_link_encrypted,
+                   !identity.is_direct);
   connection.set_max_message_size(protocol::kMaxMessageSize);
   const std::optional<protocol::Message> message = connection.read_message(deadline);
   if (!message) {
     throw Error(sql_state::kConnectionFailure, "canceling the resumption due to timeout");
   }
   auto resumed =
-      prepare_resumption(server.node, server.relay.get_token_authority(), identity,
+      prepare_resumption(server.node, server.relay, identity,
                          gateway::decode_resumption(message->body), connection.get_transport());
   if (!resumed) {
     return write_empty_message(connection.get_output(), protocol::BackendType::kResumeRetry);
   }
   connection.shrink_buffers();
-  const auto session = restore_session(server, connection, identity, *resumed);
+  const auto session = restore_session(server, connection, identity, *resumed, /*is_relayed=*/true);
+  resumed->attachment->set_password_digest(session->get_password_digest());
   process_relayed_queries(*session, *resumed->attachment, &*resumed);
 }
 

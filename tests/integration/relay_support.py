@@ -2,8 +2,10 @@
 
 import contextlib
 import os
+import re
 import select
 import socket
+import struct
 import threading
 
 from test_wire_protocol import RESPONSE_TIMEOUT_SECONDS, encode_query, read_responses
@@ -17,6 +19,7 @@ class LinkProxy:
     def __init__(self, node):
         self.node_output = b""
         self.drops_output = False
+        self.drop_trigger = None  # The next output with these bytes sets drops_output.
         self.rewrite_input = lambda data: data
         self._node_address = get_client_address(node)
         self._listener = socket.create_server(("127.0.0.1", 0))
@@ -47,15 +50,27 @@ class LinkProxy:
                     return
                 if source is self._gateway_socket:
                     node_socket.sendall(self.rewrite_input(data))
+                elif self.drop_trigger and self.drop_trigger in data:
+                    self.drop_trigger, self.drops_output = None, True
                 elif not self.drops_output:
                     self.node_output += data
                     self._gateway_socket.sendall(
                         data.replace(self._node_address.encode(), self.address.encode()))
 
 
+def find_last_token(proxy):
+    match = list(re.finditer(b"#(\0\0..).{32}\xff\0", proxy.node_output, re.DOTALL))[-1]
+    return proxy.node_output[match.end(1):match.start(1) + struct.unpack("!i", match[1])[0]]
+
+
+def read_sql_states(response):
+    return [field[1:].decode() for message_type, fields in response if message_type == b"E"
+            for field in fields if field.startswith(b"C")]
+
+
 class RawSession:
-    def __init__(self, stack, server):
-        self.connection = stack.enter_context(contextlib.closing(server.connect()))
+    def __init__(self, stack, server, **options):
+        self.connection = stack.enter_context(contextlib.closing(server.connect(**options)))
         self.socket = stack.enter_context(socket.socket(fileno=os.dup(self.connection.fileno())))
         self.socket.settimeout(3 * RESPONSE_TIMEOUT_SECONDS)
         self.stream = stack.enter_context(self.socket.makefile("rb"))

@@ -2,12 +2,11 @@
 
 import contextlib
 import re
-import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from relay_support import LinkProxy, RawSession
+from relay_support import LinkProxy, RawSession, find_last_token
 from test_wire_protocol import (INSERT_ITEM, SCENARIOS, SELECT_ITEMS, SYNC, encode_bind,
                                 encode_execute, encode_message, encode_parse, encode_query,
                                 encode_statement, join_message_types, run_scenario)
@@ -140,7 +139,10 @@ def test_open_transaction_fails_on_a_usable_connection(proxy, gateway, stack, st
     proxy.cut_link()
     with pytest.raises(psycopg.errors.SerializationFailure):
         connection.execute(statement)
-    connection.execute("COMMIT")
+    if statement != "COMMIT":
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute("COMMIT")
+    assert connection.info.transaction_status == psycopg.pq.TransactionStatus.IDLE
     assert connection.execute(READ_STATE).fetchall() == [(1, "committed")]
     assert connection.execute(SELECT_ITEMS).fetchall() == []
 
@@ -207,11 +209,6 @@ def test_cancel_request_reaches_a_session_that_has_moved(shared_node, proxy, gat
     connection.cancel()
     with pytest.raises(psycopg.errors.QueryCanceled):
         result.result()
-
-
-def find_last_token(proxy):
-    match = list(re.finditer(b"#(\0\0..).{32}\xff\0", proxy.node_output, re.DOTALL))[-1]
-    return proxy.node_output[match.end(1):match.start(1) + struct.unpack("!i", match[1])[0]]
 
 
 @pytest.fixture

@@ -4,6 +4,8 @@ import contextlib
 import os
 import re
 import resource
+import select
+import socket
 import struct
 from pathlib import Path
 
@@ -99,8 +101,33 @@ def test_excess_connections_are_closed(start_cluster):
     with (run_node(start_cluster, max_connections=5, authentication_timeout="10min")
           as (node, other_session), contextlib.ExitStack() as stack):
         clients = [stack.enter_context(open_socket(node)) for _ in range(HANDSHAKE_MARGIN + 10)]
-        assert read_until_closed(clients[-1]) == b""
+        poller = select.poll()
+        for client in clients:
+            poller.register(client, select.POLLRDHUP)
+        # These are the newest, or the oldest if they have been idle for a second.
+        wait_until(lambda: len(poller.poll(0)) >= 6, "the excess connections to be closed")
         assert other_session.execute("SELECT 1").fetchone() == (1,)
+
+
+@pytest.mark.parametrize("port_name, socket_count", [
+    ("listen_address", HANDSHAKE_MARGIN + 10), ("http_address", 300)])
+def test_idle_sockets_do_not_lock_others_out(start_cluster, port_name, socket_count):
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    with (run_node(start_cluster, max_connections=5, authentication_timeout="10min") as (node, _),
+          contextlib.ExitStack() as stack):
+        host, port = node.get_status()[port_name].split(":")
+        for _ in range(socket_count):
+            stack.enter_context(socket.create_connection((host, port)))
+        assert node.fetch_text("/health")
+
+        def try_login():
+            with contextlib.suppress(psycopg.OperationalError):
+                node.connect().close()
+                return True
+            return False
+
+        wait_until(try_login, "a login", timeout=10)
 
 
 def test_clients_leave_descriptors_for_the_files(start_cluster):

@@ -4,6 +4,8 @@
 #include <boost/beast/http.hpp>
 #include <sstream>
 
+#include "runtime/handshake_queue.h"
+
 namespace walshift::server {
 namespace {
 
@@ -48,7 +50,9 @@ void write_message(runtime::Stream& stream, http::message<kIsRequest, http::stri
 }
 
 void serve_http_request(runtime::Socket socket, const runtime::TlsContext* tls,
-                        const std::function<HttpResponse(const HttpRequest&)>& handle_request) {
+                        const std::function<HttpResponse(const HttpRequest&)>& handle_request,
+                        runtime::HandshakeQueue& handshakes) {
+  runtime::HandshakeQueue::Entry handshake(handshakes);
   runtime::Stream stream(std::move(socket));
   const TimePoint deadline = make_deadline(kTransferTimeout);
   bool is_refused = tls != nullptr && !runtime::is_loopback_host(stream.get_peer_address().host);
@@ -57,6 +61,7 @@ void serve_http_request(runtime::Socket socket, const runtime::TlsContext* tls,
     is_refused = false;
   }
   const auto request = read_message<true>(stream, deadline);
+  handshake.end_handshake();
   const HttpResponse response =
       is_refused ? HttpResponse{403, "requests from other hosts must use HTTPS\n"}
                  : handle_request({request.method_string(), request.target(),
@@ -84,10 +89,13 @@ void serve_http_requests(runtime::Listener& listener, runtime::EventLoop& loop,
   constexpr int kMaxConnectionCount = 256;
   // Each connection has a reference.
   const auto handler = std::make_shared<const HttpHandler>(handle_request);
+  const auto handshakes = std::make_shared<runtime::HandshakeQueue>();
   while (true) {
     auto socket = std::make_shared<runtime::Socket>(listener.accept(loop));
-    if (handler.use_count() <= kMaxConnectionCount) {
-      loop.spawn([socket, tls, handler] { serve_http_request(std::move(*socket), tls, *handler); });
+    if (handler.use_count() <= kMaxConnectionCount || handshakes->interrupt_oldest()) {
+      loop.spawn([socket, tls, handler, handshakes] {
+        serve_http_request(std::move(*socket), tls, *handler, *handshakes);
+      });
     }
   }
 }

@@ -132,6 +132,9 @@ Lsn advance_slot(Session& session, const std::string& slot_name, Lsn target_lsn)
   node::Node& node = session.get_node();
   const auto acquisition = session.get_deferred_advances().acquire_slot(slot_name);
   const slot::Slot& slot = acquisition->get_slot();
+  if (slot.scope == slot::Scope::kLocal) {
+    session.record_local_slot();
+  }
   // The client cannot know how far the slot has advanced by itself.
   const Lsn minimum_lsn =
       slot.skip_start_lsn != kInvalidLsn ? slot.skip_start_lsn : slot.confirmed_lsn;

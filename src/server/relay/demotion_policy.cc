@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "node/node.h"
+#include "protocol/connection.h"
 
 namespace walshift::server {
 namespace {
@@ -30,6 +31,14 @@ bool is_running_statement(const SessionStatus& status) {
 }
 
 }  // namespace
+
+// A replication connection stays on its node, where its advisory locks no longer exclude anyone.
+bool DemotionPolicy::must_end(const SessionStatus& status) const {
+  if (status.is_replication) {
+    return status.may_hold_advisory_locks;
+  }
+  return !status.can_move || node_.get_wal().get_cluster_version() < kFormatVersion2;
+}
 
 bool DemotionPolicy::prepare_switchover() {
   const Term term = node_.get_writable_term();
@@ -115,8 +124,8 @@ void DemotionPolicy::handle_writable_term_change() {
     return;
   }
   release_sessions();
-  visit_demoted_sessions(demoted_term, [](const SessionStatus& status) {
-    if (!status.can_move && !status.is_committing && !status.is_replication) {
+  visit_demoted_sessions(demoted_term, [this](const SessionStatus& status) {
+    if (must_end(status) && !status.is_committing) {
       status.task->interrupt(make_demotion_error());
     }
   });
@@ -126,17 +135,17 @@ void DemotionPolicy::handle_writable_term_change() {
 void DemotionPolicy::end_demoted_sessions(Term demoted_term) {
   runtime::sleep_for(kStatementTimeout);
   const WallTime interrupt_time = get_wall_time();
-  visit_demoted_sessions(demoted_term, [](const SessionStatus& status) {
-    if (status.is_committing || (!status.can_move && !status.is_replication)) {
+  visit_demoted_sessions(demoted_term, [this](const SessionStatus& status) {
+    if (status.is_committing || must_end(status)) {
       status.task->interrupt(make_demotion_error());
-    } else if (status.can_move && is_running_statement(status)) {
+    } else if (!status.is_replication && is_running_statement(status)) {
       interrupt_statement(status, make_lost_transaction_error());
     }
   });
   runtime::sleep_for(kDisconnectionTimeout);
   visit_demoted_sessions(demoted_term, [interrupt_time](const SessionStatus& status) {
     if (!status.is_replication && (status.is_committing || is_running_statement(status)) &&
-        status.statement_start_time < interrupt_time) {
+        status.statement_start_time < interrupt_time && !status.connection->is_waiting_for_peer()) {
       status.transport->shut_down();
     }
   });

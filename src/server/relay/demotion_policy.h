@@ -36,6 +36,7 @@ class DemotionPolicy {
 
  private:
   void wait_for_release(SessionStatus& status);
+  bool must_end(const SessionStatus& status) const;
   void release_sessions();
   void drain_transactions(Term term);
   bool wait_for_open_transactions(Duration max_duration);

@@ -13,6 +13,35 @@ constexpr Duration kPrimaryTimeout = 5s;
 
 constexpr Duration kAddressInterval = 1s;
 
+// Keeps the WAL from which a next primary would search for the commits of a relay's sessions.
+class RecentWalHold {
+ public:
+  explicit RecentWalHold(node::Node& node) : node_(node) {}
+
+  void advance_hold() {
+    // It covers the interval of a relay's probes, and an election.
+    constexpr Duration kRetentionDuration = 5s;
+    const TimePoint now = get_monotonic_time();
+    if (!samples_.empty() && now < samples_.back().first + gateway::Link::kStatusInterval / 2) {
+      return;
+    }
+    samples_.emplace_back(now, node_.get_database().get_applied_watermark().get_lsn());
+    while (samples_.size() > 1 && samples_[1].first + kRetentionDuration < now) {
+      samples_.pop_front();
+    }
+    if (hold_) {
+      hold_->advance_to(samples_.front().second);
+    } else {
+      hold_ = node_.get_wal().get_retention().acquire_hold("relay", samples_.back().second);
+    }
+  }
+
+ private:
+  node::Node& node_;
+  std::deque<std::pair<TimePoint, Lsn>> samples_;
+  std::unique_ptr<wal::RetentionHold> hold_;
+};
+
 }  // namespace
 
 std::string get_client_address(const Configuration& configuration) {
@@ -29,13 +58,54 @@ RelayService::RelayService(const Configuration& configuration, node::Node& node,
                            const SessionRegistry& sessions, runtime::EventLoop& loop)
     : client_address_(get_client_address(configuration)),
       node_(node),
+      sessions_(sessions),
       member_tls_(runtime::load_certificate_directory(configuration.certificate_directory)),
       token_authority_(read_secret_file(configuration.peer_secret_file),
-                       configuration.system_identifier),
+                       configuration.system_identifier,
+                       {[this] { return node_.get_wal().get_cluster_version(); },
+                        [this] { start_relaying().router.request_statuses(); }}),
+      crash_notifier_(token_authority_, sessions),
       demotion_policy_(node, sessions, loop),
       router_(loop, {[this] { return list_member_addresses(); }, member_tls_,
-                     protocol::LinkSecurity::kMemberCertificate}),
-      relay_context_{router_, kPrimaryTimeout, [this] { return node_.get_writable_term() != 0; }} {}
+                     protocol::LinkSecurity::kMemberCertificate,
+                     [this](uint64_t& position) {
+                       return token_authority_.export_revocations(position);
+                     }}),
+      relay_context_{router_, kPrimaryTimeout, [this] { return node_.get_writable_term() != 0; },
+                     std::bind_front(&RelayService::store_bytes, this)} {
+  loop.spawn([this] { maintain_crash_notice(); });
+}
+
+gateway::StoredBytes RelayService::store_bytes(std::string_view bytes) {
+  // A wait for the disk can consume the wakeup of a relay's stream.
+  static constexpr auto restore_wakeup = [] { runtime::Task::get_current().unpark(); };
+  const absl::Cleanup cleanup = restore_wakeup;
+  try {
+    return [entry = retained_bytes_.add_text(bytes, node_.get_database().get_spill_directory())] {
+      const absl::Cleanup read_cleanup = restore_wakeup;
+      return sql::TextStore::read_text(*entry);
+    };
+  } catch (const Error& error) {
+    if (error.is_fatal()) {
+      throw;
+    }
+    return nullptr;  // The node may have stepped down because of its disk.
+  }
+}
+
+void RelayService::maintain_crash_notice() {
+  std::pair<Term, std::vector<std::string>> prepared;
+  for (uint64_t change_count = 0;;) {
+    term_change_count_.wait_for(change_count + 1,
+                                change_count == 0 ? kNoDeadline : make_deadline(kAddressInterval));
+    change_count = term_change_count_.get_lsn();
+    std::pair current(node_.get_writable_term(), list_member_addresses());
+    std::erase(current.second, client_address_);
+    if (std::exchange(prepared, current) != current) {
+      crash_notifier_.prepare_notice(current.first, current.second);
+    }
+  }
+}
 
 bool RelayService::prepare_switchover() {
   start_relaying();
@@ -45,6 +115,7 @@ bool RelayService::prepare_switchover() {
 void RelayService::handle_writable_term_change() {
   demotion_policy_.handle_writable_term_change();
   const std::lock_guard guard(mutex_);
+  term_change_count_.advance_to(term_change_count_.get_lsn() + 1);
   std::ranges::for_each(links_, &gateway::Link::request_status);
 }
 
@@ -79,7 +150,8 @@ void RelayService::serve_link(protocol::Connection& connection,
               is_member || client_tls == nullptr ? member_tls_.get() : client_tls, deadline);
 
   const auto state = std::make_shared<LinkState>(connection.is_encrypted());
-  const auto link = std::make_shared<gateway::Link>(connection.get_transport().get_peer_address());
+  const auto link = std::make_shared<gateway::Link>(connection.get_transport().get_peer_address(),
+                                                    request.version);
   {
     const std::lock_guard guard(mutex_);
     links_.insert(link.get());
@@ -89,6 +161,8 @@ void RelayService::serve_link(protocol::Connection& connection,
     links_.erase(link.get());
   };
   TimePoint address_time;
+  TimePoint leadership_time;
+  bool has_primary = false;
   const auto make_status = [&] {
     gateway::NodeStatus status{node_.get_system_identifier(), node_.get_writable_term(),
                                node_.get_database().get_applied_watermark().get_lsn()};
@@ -96,12 +170,27 @@ void RelayService::serve_link(protocol::Connection& connection,
       address_time = make_deadline(kAddressInterval);
       status.addresses = list_member_addresses();
     }
-    return encode_status(status);
+    if (get_monotonic_time() >= leadership_time) {
+      leadership_time = make_deadline(kAddressInterval);
+      has_primary = node_.get_role() == node::Role::kStandby &&
+                    node_.get_replicator().get_status().leadership.primary_id != kNoNode;
+    }
+    status.has_primary = has_primary;
+    return encode_status(status, request.version);
+  };
+  std::optional<RecentWalHold> wal_hold;
+  const auto handle_status = [&](std::string_view status) {
+    token_authority_.import_revocations(status);
+    if (status.empty()) {
+      wal_hold.reset();
+    } else if (wal_hold || status == gateway::kRetentionRequest) {
+      (wal_hold ? *wal_hold : wal_hold.emplace(node_)).advance_hold();
+    }
   };
   link->run(connection, {[&](std::shared_ptr<gateway::LinkStream> stream) {
                            accept_stream(std::move(stream), state);
                          },
-                         make_status});
+                         make_status, handle_status});
 }
 
 void RelayService::close_sessions_gradually() {
@@ -118,7 +207,29 @@ void RelayService::close_sessions_gradually() {
   }
 }
 
+// A stream needs its link to finish its transaction and to send its error.
+void RelayService::end_replication_streams() {
+  constexpr Duration kStreamEndTimeout = 3s;
+  std::vector<std::weak_ptr<runtime::Task>> tasks;
+  sessions_.visit_sessions([&tasks](const SessionStatus& status) {
+    if (status.relay_session_id != 0 && status.stream.is_streaming) {
+      terminate_session(status);
+      tasks.push_back(status.task);
+    }
+  });
+  const TimePoint deadline = make_deadline(kStreamEndTimeout);
+  while (!tasks.empty() && get_monotonic_time() < deadline) {
+    runtime::sleep_for(1ms);
+    const std::lock_guard guard(mutex_);
+    if (std::ranges::all_of(tasks, [](const auto& task) { return task.expired(); }) &&
+        std::ranges::none_of(links_, &gateway::Link::has_unsent_output)) {
+      return;
+    }
+  }
+}
+
 void RelayService::close_links() {
+  end_replication_streams();
   const std::lock_guard guard(mutex_);
   std::ranges::for_each(links_, &gateway::Link::close);
 }

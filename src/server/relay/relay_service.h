@@ -3,9 +3,11 @@
 #include <set>
 
 #include "gateway/relay.h"
+#include "server/relay/crash_notifier.h"
 #include "server/relay/demotion_policy.h"
 #include "server/relay/token_authority.h"
 #include "server/settings/configuration.h"
+#include "sql/engine/text_store.h"
 
 namespace walshift::server {
 
@@ -32,13 +34,14 @@ class RelayService {
 
   DemotionPolicy& get_demotion_policy() { return demotion_policy_; }
   TokenAuthority& get_token_authority() { return token_authority_; }
+  CrashNotifier& get_crash_notifier() { return crash_notifier_; }
 
   // Connects to the other members on first use.
   gateway::RelayContext& start_relaying();
 
   // The session of `request` may be one that this node relays.
-  void forward_cancel_request(const protocol::CancelRequest& request) const {
-    router_.send_cancel_request(request);
+  void forward_cancel_request(const protocol::CancelRequest& request) {
+    relay_context_.cancel_request(request);
   }
 
   // Answers `request`, and runs the link until it fails. `client_tls` may be null.
@@ -54,16 +57,24 @@ class RelayService {
   void close_sessions_gradually();
 
   // Call it before ending the sessions, so that their relays move them instead of ending them too.
+  // It first ends the relayed replication streams, which cannot move.
   void close_links();
 
  private:
   std::vector<std::string> list_member_addresses() const;
+  gateway::StoredBytes store_bytes(std::string_view bytes);
+  void end_replication_streams();
+  [[noreturn]] void maintain_crash_notice();
 
   const std::string client_address_;
   node::Node& node_;
+  const SessionRegistry& sessions_;
   const std::shared_ptr<const runtime::TlsContext> member_tls_;
   TokenAuthority token_authority_;
+  CrashNotifier crash_notifier_;
+  runtime::Watermark term_change_count_;
   DemotionPolicy demotion_policy_;
+  sql::TextStore retained_bytes_;
   gateway::Router router_;
   gateway::RelayContext relay_context_;
 

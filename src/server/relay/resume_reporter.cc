@@ -2,6 +2,7 @@
 
 #include "node/node.h"
 #include "server/relay/commit_tag.h"
+#include "server/relay/relay_service.h"
 #include "server/relay/session_state.h"
 #include "server/session/session.h"
 #include "sql/functions/registry.h"
@@ -50,7 +51,23 @@ void ResumeReporter::write_token() {
       .write_bytes(token);
 }
 
+void ResumeReporter::answer_probes(uint64_t commit_offset) {
+  commit_offsets_->last_offset = commit_offset;
+  SessionIdentity identity = attachment_.get_identity();
+  identity.term = std::max<Term>(identity.term, session_.get_status().primary_term);
+  static_cast<gateway::LinkStream&>(session_.get_connection().get_transport())
+      .set_probe_handler([&server = session_.get_server(), identity, offsets = commit_offsets_] {
+        TokenAuthority& authority = server.relay.get_token_authority();
+        authority.revoke_earlier_tokens(identity);
+        // The LSN comes first, because a commit sets its offset before it appends its record.
+        const Lsn lsn = server.node.get_database().get_applied_watermark().get_lsn();
+        return gateway::encode_progress({authority.sign_token(identity), offsets->last_offset, lsn,
+                                         offsets->unrecoverable_offset});
+      });
+}
+
 void ResumeReporter::confirm_resumption() {
+  has_revoked_earlier_tokens_ = false;
   write_token();
   session_.get_connection().flush();
   point_flush_count_ = session_.get_connection().get_flush_count();
@@ -79,11 +96,18 @@ gateway::ResumePoint ResumeReporter::make_resume_point() {
     variables_[key] = value;
   }
   settings_version_ = session_.get_settings().get_version();
-  export_statements(session_, point.state);
   return point;
 }
 
-void ResumeReporter::write_point(const gateway::ResumePoint& point) {
+void ResumeReporter::write_point(gateway::ResumePoint& point) {
+  export_statements(session_, [&](const std::string& key, std::string value) {
+    point.state[key] = std::move(value);
+  });
+  // A point answers input, which the relay sends only once it has the token.
+  if (!std::exchange(has_revoked_earlier_tokens_, true)) [[unlikely]] {
+    session_.get_server().relay.get_token_authority().revoke_earlier_tokens(
+        attachment_.get_identity());
+  }
   if (get_monotonic_time() >= renewal_time_) {
     write_token();
   }
@@ -108,10 +132,14 @@ void ResumeReporter::write_handover() {
 void ResumeReporter::announce_side_effect() {
   if (!std::exchange(has_announced_side_effect_, true)) {
     protocol::Connection& connection = session_.get_connection();
-    write_empty_message(connection.get_output(), protocol::BackendType::kSideEffect);
+    mark_irrevocable();
     connection.flush();
     connection.get_transport().wait_for_output(runtime::Transport::OutputState::kTransmitted);
   }
+}
+
+void ResumeReporter::mark_irrevocable() {
+  write_empty_message(session_.get_connection().get_output(), protocol::BackendType::kSideEffect);
 }
 
 void ResumeReporter::expect_commit(std::string_view command_tag, bool ends_request) {
@@ -131,16 +159,30 @@ std::string ResumeReporter::make_commit_tag() {
       protocol::write_command_complete(tag.response->output, command_tag_);
     }
   }
+  commit_offsets_->last_offset = tag.input_offset;
+  has_logged_response_ = tag.response.has_value();
   return encode_commit_tag(tag);
+}
+
+void ResumeReporter::confirm_commit() {
+  commit_offsets_->unrecoverable_offset =
+      has_logged_response_ ? 0 : commit_offsets_->last_offset.load();
 }
 
 void announce_function_side_effects(sql::FunctionRegistry& functions) {
   for (const std::string_view name :
-       {"pg_copy_logical_replication_slot", "pg_create_logical_replication_slot",
-        "pg_drop_replication_slot", "pg_replication_slot_advance", "pg_terminate_backend", "setval",
-        "walshift_add_node", "walshift_remove_node"}) {
+       {"pg_cancel_backend", "pg_copy_logical_replication_slot",
+        "pg_create_logical_replication_slot", "pg_drop_replication_slot",
+        "pg_replication_slot_advance", "pg_terminate_backend", "setval", "walshift_add_node",
+        "walshift_remove_node"}) {
     functions.add_precondition(name, [](const sql::FunctionCall& call) {
       get_session(call.session).announce_side_effect();
+    });
+  }
+  for (const std::string_view name :
+       {"pg_copy_logical_replication_slot", "pg_drop_replication_slot"}) {
+    functions.add_precondition(name, [](const sql::FunctionCall& call) {
+      get_session(call.session).record_slot_name(call[0].get_text());
     });
   }
   functions.add_precondition("pg_logical_emit_message", [](const sql::FunctionCall& call) {

@@ -24,24 +24,39 @@ class ResumeReporter final : public SessionRelay {
   // Sends a token, which tells the relay that its session has resumed.
   void confirm_resumption();
 
-  // Returns a point with the state that has changed since the last one.
+  // Call it before the first token. `commit_offset` is that of a commit that the resumption found.
+  void answer_probes(uint64_t commit_offset);
+
+  // Returns a point with the state that has changed since the last one, except for the prepared
+  // statements.
   gateway::ResumePoint make_resume_point();
 
   void write_handover();
 
   void write_resume_point(bool is_skipping_until_sync) override;
   void announce_side_effect() override;
+  void mark_irrevocable() override;
   void expect_commit(std::string_view command_tag, bool ends_request) override;
   std::string make_commit_tag() override;
+  void confirm_commit() override;
 
  private:
+  // What the link's task reads for a gateway::SessionProgress.
+  struct CommitOffsets {
+    std::atomic<uint64_t> last_offset = 0;
+    std::atomic<uint64_t> unrecoverable_offset = 0;
+  };
+
   void write_token();
-  void write_point(const gateway::ResumePoint& point);
+  void write_point(gateway::ResumePoint& point);
   gateway::SessionState list_changed_variables(bool is_committing);
 
   Session& session_;
   TokenAuthority::Attachment& attachment_;
   TimePoint renewal_time_;
+  bool has_revoked_earlier_tokens_ = true;
+  const std::shared_ptr<CommitOffsets> commit_offsets_ = std::make_shared<CommitOffsets>();
+  bool has_logged_response_ = false;  // In the last commit tag.
 
   // These describe the last resume point.
   uint64_t point_offset_ = 0;

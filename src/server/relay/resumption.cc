@@ -20,7 +20,7 @@ bool wait_for_appended_commits(node::Node& node, Term term) {
 
 }  // namespace
 
-std::optional<ResumedSession> prepare_resumption(node::Node& node, TokenAuthority& authority,
+std::optional<ResumedSession> prepare_resumption(node::Node& node, RelayService& relay,
                                                  const SessionIdentity& identity,
                                                  gateway::Resumption resumption,
                                                  runtime::Transport& transport) {
@@ -36,8 +36,8 @@ std::optional<ResumedSession> prepare_resumption(node::Node& node, TokenAuthorit
   ResumedSession session{.resumption = std::move(resumption)};
   gateway::ResumePoint& point = session.resumption.point;
   try {
-    session.attachment =
-        std::make_unique<TokenAuthority::Attachment>(authority, identity, transport);
+    session.attachment = std::make_unique<TokenAuthority::Attachment>(relay.get_token_authority(),
+                                                                      identity, transport);
   } catch (const Error& error) {
     if (point.lsn != kInvalidLsn) {
       throw make_unknown_outcome_error(error.get_message());
@@ -47,6 +47,12 @@ std::optional<ResumedSession> prepare_resumption(node::Node& node, TokenAuthorit
   if (point.lsn == kInvalidLsn) {
     return session;
   }
+  const CrashNotifier::Blame blame = relay.get_crash_notifier().get_blame(identity);
+  if (blame == CrashNotifier::Blame::kCertain) {
+    throw make_unknown_outcome_error(
+        "The primary crashed while it ran this request, which is therefore not repeated.");
+  }
+  session.resumption.may_crash_primary |= blame == CrashNotifier::Blame::kPossible;
   if (!wait_for_appended_commits(node, term)) {
     return std::nullopt;
   }

@@ -1,5 +1,6 @@
 #include "server/relay/session_state.h"
 
+#include "node/node.h"
 #include "server/session/session.h"
 #include "server/utility/utility.h"
 
@@ -10,6 +11,9 @@ namespace {
 constexpr char kSettingsKey = 's';
 constexpr char kSequencesKey = 'q';
 constexpr char kStatementKey = 'p';
+constexpr char kModesKey = 't';  // From cluster version 3.
+
+constexpr std::string_view kUnknownModes = "?";
 
 std::string encode_sequences(const sql::SequenceValues& values) {
   std::string bytes;
@@ -32,6 +36,21 @@ sql::SequenceValues decode_sequences(std::string_view bytes) {
   return values;
 }
 
+std::string encode_modes(const TransactionModes& modes) {
+  std::string bytes;
+  ByteWriter writer(bytes);
+  writer.write_fixed(modes.is_read_only);
+  writer.write_fixed(modes.is_deferrable);
+  writer.write_bytes(modes.isolation_level);
+  return bytes;
+}
+
+TransactionModes decode_modes(std::string_view bytes) {
+  protocol::MessageReader reader(bytes);
+  return {reader.read_fixed<bool>(), reader.read_fixed<bool>(),
+          std::string(reader.get_remaining())};
+}
+
 }  // namespace
 
 gateway::SessionState export_variables(Session& session, bool includes_settings,
@@ -41,17 +60,27 @@ gateway::SessionState export_variables(Session& session, bool includes_settings,
     state[{kSettingsKey}] = session.get_settings().export_values(is_committing);
   }
   state[{kSequencesKey}] = encode_sequences(session.get_sequence_values());
+  // The modes outlast their block, so that the next block with the same modes sends nothing.
+  if (const TransactionBlock& block = session.get_transaction_block();
+      block.is_explicit() && !is_committing &&
+      session.get_node().get_wal().get_cluster_version() >= kFormatVersion3) {
+    const std::optional<TransactionModes> modes = block.find_chained_modes();
+    state[{kModesKey}] = modes ? encode_modes(*modes) : std::string(kUnknownModes);
+  }
   return state;
 }
 
-void export_statements(Session& session, gateway::SessionState& state) {
+void export_statements(
+    Session& session,
+    absl::FunctionRef<void(const std::string& key, std::string value)> set_value) {
   StatementRegistry& statements = session.get_statements();
   for (const std::string& name : statements.take_changed_names()) {
-    state[kStatementKey + name] = statements.export_statement(name);
+    set_value(kStatementKey + name, statements.export_statement(name));
   }
 }
 
-void import_state(Session& session, const gateway::SessionState& state) {
+std::optional<TransactionModes> import_state(Session& session, const gateway::SessionState& state) {
+  std::optional<TransactionModes> modes;
   for (const auto& [key, value] : state) {
     if (key.starts_with(kSettingsKey)) {
       session.import_settings(value);
@@ -59,11 +88,14 @@ void import_state(Session& session, const gateway::SessionState& state) {
       session.get_sequence_values() = decode_sequences(value);
     } else if (key.starts_with(kStatementKey)) {
       session.get_statements().import_statement(key.substr(1), value, find_utility);
+    } else if (key.starts_with(kModesKey)) {
+      modes = value == kUnknownModes ? std::nullopt : std::optional(decode_modes(value));
     } else {
       throw Error(sql_state::kProtocolViolation, "session state has the unknown key \"{}\"", key);
     }
     runtime::yield_if_due(runtime::Interrupts::kFatalOnly);
   }
+  return modes;
 }
 
 }  // namespace walshift::server

@@ -8,6 +8,13 @@ namespace {
 
 constexpr size_t kSignatureSize = 32;
 
+// The margin allows for the clock of the node that issued a token.
+constexpr Duration kRevocationLifetime = 2 * TokenAuthority::kTokenLifetime;
+
+// A batch must fit in a frame of a link.
+constexpr size_t kMaxRevocationBatchSize = size_t{24} << 10;
+constexpr std::string_view kRevocationPurpose = "revocation";
+
 [[noreturn]] void throw_invalid_token(std::string_view cause) {
   throw Error(sql_state::kInvalidAuthorizationSpecification,
               "cannot resume the session: its token {}", cause)
@@ -16,8 +23,22 @@ constexpr size_t kSignatureSize = 32;
 
 }  // namespace
 
-TokenAuthority::TokenAuthority(std::string_view peer_secret, uint64_t system_identifier)
-    : key_(compute_hmac_sha256(peer_secret, fmt::format("resumption {}", system_identifier))) {}
+TokenAuthority::TokenAuthority(std::string_view peer_secret, uint64_t system_identifier,
+                               Callbacks callbacks)
+    : key_(compute_hmac_sha256(peer_secret, fmt::format("resumption {}", system_identifier))),
+      callbacks_(std::move(callbacks)) {}
+
+std::string TokenAuthority::compute_signature(std::string_view purpose,
+                                              std::string_view contents) const {
+  return compute_hmac_sha256(compute_hmac_sha256(key_, purpose), contents);
+}
+
+std::string TokenAuthority::sign_token(SessionIdentity identity, WallTime now) const {
+  identity.expiry_time = now + kTokenLifetime / 1us;
+  const std::string contents =
+      codec::encode(identity, std::max(callbacks_.get_cluster_version(), kFormatVersion2));
+  return compute_hmac_sha256(key_, contents) + contents;
+}
 
 SessionIdentity TokenAuthority::verify_token(std::string_view token) const {
   const std::string_view signature = token.substr(0, kSignatureSize);
@@ -32,6 +53,71 @@ SessionIdentity TokenAuthority::verify_token(std::string_view token) const {
   return identity;
 }
 
+void TokenAuthority::revoke_earlier_tokens(const SessionIdentity& identity) {
+  if (identity.generation > 1) {
+    add_revocation(
+        {identity.session_id, identity.generation, get_wall_time() + kRevocationLifetime / 1us});
+  }
+}
+
+void TokenAuthority::add_revocation(const Revocation& revocation) {
+  {
+    const std::lock_guard guard(mutex_);
+    remove_expired_entries_unlocked();
+    Entry& entry = entries_[revocation.session_id];
+    if (entry.min_generation >= revocation.min_generation) {
+      return;
+    }
+    entry.min_generation = revocation.min_generation;
+    entry.expiry_time = make_deadline(kRevocationLifetime);
+    revocations_.push_back(revocation);
+  }
+  callbacks_.on_revocation();
+}
+
+std::string TokenAuthority::export_revocations(uint64_t& position) {
+  std::string contents;
+  ByteWriter writer(contents);
+  {
+    const std::lock_guard guard(mutex_);
+    remove_expired_entries_unlocked();
+    for (position = std::max(position, removed_revocation_count_);
+         position - removed_revocation_count_ < revocations_.size() &&
+         contents.size() < kMaxRevocationBatchSize;
+         ++position) {
+      const Revocation& revocation = revocations_[position - removed_revocation_count_];
+      writer.write_fixed(revocation.session_id);
+      writer.write_varint(revocation.min_generation);
+      writer.write_fixed(revocation.expiry_time);
+    }
+  }
+  return contents.empty() ? contents : compute_signature(kRevocationPurpose, contents) + contents;
+}
+
+void TokenAuthority::import_revocations(std::string_view bytes) {
+  if (bytes.size() <= kSignatureSize ||
+      !are_secrets_equal(bytes.substr(0, kSignatureSize),
+                         compute_signature(kRevocationPurpose, bytes.substr(kSignatureSize)))) {
+    return;
+  }
+  for (ByteReader reader(bytes.substr(kSignatureSize)); !reader.is_at_end();) {
+    const Revocation revocation{reader.read_fixed<uint64_t>(), reader.read_varint(),
+                                reader.read_fixed<WallTime>()};
+    if (revocation.expiry_time > get_wall_time()) {
+      add_revocation(revocation);
+    }
+    // A terminated session can have resumed before its revocation arrived.
+    const std::lock_guard guard(mutex_);
+    if (const auto entry = entries_.find(revocation.session_id);
+        revocation.min_generation == UINT64_MAX && entry != entries_.end() &&
+        entry->second.attachment != nullptr) {
+      entry->second.attachment->task_->interrupt(
+          Error(sql_state::kAdminShutdown, "terminating connection because its token was revoked")
+              .mark_fatal());
+    }
+  }
+}
+
 void TokenAuthority::remove_expired_entries_unlocked() {
   const TimePoint now = get_monotonic_time();
   if (now >= next_removal_time_) {
@@ -39,6 +125,10 @@ void TokenAuthority::remove_expired_entries_unlocked() {
     absl::erase_if(entries_, [now](const auto& entry) {
       return entry.second.attachment == nullptr && entry.second.expiry_time < now;
     });
+    while (!revocations_.empty() && revocations_.front().expiry_time < get_wall_time()) {
+      revocations_.pop_front();
+      ++removed_revocation_count_;
+    }
   }
 }
 
@@ -68,27 +158,20 @@ TokenAuthority::Attachment::~Attachment() {
   const std::lock_guard guard(authority_.mutex_);
   Entry& entry = authority_.entries_.at(identity_.session_id);
   entry.attachment = nullptr;
-  // The margin allows for the clock of the node that issued the token.
-  entry.expiry_time = make_deadline(2 * kTokenLifetime);
+  entry.expiry_time = make_deadline(kRevocationLifetime);
   if (entry.min_generation <= 1) {
     authority_.entries_.erase(identity_.session_id);  // It would reject no token.
   }
 }
 
 std::string TokenAuthority::Attachment::issue_token(Term term, WallTime now) {
-  {
-    const std::lock_guard guard(authority_.mutex_);
-    authority_.entries_.at(identity_.session_id).min_generation = identity_.generation;
-  }
   identity_.term = std::max(identity_.term, term);
-  identity_.expiry_time = now + kTokenLifetime / 1us;
-  const std::string contents = codec::encode(identity_, kFormatVersion2);
-  return compute_hmac_sha256(authority_.key_, contents) + contents;
+  return authority_.sign_token(identity_, now);
 }
 
 void TokenAuthority::Attachment::revoke_tokens() {
-  const std::lock_guard guard(authority_.mutex_);
-  authority_.entries_.at(identity_.session_id).min_generation = UINT64_MAX;
+  authority_.add_revocation(
+      {identity_.session_id, UINT64_MAX, get_wall_time() + kRevocationLifetime / 1us});
 }
 
 }  // namespace walshift::server

@@ -2,10 +2,13 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <deque>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <string>
 
+#include "common/codec_fields.h"
 #include "common/identifiers.h"
 #include "runtime/transport.h"
 
@@ -22,15 +25,21 @@ struct SessionIdentity {
   runtime::Address client_address;
   int32_t cancel_process_id = 0;
   std::string cancel_key;
+  // Tokens have these from cluster version 3.
+  std::string password_digest;  // Of the password with which the user logged in.
+  bool is_direct = false;       // The client is connected to a node, not to a gateway.
+  bool is_direct_encrypted = false;
 
   auto get_fields() {
     return std::tie(session_id, generation, term, expiry_time, user_oid, is_replication,
-                    client_address.host, client_address.port, cancel_process_id, cancel_key);
+                    client_address.host, client_address.port, cancel_process_id, cancel_key,
+                    codec::kSinceVersion3, password_digest, is_direct, is_direct_encrypted);
   }
 };
 
 // Signs and verifies the tokens with which relays resume sessions, and ensures that a session runs
-// at most once on this node. Thread-safe.
+// at most once on this node. The members tell each other which tokens they have revoked.
+// Thread-safe.
 class TokenAuthority {
  public:
   static constexpr Duration kTokenLifetime = 5min;
@@ -39,16 +48,17 @@ class TokenAuthority {
   class Attachment {
    public:
     // Ends the session's previous attachment and waits for that. Throws a fatal 28000 if the token
-    // of `identity` has been used or revoked on this node.
+    // of `identity` has been used or revoked.
     Attachment(TokenAuthority& authority, SessionIdentity identity, runtime::Transport& transport);
     Attachment(const Attachment&) = delete;
     Attachment& operator=(const Attachment&) = delete;
     ~Attachment();
 
     const SessionIdentity& get_identity() const { return identity_; }
+    void set_password_digest(std::string digest) { identity_.password_digest = std::move(digest); }
 
-    // Returns a token that replaces those of earlier attachments.
     std::string issue_token(Term term, WallTime now = get_wall_time());
+    // For a terminated session. Revokes its tokens, also those that are yet to be issued.
     void revoke_tokens();
 
    private:
@@ -60,23 +70,52 @@ class TokenAuthority {
     const std::shared_ptr<runtime::Task> task_ = runtime::Task::get_current().shared_from_this();
   };
 
-  TokenAuthority(std::string_view peer_secret, uint64_t system_identifier);
+  struct Callbacks {
+    std::function<FormatVersion()> get_cluster_version;
+    std::function<void()> on_revocation;  // export_revocations has a new result.
+  };
+
+  TokenAuthority(std::string_view peer_secret, uint64_t system_identifier,
+                 Callbacks callbacks = {[] { return kNewestFormatVersion; }, [] {}});
+
+  // Returns a signature that only members can compute. It is valid only for `purpose`.
+  std::string compute_signature(std::string_view purpose, std::string_view contents) const;
+
+  std::string sign_token(SessionIdentity identity, WallTime now = get_wall_time()) const;
 
   // Throws a fatal 28000 unless a member of this cluster issued `token` and it has not expired.
   SessionIdentity verify_token(std::string_view token) const;
 
+  // Call it once the relay has a token of `identity`. Until then, it may need its previous one.
+  void revoke_earlier_tokens(const SessionIdentity& identity);
+
+  // Returns a batch of the revocations from `position` on, which it advances, or an empty string.
+  std::string export_revocations(uint64_t& position);
+  // Ignores `bytes` unless a member has exported them.
+  void import_revocations(std::string_view bytes);
+
  private:
+  struct Revocation {
+    uint64_t session_id;
+    uint64_t min_generation;
+    WallTime expiry_time;
+  };
+
   struct Entry {
     Attachment* attachment = nullptr;
     uint64_t min_generation = 0;
     TimePoint expiry_time;  // Every token that the entry rejects has expired by then.
   };
 
+  void add_revocation(const Revocation& revocation);
   void remove_expired_entries_unlocked();
 
   const std::string key_;
+  const Callbacks callbacks_;
   std::mutex mutex_;
   absl::node_hash_map<uint64_t, Entry> entries_;
+  std::deque<Revocation> revocations_;
+  uint64_t removed_revocation_count_ = 0;
   TimePoint next_removal_time_;
 };
 

@@ -16,6 +16,9 @@ Session::Session(const ServerContext& server, protocol::Connection& connection,
     : server_(server), connection_(connection), settings_(std::move(options.settings)) {
   status_.task = runtime::Task::get_current().shared_from_this();
   status_.transport = &connection.get_transport();
+  status_.connection = &connection;
+  is_relayed_by_node_ = options.is_relayed_by_node;
+  password_digest_ = std::move(options.password_digest);
   status_.user_oid = options.user_oid;
   status_.cancel_key = std::move(options.cancel_key);
   status_.user_name = std::move(options.user_name);
@@ -33,7 +36,7 @@ Session::Session(const ServerContext& server, protocol::Connection& connection,
                                                            settings_.get_text(Setting::kRole)));
   refresh_primary_term();
   refresh_settings();
-  status_.can_move = can_move();
+  status_.can_move = has_movable_state();
   server_.sessions.add_session(status_, get_node().get_node_id(),
                                settings_.get_number(Setting::kMaxConnections));
 }
@@ -93,14 +96,36 @@ void Session::set_primary_term(Term term) {
   if (term == status_.primary_term) [[likely]] {
     return;
   }
-  if (status_.primary_term != 0 && !status_.is_replication) {
+  if (status_.primary_term != 0 && (!status_.is_replication || status_.may_hold_advisory_locks)) {
     throw can_move() ? make_lost_transaction_error() : make_demotion_error();
   }
   status_.primary_term = term;
   reported_settings_version_ = 0;  // For in_hot_standby.
 }
 
+void Session::record_local_slot() {
+  if (is_relayed_by_node_) {
+    throw make_demotion_error().with_detail("A local slot belongs to one node.");
+  }
+  if (!std::exchange(has_used_local_slot_, true)) {
+    announce_side_effect();
+  }
+}
+
+void Session::record_slot_name(std::string_view slot_name) {
+  if (std::ranges::any_of(get_node().get_slot_service().list_applied_slots(),
+                          [slot_name](const slot::Slot& slot) {
+                            return slot.scope == slot::Scope::kLocal && slot.name == slot_name;
+                          })) {
+    record_local_slot();
+  }
+}
+
 bool Session::can_move() const {
+  return has_movable_state() && get_node().get_wal().get_cluster_version() >= kFormatVersion2;
+}
+
+bool Session::has_movable_state() const {
   const auto is_own_slot = [this](const slot::Slot& slot) {
     return slot.is_temporary &&
            slot.owner == slot::SessionId{get_node().get_node_id(), status_.process_id};
@@ -109,8 +134,7 @@ bool Session::can_move() const {
   return (!status_.is_replication || (relay_ != nullptr && status_.statement_start_time == 0)) &&
          !transaction_block_.has_session_locks() && !has_used_local_slot_ &&
          !(has_created_temporary_slot_ &&
-           std::ranges::any_of(get_node().get_slot_service().list_applied_slots(), is_own_slot)) &&
-         get_node().get_wal().get_cluster_version() >= kFormatVersion2;
+           std::ranges::any_of(get_node().get_slot_service().list_applied_slots(), is_own_slot));
 }
 
 bool Session::should_move() {
@@ -171,8 +195,12 @@ void Session::begin_statement() {
     status_.task->set_statement_deadline(make_deadline(timeout));
   }
   status_.statement_start_time.store(get_wall_time(), std::memory_order_relaxed);
+  if (status_.is_replication) [[unlikely]] {
+    status_.can_move = false;
+  }
   // On a former primary, a session that can move must still be able to end its transaction.
-  if (status_.primary_term == 0 || !status_.can_move) {
+  if (status_.primary_term == 0 || !status_.can_move ||
+      get_node().get_wal().get_cluster_version() < kFormatVersion2) {
     refresh_primary_term();
   }
 }
@@ -208,7 +236,9 @@ SettingValue Session::get_setting_value(Setting setting) const {
       get_node().get_slot_service().wait_for_current_state();
       return parse_setting_value(setting, get_node().get_effective_wal_level());
     case Setting::kInHotStandby:
-      return parse_setting_value(setting, status_.primary_term == 0 ? "on" : "off");
+      // A relayed session leaves a standby before its first statement.
+      return parse_setting_value(setting,
+                                 status_.primary_term == 0 && relay_ == nullptr ? "on" : "off");
     case Setting::kIsSuperuser:
       return parse_setting_value(setting, is_superuser() ? "on" : "off");
     case Setting::kTransactionIsolation:
@@ -333,6 +363,9 @@ void Session::send_ready_for_query() {
     transaction_status = protocol::TransactionStatus::kInBlock;
     state = SessionState::kIdleInTransaction;
   }
+  if (status_.may_hold_advisory_locks && state == SessionState::kIdle) [[unlikely]] {
+    status_.may_hold_advisory_locks = transaction_block_.has_session_locks();
+  }
   const bool has_advances = deferred_advances_ != nullptr && deferred_advances_->prepare_advances();
   status_.state.store(state, std::memory_order_relaxed);
   write_ready_for_query(connection_.get_output(), transaction_status);
@@ -341,7 +374,7 @@ void Session::send_ready_for_query() {
   }
   connection_.flush();
   connection_.shrink_buffers();
-  if (status_.can_move != can_move()) [[unlikely]] {
+  if (status_.can_move != has_movable_state()) [[unlikely]] {
     status_.can_move = !status_.can_move;
     if (!status_.can_move) {
       refresh_primary_term();  // A demotion during the request has not ended this session.

@@ -47,9 +47,11 @@ struct SessionOptions {
   Settings settings;
   Oid user_oid = kInvalidOid;
   std::string cancel_key;
+  std::string password_digest;  // See SessionIdentity.
   // These are set for a session that began on another node.
   int32_t cancel_process_id = 0;
   std::optional<runtime::Address> client_address;
+  bool is_relayed_by_node = false;
 };
 
 // The state of one authenticated connection. Only its own task uses it.
@@ -87,6 +89,8 @@ class Session final : public sql::SessionContext {
     request_memory_.release_all();
   }
 
+  const std::string& get_password_digest() const { return password_digest_; }
+
   node::SlotUser get_slot_user() const;
   DeferredAdvances& get_deferred_advances();
   DeferredAdvances* find_deferred_advances() { return deferred_advances_.get(); }
@@ -104,8 +108,13 @@ class Session final : public sql::SessionContext {
 
   // Returns whether another node could continue the session after its transaction.
   bool can_move() const;
-  // Another node lacks a local slot, or has a different one of the same name.
-  void record_local_slot() { has_used_local_slot_ = true; }
+  // Like can_move, but ignores the cluster version.
+  bool has_movable_state() const;
+  // Another node lacks a local slot, or has a different one of the same name. Call it
+  // before using one. Throws a fatal 57P01 if the client is connected to another node.
+  void record_local_slot();
+  // Calls record_local_slot if `slot_name` is a local slot.
+  void record_slot_name(std::string_view slot_name);
   void record_temporary_slot() { has_created_temporary_slot_ = true; }
 
   // Call it between transactions. Returns true if the next one belongs on another node.
@@ -211,7 +220,9 @@ class Session final : public sql::SessionContext {
   bool is_statement_active_ = false;
   bool has_created_temporary_slot_ = false;
   bool has_used_local_slot_ = false;
+  bool is_relayed_by_node_ = false;
   SessionRelay* relay_ = nullptr;
+  std::string password_digest_;
 
   SessionMemory memory_;
   RequestMemory request_memory_{connection_};

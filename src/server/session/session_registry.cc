@@ -1,5 +1,7 @@
 #include "server/session/session_registry.h"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -57,9 +59,29 @@ void SessionRegistry::visit_sessions(const Visitor& visitor) const {
   }
 }
 
+const SessionStatus* SessionRegistry::find_crashed_session() const {
+  if (const std::unique_lock lock = try_lock_after_crash(mutex_)) {
+    const runtime::Task* task = &runtime::Task::get_current();
+    for (const auto& [process_id, status] : sessions_) {
+      if (status->task.get() == task) {
+        return status;
+      }
+    }
+  }
+  return nullptr;
+}
+
+std::unique_lock<std::mutex> try_lock_after_crash(std::mutex& mutex) {
+  const TimePoint deadline = make_deadline(100ms);
+  std::unique_lock lock(mutex, std::defer_lock);
+  while (!lock.try_lock() && get_monotonic_time() < deadline) {
+    sched_yield();
+  }
+  return lock;
+}
+
 void cancel_statement(const SessionStatus& status) {
-  interrupt_statement(status,
-                      Error(sql_state::kQueryCanceled, "canceling statement due to user request"));
+  interrupt_statement(status, make_cancellation_error());
 }
 
 void interrupt_statement(const SessionStatus& status, Error error) {
@@ -70,9 +92,14 @@ void interrupt_statement(const SessionStatus& status, Error error) {
 }
 
 void terminate_session(const SessionStatus& status) {
+  status.is_terminated = true;
   status.task->interrupt(
       Error(sql_state::kAdminShutdown, "terminating connection due to administrator command")
           .mark_fatal());
+}
+
+Error make_cancellation_error() {
+  return Error(sql_state::kQueryCanceled, "canceling statement due to user request");
 }
 
 Error make_lost_transaction_error() {

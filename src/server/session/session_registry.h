@@ -10,6 +10,10 @@
 #include "common/identifiers.h"
 #include "runtime/socket.h"
 
+namespace walshift::protocol {
+class Connection;
+}
+
 namespace walshift::server {
 
 enum class SessionState { kIdle, kActive, kIdleInTransaction, kIdleInFailedTransaction };
@@ -31,6 +35,7 @@ struct SessionStatus {
   std::string cancel_key;
   std::shared_ptr<runtime::Task> task;
   runtime::Transport* transport = nullptr;  // Other threads may only shut it down.
+  const protocol::Connection* connection = nullptr;
   Oid user_oid = kInvalidOid;
   std::string user_name;
   std::string database_name;
@@ -42,7 +47,11 @@ struct SessionStatus {
   std::atomic<Term> primary_term = 0;
   // From the first message of a transaction until its end. See DemotionPolicy.
   std::atomic<bool> is_admitted = false;
-  std::atomic<bool> can_move = false;  // Session::can_move at the last ReadyForQuery.
+  std::atomic<bool> can_move = false;  // Session::has_movable_state at the last ReadyForQuery.
+  // From an acquisition until a ReadyForQuery outside a transaction and without session locks.
+  std::atomic<bool> may_hold_advisory_locks = false;
+  std::atomic<uint64_t> relay_session_id = 0;  // The ID in the tokens of a relayed session.
+  mutable std::atomic<bool> is_terminated = false;
   std::atomic<bool> is_committing = false;
   std::atomic<bool> is_waiting_for_lock = false;
   std::atomic<SessionState> state = SessionState::kIdle;
@@ -72,11 +81,18 @@ class SessionRegistry {
   bool visit_session(int32_t process_id, const Visitor& visitor) const;
   void visit_sessions(const Visitor& visitor) const;
 
+  // For the handler of a fatal signal. Returns the session of the current task, or null.
+  const SessionStatus* find_crashed_session() const;
+
  private:
   mutable std::mutex mutex_;
   std::map<int32_t, const SessionStatus*> sessions_;
   int32_t last_session_number_ = 0;
 };
+
+// For the handler of a fatal signal, whose own thread can hold `mutex`. Gives up after a short
+// time.
+std::unique_lock<std::mutex> try_lock_after_crash(std::mutex& mutex);
 
 // Cancels the statement that the session is running, if any.
 void cancel_statement(const SessionStatus& status);
@@ -87,6 +103,9 @@ void terminate_session(const SessionStatus& status);
 
 // Returns the error that ends the SQL sessions of a former primary that cannot move.
 Error make_demotion_error();
+
+// Returns the 57014 of a cancel request.
+Error make_cancellation_error();
 
 // Returns the 40001 of a transaction that was open when the primary changed.
 Error make_lost_transaction_error();

@@ -16,12 +16,19 @@ class SessionRelay {
   // Returns once the relay knows that it must neither repeat nor fail the current request.
   virtual void announce_side_effect() = 0;
 
+  // Like announce_side_effect, for state that ends with this attachment. The relay needs to know it
+  // only before the client sees the result.
+  virtual void mark_irrevocable() = 0;
+
   // Describes the rest of the current message's response if the next commit succeeds: an optional
   // CommandComplete, and ReadyForQuery if `ends_request`.
   virtual void expect_commit(std::string_view command_tag, bool ends_request) = 0;
 
   // Returns what the commit record needs so that another primary can report the commit.
   virtual std::string make_commit_tag() = 0;
+
+  // Call it when the commit with the last tag has succeeded.
+  virtual void confirm_commit() = 0;
 };
 
 }  // namespace walshift::server

@@ -13,6 +13,28 @@ constexpr size_t kStatementOverhead = 448;
 // An entry with its Portal and a small execution.
 constexpr size_t kPortalOverhead = size_t{8} << 10;
 
+// The first byte of an exported statement.
+enum class ExportKind : uint8_t {
+  kText,  // The text and the parameter types.
+  kSavedPlan,
+  kDescribedText,  // From cluster version 3: the result columns, and then as kText.
+};
+
+// Covers what sql::check_same_columns compares.
+std::string encode_columns(const PreparedStatement& statement) {
+  std::string bytes;
+  ByteWriter writer(bytes);
+  if (const ResultColumns* columns = statement.find_result_columns()) {
+    writer.write_varint(columns->size());
+    for (const sql::ResultColumn& column : *columns) {
+      writer.write_string(column.name);
+      writer.write_fixed(column.type.oid);
+      writer.write_fixed(column.type.typmod);
+    }
+  }
+  return bytes;
+}
+
 bool can_save(const PreparedStatement& statement) {
   return statement.get_plan() && !statement.get_plan()->is_ddl();
 }
@@ -66,7 +88,6 @@ std::set<std::string> StatementRegistry::take_changed_names() {
   return std::exchange(*changed_names_, {});
 }
 
-// Whether it is a SavedPlan, and then that, or else the text and the parameter types.
 std::string StatementRegistry::export_statement(std::string_view name) const {
   const auto found = statements_.find(name);
   if (found == statements_.end() || found->second.save_error) {
@@ -78,7 +99,16 @@ std::string StatementRegistry::export_statement(std::string_view name) const {
   }
   std::string bytes;
   ByteWriter writer(bytes);
-  writer.write_fixed(!entry.statement || can_save(*entry.statement));
+  ExportKind kind = ExportKind::kSavedPlan;
+  if (entry.statement && !can_save(*entry.statement)) {
+    kind = session_.get_node().get_wal().get_cluster_version() >= kFormatVersion3
+               ? ExportKind::kDescribedText
+               : ExportKind::kText;
+  }
+  writer.write_fixed(kind);
+  if (kind == ExportKind::kDescribedText) {
+    writer.write_string(encode_columns(*entry.statement));
+  }
   if (!entry.statement) {
     writer.write_bytes(entry.saved_plan->read_description());
   } else if (can_save(*entry.statement)) {
@@ -95,7 +125,7 @@ std::string StatementRegistry::export_statement(std::string_view name) const {
 void StatementRegistry::import_statement(const std::string& name, std::string_view bytes,
                                          UtilityFinder find_utility) {
   protocol::MessageReader reader(bytes);
-  const bool is_saved_plan = reader.read_fixed<bool>();
+  const bool is_saved_plan = reader.read_fixed<ExportKind>() == ExportKind::kSavedPlan;
   StatementEntry entry;
   session_.get_memory().grow_charge(
       entry.charge, kStatementOverhead + 2 * name.size() + (is_saved_plan ? 0 : bytes.size()),
@@ -110,8 +140,26 @@ void StatementRegistry::import_statement(const std::string& name, std::string_vi
   statements_[name] = std::move(entry);
 }
 
+void StatementRegistry::add_unprepared_statement(std::string_view name, std::string_view text,
+                                                 std::span<const Oid> parameter_oids,
+                                                 UtilityFinder find_utility) {
+  std::string bytes;
+  ByteWriter writer(bytes);
+  writer.write_fixed(ExportKind::kText);
+  writer.write_string(text);
+  for (const Oid oid : parameter_oids) {
+    writer.write_varint(oid);
+  }
+  import_statement(std::string(name), bytes, find_utility);
+  record_change(name);
+}
+
 PreparedStatementPtr StatementRegistry::prepare_imported_statement(std::string_view bytes) {
-  protocol::MessageReader reader(bytes.substr(1));
+  protocol::MessageReader reader(bytes);
+  std::optional<std::string_view> described_columns;
+  if (reader.read_fixed<ExportKind>() == ExportKind::kDescribedText) {
+    described_columns = reader.read_string();
+  }
   session_.begin_statement();
   std::vector<sql::Statement> parsed = session_.parse_statements(reader.read_string());
   std::vector<Oid> parameter_oids;
@@ -122,8 +170,13 @@ PreparedStatementPtr StatementRegistry::prepare_imported_statement(std::string_v
     return std::make_shared<PreparedStatement>(parameter_oids);
   }
   const Utility* utility = find_utility_(*parsed[0].root);
-  return std::make_shared<PreparedStatement>(session_, std::move(parsed[0]), parameter_oids,
-                                             utility);
+  auto statement =
+      std::make_shared<PreparedStatement>(session_, std::move(parsed[0]), parameter_oids, utility);
+  // The cursor or statement that FETCH or EXECUTE names may have been replaced.
+  if (described_columns && *described_columns != encode_columns(*statement)) {
+    sql::throw_changed_columns();
+  }
+  return statement;
 }
 
 void StatementRegistry::share_plan(const PreparedStatement& statement) {

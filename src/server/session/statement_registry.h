@@ -35,6 +35,10 @@ class StatementRegistry {
   void import_statement(const std::string& name, std::string_view bytes,
                         UtilityFinder find_utility);
 
+  // Adds a statement that is prepared when it is first used.
+  void add_unprepared_statement(std::string_view name, std::string_view text,
+                                std::span<const Oid> parameter_oids, UtilityFinder find_utility);
+
   // Call it when `statement` has replaced its plan.
   void record_new_plan(const PreparedStatement& statement);
 

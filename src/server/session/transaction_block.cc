@@ -37,11 +37,25 @@ void undo_slot_advances(Session& session, uint64_t remaining_write_count) {
 TransactionBlock::TransactionBlock(Session& session)
     : session_(session), index_evaluator_(sql::make_index_evaluator(session)) {}
 
-void TransactionBlock::restore_lost_block(bool is_reported) {
+void TransactionBlock::restore_lost_block(bool is_reported, std::optional<TransactionModes> modes) {
   begin();
   fail();
   is_lost_ = true;
   has_unreported_loss_ = !is_reported;
+  lost_modes_ = std::move(modes);
+}
+
+std::optional<TransactionModes> TransactionBlock::find_chained_modes() const {
+  if (is_lost_) {
+    return lost_modes_;
+  }
+  static const Setting deferrable_setting = resolve_setting("transaction_deferrable");
+  // READ ONLY does not outlast the savepoint under which it was set.
+  return TransactionModes{has_savepoints()
+                              ? savepoints_.front().is_read_only || get_options().term == 0
+                              : is_read_only(),
+                          session_.get_settings().get_number(deferrable_setting) != 0,
+                          std::string(get_isolation_level())};
 }
 
 void TransactionBlock::check_not_failed() const {
@@ -153,9 +167,12 @@ void TransactionBlock::commit() {
     run_deferred_checks();
   }
   session_.get_request_memory().reserve_for_commit();
-  if (SessionRelay* relay = session_.get_relay();
-      relay != nullptr && transaction_->create_savepoint().write_count > 0 &&
-      !transaction_->try_set_session_tag(relay->make_commit_tag())) {
+  const bool has_writes = transaction_->create_savepoint().write_count > 0;
+  if (!has_writes && is_explicit()) {
+    session_.wait_for_lease();  // Its locks have excluded no session of a later primary.
+  }
+  SessionRelay* relay = has_writes ? session_.get_relay() : nullptr;
+  if (relay != nullptr && !transaction_->try_set_session_tag(relay->make_commit_tag())) {
     relay->announce_side_effect();
   }
   session_.get_status().is_committing.store(true, std::memory_order_relaxed);
@@ -163,6 +180,9 @@ void TransactionBlock::commit() {
   const TimePoint start_time = get_monotonic_time();
   if (transaction_->commit() != kInvalidLsn) {
     session_.get_server().commit_durations.record_duration(get_monotonic_time() - start_time);
+    if (relay != nullptr) {
+      relay->confirm_commit();
+    }
     runtime::pause_at_injection_point("commit_before_response");
   }
   is_committed = true;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,13 @@
 namespace walshift::server {
 
 class Session;
+
+// What AND CHAIN passes to the next transaction.
+struct TransactionModes {
+  bool is_read_only = false;
+  bool is_deferrable = false;
+  std::string isolation_level;
+};
 
 // The transaction state of a session: BEGIN, COMMIT, savepoints, and the implicit transaction
 // around statements outside a block. Only the session's task uses it.
@@ -34,9 +42,10 @@ class TransactionBlock {
   void mark_multiple_statements();
   bool is_in_block() const { return is_explicit() || has_multiple_statements_; }
 
-  // Starts a failed block in place of one that was open on another node. Unless `is_reported`, its
-  // next statement, also COMMIT, gets 40001.
-  void restore_lost_block(bool is_reported);
+  // Starts a failed block in place of one that was open on another primary. Its COMMIT gets 40001,
+  // and so does its next statement unless `is_reported`. `modes` is nullopt if they are unknown.
+  void restore_lost_block(bool is_reported, std::optional<TransactionModes> modes);
+  bool is_lost() const { return is_lost_; }
   bool has_unreported_loss() const { return has_unreported_loss_; }
 
   // Throws 25P02 or that 40001 in a failed block.
@@ -53,6 +62,9 @@ class TransactionBlock {
   // In state kIdle, these describe the next transaction.
   std::string_view get_isolation_level() const;
   bool is_read_only() const;
+
+  // Returns nullopt only for a lost block.
+  std::optional<TransactionModes> find_chained_modes() const;
 
   // Passes the setting lock_timeout to the current transaction.
   void apply_lock_timeout();
@@ -102,6 +114,7 @@ class TransactionBlock {
   bool is_serializable_ = false;
   bool is_lost_ = false;
   bool has_unreported_loss_ = false;
+  std::optional<TransactionModes> lost_modes_;
   std::vector<NamedSavepoint> savepoints_;
 };
 

@@ -76,8 +76,9 @@ std::shared_ptr<SettingSnapshot> SettingService::make_snapshot(
     }
   }
   snapshot->tls = load_tls_context(values);
-  snapshot->superuser_verifier =
-      make_scram_verifier(read_secret_file(configuration.password_file), password_salt_);
+  const std::string password = read_secret_file(configuration.password_file);
+  snapshot->superuser_verifier = make_scram_verifier(password, password_salt_);
+  snapshot->superuser_password_hash = compute_sha256(password);
   assign_text(Setting::kClusterName, configuration.cluster_name);
   assign_text(Setting::kDataDirectory, configuration.data_directory.string());
   assign_text(Setting::kMaxReplicationSlots, std::to_string(slot::kMaxSlotCount));

@@ -21,6 +21,7 @@ struct SettingSnapshot {
   std::set<Setting> pending_restart;       // The files have another value than `values`.
   std::optional<runtime::TlsContext> tls;  // nullopt without a certificate.
   ScramVerifier superuser_verifier;
+  std::string superuser_password_hash;  // Unlike the verifier, it is the same on every node.
 };
 
 // The node's current settings: the configuration file, overridden by the file that ALTER SYSTEM

@@ -1,3 +1,6 @@
+#include <absl/cleanup/cleanup.h>
+
+#include "node/node.h"
 #include "server/session/session.h"
 #include "server/system/administration.h"
 #include "sql/functions/registry.h"
@@ -20,6 +23,35 @@ AdvisoryKey read_key(const FunctionCall& call, bool is_shared) {
     return {number, false, is_shared};
   }
   return {number << 32 | static_cast<uint32_t>(call[1].get_integer()), true, is_shared};
+}
+
+bool acquire_lock(const FunctionCall& call, const AdvisoryKey& key, bool should_wait,
+                  bool is_session_lock) {
+  Session& session = get_session(call.session);
+  transaction::Transaction& transaction = session.get_transaction();
+  const bool was_pinned = get_locks(call).has_session_locks();
+  if (!(is_session_lock ? get_locks(call).acquire_session_lock(transaction, key, should_wait)
+                        : AdvisoryLocks::acquire_transaction_lock(transaction, key, should_wait))) {
+    return false;
+  }
+  session.get_status().may_hold_advisory_locks = true;
+  // A former primary still grants locks as their holders end, and so does its successor.
+  absl::Cleanup release_new_lock = [&] {
+    if (is_session_lock) {
+      get_locks(call).release_session_lock(key);
+    }
+  };
+  if (node::Node& node = session.get_node();
+      !node.get_replicator().wait_for_lease() ||
+      node.get_writable_term() != transaction.get_options().term) {
+    throw make_lost_transaction_error();
+  }
+  std::move(release_new_lock).Cancel();
+  if (SessionRelay* relay = session.get_relay();
+      relay != nullptr && is_session_lock && !was_pinned) {
+    relay->mark_irrevocable();
+  }
+  return true;
 }
 
 Value release_lock(const FunctionCall& call, const AdvisoryKey& key) {
@@ -53,18 +85,14 @@ void add_lock_function(
 void register_advisory_lock_functions(sql::FunctionRegistry& functions) {
   for (const bool should_wait : {false, true}) {
     for (const bool is_session_lock : {false, true}) {
-      const auto acquire_lock = [=](const FunctionCall& call, const AdvisoryKey& key) {
-        transaction::Transaction& transaction = call.session.get_transaction();
-        const bool is_acquired =
-            is_session_lock
-                ? get_locks(call).acquire_session_lock(transaction, key, should_wait)
-                : AdvisoryLocks::acquire_transaction_lock(transaction, key, should_wait);
+      const auto evaluate = [=](const FunctionCall& call, const AdvisoryKey& key) {
+        const bool is_acquired = acquire_lock(call, key, should_wait, is_session_lock);
         return should_wait ? Value::from_text("") : Value::from_bool(is_acquired);
       };
       add_lock_function(functions,
                         fmt::format("pg_{}advisory_{}lock", should_wait ? "" : "try_",
                                     is_session_lock ? "" : "xact_"),
-                        should_wait ? types::kVoid : types::kBool, acquire_lock);
+                        should_wait ? types::kVoid : types::kBool, evaluate);
     }
   }
   add_lock_function(functions, "pg_advisory_unlock", types::kBool, release_lock);

@@ -32,15 +32,20 @@ std::string end_block(Session& session, std::string_view command, bool is_chaine
         sql::NoticeSeverity::kWarning,
         Error(sql_state::kNoActiveSqlTransaction, "there is no transaction in progress"));
   }
-  if (command == "COMMIT" && block.has_unreported_loss()) {
+  // An earlier 40001 can have gone to a statement of the driver, such as ROLLBACK TO SAVEPOINT.
+  if (command == "COMMIT" && block.is_lost()) {
     block.rollback();
     throw make_lost_transaction_error();
   }
   const bool is_commit =
       command == "COMMIT" && block.get_state() != TransactionBlock::State::kFailed;
-  block.release_all_savepoints();  // Their modes do not pass to a chained transaction.
-  const std::string_view isolation_level = block.get_isolation_level();
-  const bool is_read_only = block.is_read_only();
+  const std::optional<TransactionModes> modes = block.find_chained_modes();
+  if (is_chained && !modes) {
+    throw Error(sql_state::kFeatureNotSupported,
+                "cannot chain a transaction whose modes were lost with its primary")
+        .with_hint("Use ROLLBACK and BEGIN.");
+  }
+  block.release_all_savepoints();
   if (is_commit) {
     block.commit();
   } else {
@@ -48,8 +53,11 @@ std::string end_block(Session& session, std::string_view command, bool is_chaine
   }
   if (is_chained) {
     block.begin();
-    block.set_read_only(is_read_only);
-    block.set_isolation_level(isolation_level);
+    block.set_read_only(modes->is_read_only);
+    block.set_isolation_level(modes->isolation_level);
+    if (modes->is_deferrable) {
+      session.set_setting("transaction_deferrable", "on", /*is_local=*/true);
+    }
   }
   return is_commit ? "COMMIT" : "ROLLBACK";
 }

@@ -1,0 +1,310 @@
+"""Requests and session state that a gateway's link to its node loses at a bad moment."""
+
+import contextlib
+import struct
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from psycopg.pq import DiagnosticField
+from relay_support import LinkProxy, RawSession, find_last_token, read_sql_states
+from test_tls import create_certificate
+from test_wire_protocol import (SYNC, encode_bind, encode_copy, encode_execute, encode_message,
+                                encode_parse, encode_statement, join_message_types)
+
+from bench.gateway import start_gateway
+from bench.server import parse_lsn
+from bench.system import wait_until
+
+INSERT = "INSERT INTO items VALUES (1)"
+READ_MODES = """SELECT current_setting('transaction_isolation'),
+    current_setting('transaction_read_only'), current_setting('transaction_deferrable')"""
+# The node sends the first rows, and then waits for the lock that block_requests holds.
+BLOCKED_ROWS = """SELECT repeat('x', 1000), CASE WHEN id = 100 THEN pg_advisory_xact_lock(1) END
+    FROM generate_series(1, 100) id"""
+
+
+@pytest.fixture
+def stack(shared_node):
+    shared_node.execute("DROP TABLE IF EXISTS items; CREATE TABLE items (id int)")
+    with contextlib.ExitStack() as exit_stack:
+        yield exit_stack
+
+
+@pytest.fixture
+def proxy(shared_node, stack):
+    return stack.enter_context(contextlib.closing(LinkProxy(shared_node)))
+
+
+@pytest.fixture
+def gateway(shared_node, proxy, stack):
+    return stack.enter_context(start_gateway(shared_node.cluster, [proxy.address]))
+
+
+def move_sessions(proxy, gateway):
+    move_count = gateway.fetch_metric("session_moves_total")
+    proxy.cut_link()
+    wait_until(lambda: gateway.fetch_metric("session_moves_total") > move_count, "the move")
+
+
+def block_requests(stack, node):
+    blocker = stack.enter_context(node.connect())
+    blocker.execute("BEGIN; SELECT pg_advisory_xact_lock(1)")
+    return blocker
+
+
+def wait_for_lock_wait(node):
+    wait_until(lambda: node.execute(
+        "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'"), "the lock wait")
+
+
+@pytest.mark.parametrize("move_count", [1, 2])
+def test_commit_fails_after_the_driver_has_consumed_the_error(proxy, gateway, stack, move_count):
+    connection = stack.enter_context(gateway.connect(autocommit=False))
+    connection.execute(INSERT)
+    with contextlib.suppress(KeyError), connection.transaction():
+        proxy.cut_link()
+        raise KeyError
+    if move_count == 2:
+        move_sessions(proxy, gateway)
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        connection.commit()
+
+
+@pytest.mark.parametrize("statements", [
+    ["BEGIN ISOLATION LEVEL REPEATABLE READ"], ["BEGIN", "SET TRANSACTION READ ONLY"],
+    ["BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY, DEFERRABLE"],
+    ["BEGIN READ ONLY", "COMMIT", "BEGIN", "SAVEPOINT a", "SET TRANSACTION READ ONLY"]])
+def test_lost_block_chains_its_modes(shared_node, proxy, gateway, stack, statements):
+    relayed, direct = RawSession(stack, gateway), RawSession(stack, shared_node)
+    for statement in statements:
+        assert relayed.exchange_messages(statement) == direct.exchange_messages(statement)
+    for _ in range(2):
+        move_sessions(proxy, gateway)
+        relayed.exchange_messages("SELECT 1")
+    for statement in ["ROLLBACK AND CHAIN", READ_MODES]:
+        assert relayed.exchange_messages(statement) == direct.exchange_messages(statement)
+
+
+@pytest.mark.parametrize("define, statement, remove", [
+    ("BEGIN; DECLARE source CURSOR FOR SELECT {}", "FETCH source", "ROLLBACK"),
+    ("PREPARE source AS SELECT {}", "EXECUTE source", "DEALLOCATE source")])
+def test_moved_statement_checks_its_columns(proxy, gateway, stack, define, statement, remove):
+    session = RawSession(stack, gateway)
+    for request in [define.format("1 AS a"), encode_parse(statement, "reader") + SYNC, remove]:
+        session.exchange_messages(request)
+    move_sessions(proxy, gateway)
+    for value, expected in [("1.5::float4", ["0A000"]), ("2", [])]:
+        session.exchange_messages(define.format(f"{value} AS a"))
+        assert read_sql_states(session.exchange_messages(
+            encode_bind(statement="reader") + encode_execute() + SYNC)) == expected
+        session.exchange_messages(remove)
+
+
+def test_first_replication_command_is_not_repeated(shared_node, proxy, gateway, stack):
+    connection = stack.enter_context(contextlib.closing(gateway.connect(replication="database")))
+    stack.callback(shared_node.execute, "SELECT pg_drop_replication_slot('feed')")
+    proxy.drop_trigger = b"consistent_point"
+    connection.pgconn.send_query(b"CREATE_REPLICATION_SLOT feed LOGICAL test_decoding")
+    wait_until(lambda: proxy.drops_output, "the response")
+    proxy.cut_link()
+    assert connection.pgconn.get_result().error_field(DiagnosticField.SQLSTATE) == b"08007"
+
+
+@pytest.mark.parametrize("call", [
+    "pg_replication_slot_advance('own', pg_current_wal_lsn())", "pg_drop_replication_slot('own')",
+    "pg_copy_logical_replication_slot('own', 'copy')"])
+def test_session_that_has_used_a_local_slot_ends(shared_node, proxy, gateway, stack, call):
+    shared_node.execute("SET logical_slot_scope = local;"
+                        "SELECT pg_create_logical_replication_slot('own', 'test_decoding')")
+    stack.callback(shared_node.execute,
+                   "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+    session = RawSession(stack, gateway)
+    session.exchange_messages(f"SELECT {call}")
+    proxy.cut_link()
+    assert b"C57P01" in session.stream.read()
+
+
+@pytest.mark.parametrize("earlier_request, request_bytes, final_status", [
+    (encode_copy("FROM STDIN", b"x\n"), BLOCKED_ROWS, b"I"),
+    ("SELECT 1", encode_statement(BLOCKED_ROWS) + SYNC, b"I"),
+    ("SELECT 1", f"BEGIN; {INSERT}; {BLOCKED_ROWS}", b"E"),
+    ("BEGIN", encode_statement(INSERT) + encode_statement(BLOCKED_ROWS) + SYNC, b"E")],
+    ids=["after_failed_copy", "extended_query", "new_block", "open_block"])
+def test_partly_answered_request_fails_on_a_usable_connection(
+        shared_node, proxy, gateway, stack, earlier_request, request_bytes, final_status):
+    block_requests(stack, shared_node)
+    session = RawSession(stack, gateway)
+    session.exchange_messages(earlier_request)
+    session.send_request(request_bytes)
+    wait_for_lock_wait(shared_node)
+    session.stream.peek()
+    proxy.cut_link()
+    response = session.read_response()
+    assert (read_sql_states(response), response[-1]) == (["40001"], (b"Z", final_status))
+    session.exchange_messages("ROLLBACK")
+    assert join_message_types(session.exchange_messages("TABLE items")) == b"TCZ"
+
+
+def test_partly_answered_request_keeps_its_statements(shared_node, proxy, gateway, stack):
+    block_requests(stack, shared_node)
+    session = RawSession(stack, gateway)
+    session.exchange_messages(encode_parse("SELECT 1", "old") + SYNC)
+    session.send_request(encode_message("C", "Sold") + encode_parse("SELECT 2", "new")
+                         + encode_statement(BLOCKED_ROWS) + encode_parse("SELECT 3", "late") + SYNC)
+    session.stream.peek()
+    proxy.cut_link()
+    assert read_sql_states(session.read_response()) == ["40001"]
+    assert [read_sql_states(session.exchange_messages(encode_bind(statement=name) + SYNC))
+            for name in ("old", "new", "late")] == [["26000"], [], ["26000"]]
+
+
+def test_session_whose_client_has_seen_its_lock_ends(shared_node, proxy, gateway, stack):
+    block_requests(stack, shared_node)
+    session = RawSession(stack, gateway)
+    session.send_request(f"SELECT pg_advisory_lock(2), * FROM ({BLOCKED_ROWS}) blocked")
+    session.stream.peek()
+    proxy.cut_link()
+    assert b"C08007" in session.stream.read()
+
+
+def test_recovery_does_not_depend_on_local_settings(shared_node, proxy, gateway, stack):
+    shared_node.execute("CREATE SCHEMA sales; CREATE TABLE sales.orders (id int)")
+    stack.callback(shared_node.execute, "DROP SCHEMA sales CASCADE")
+    session = RawSession(stack, gateway)
+    request = (encode_statement("SELECT set_config('search_path', 'sales', true)")
+               + encode_parse("INSERT INTO orders VALUES (1)", "add")
+               + encode_bind(statement="add") + encode_execute() + SYNC)
+    proxy.drops_output = True
+    session.send_request(request)
+    wait_until(lambda: shared_node.execute("TABLE sales.orders"), "the commit")
+    proxy.cut_link()
+    assert join_message_types(session.read_response()) == b"12TDC12CZ"
+    session.exchange_messages("SET search_path = sales")
+    assert join_message_types(session.exchange_messages(
+        encode_bind(statement="add") + encode_execute() + SYNC)) == b"2CZ"
+
+
+@pytest.mark.parametrize("is_long", [False, True])
+def test_request_outlasts_a_checkpoint(shared_node, proxy, gateway, stack, is_long):
+    blocker = block_requests(stack, shared_node)
+    session = RawSession(stack, gateway)
+    session.send_request(f"SELECT pg_advisory_xact_lock(1); {INSERT}")
+    wait_for_lock_wait(shared_node)
+    start_lsn = shared_node.fetch_value("SELECT pg_current_wal_lsn()")
+    shared_node.execute(
+        "CREATE TABLE filler AS SELECT repeat('x', 1000) a FROM generate_series(1, 20000)")
+    shared_node.execute("DROP TABLE filler")
+
+    def is_start_removed():
+        shared_node.execute("CHECKPOINT")
+        return parse_lsn(shared_node.get_status()["oldest_lsn"]) > parse_lsn(start_lsn)
+
+    wait_until(lambda: is_start_removed() or not is_long, "the removal of WAL")
+    move_sessions(proxy, gateway)
+    blocker.execute("COMMIT")
+    assert join_message_types(session.read_response()) == b"TDCCZ"
+
+
+@pytest.mark.parametrize("statement", [f"{INSERT} RETURNING id", "SELECT 1"])
+def test_refused_token_does_not_report_a_failure(shared_node, proxy, gateway, stack, statement):
+    session = RawSession(stack, gateway)
+    token = find_last_token(proxy)
+    proxy.drop_trigger = b"C\0\0\0"
+    session.send_request(statement)
+    wait_until(lambda: proxy.drops_output, "the response")
+    proxy.rewrite_input = lambda data: data.replace(token, bytes(len(token)))
+    proxy.cut_link()
+    assert b"C08007" in session.stream.read()
+
+
+def test_session_survives_the_loss_of_its_new_token(proxy, gateway, stack):
+    connection = stack.enter_context(gateway.connect())
+    proxy.drop_trigger = b"#\0\0\0"
+    proxy.cut_link()
+    wait_until(lambda: proxy.drops_output, "the new token")
+    proxy.cut_link()
+    assert connection.execute("SELECT 1").fetchone() == (1,)
+
+
+def test_cancel_request_applies_to_the_repeated_statement(shared_node, proxy, gateway, stack):
+    blocker = block_requests(stack, shared_node)
+    session = RawSession(stack, gateway)
+    session.send_request(f"SELECT pg_advisory_xact_lock(1); {INSERT}")
+    wait_for_lock_wait(shared_node)
+
+    def lose_cancel_request(data):
+        if struct.pack("!i", 80877102) in data:
+            raise OSError("the link fails")
+        return data
+
+    proxy.rewrite_input = lose_cancel_request
+    session.connection.cancel()
+    wait_until(lambda: gateway.fetch_metric("session_moves_total"), "the move")
+    blocker.execute("COMMIT")
+    assert read_sql_states(session.read_response()) == ["57014"]
+    assert join_message_types(session.exchange_messages("TABLE items")) == b"TCZ"
+
+
+def test_cancel_request_ends_when_the_node_has_handled_it(shared_node, gateway, stack):
+    connection = stack.enter_context(gateway.connect())
+    shared_node.pause()
+    with ThreadPoolExecutor() as executor:
+        try:
+            request = executor.submit(connection.cancel)
+            with pytest.raises(TimeoutError):
+                request.result(timeout=0.3)
+        finally:
+            shared_node.resume()
+    request.result()
+
+
+@pytest.mark.parametrize("is_inside_row", [False, True])
+def test_stopping_gateway_sends_no_wrong_bytes(proxy, gateway, stack, is_inside_row):
+    session = RawSession(stack, gateway)
+    if is_inside_row:
+        session.send_request("SELECT repeat('x', 15000000)")
+        session.stream.peek()
+        proxy.drops_output = True
+    else:
+        proxy.drop_trigger = b"INSERT 0 1"
+        session.send_request(INSERT)
+        wait_until(lambda: proxy.drops_output, "the response")
+    output = stop_idle_gateway(session, gateway)
+    assert (b"FATAL" in output, b"C08007" in output) == (not is_inside_row,) * 2
+
+
+def stop_idle_gateway(session, gateway):
+    """Stops `gateway` once it has nothing more to send. Returns all that it has sent."""
+    output = b""
+    session.socket.settimeout(0.3)
+    with contextlib.suppress(TimeoutError):
+        while chunk := session.socket.recv(1 << 20):
+            output += chunk
+    gateway.process.terminate()
+    session.socket.settimeout(30)
+    while chunk := session.socket.recv(1 << 20):
+        output += chunk
+    return output
+
+
+@pytest.mark.parametrize("change", ["password", "superuser_password", "require_ssl"])
+def test_resumption_needs_what_a_login_needs(start_cluster, stack, tmp_path, change):
+    node = start_cluster(1, create_certificate(tmp_path)).nodes[0]
+    administrator = stack.enter_context(node.connect())
+    administrator.execute("CREATE ROLE clerk LOGIN PASSWORD 'old'")
+    proxy = stack.enter_context(contextlib.closing(LinkProxy(node)))
+    gateway = stack.enter_context(start_gateway(node.cluster, [proxy.address]))
+    connection = stack.enter_context(contextlib.closing(
+        gateway.connect(user="clerk", password="old") if change == "password"
+        else gateway.connect()))
+    if change == "password":
+        administrator.execute("ALTER ROLE clerk PASSWORD 'new'")
+    elif change == "superuser_password":
+        (node.directory.parent / "password").write_text("new")
+    else:
+        administrator.execute("ALTER SYSTEM SET require_ssl = on")
+    administrator.execute("SELECT pg_reload_conf()")
+    proxy.cut_link()
+    with pytest.raises(psycopg.Error, match="requires TLS|password .* has changed"):
+        connection.execute("SELECT 1")
