@@ -4,4 +4,4 @@ A consumer can reach the LSN that a transactional `pg_logical_emit_message` retu
 
 Listed by a review (a model) of the project's manual, journal and earlier work.
 
-The bug is open. It has no expected-failure test yet.
+The bug is open. `test_transactional_message_has_the_returned_lsn` in `tests/known_issues` shows it.

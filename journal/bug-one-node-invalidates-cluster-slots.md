@@ -5,4 +5,5 @@ lacks a segment.
 
 Listed by a review (a model) of the project's manual, journal and earlier work.
 
-The bug is open. It has no expected-failure test yet.
+The bug is open. `test_slot_survives_a_segment_that_only_the_primary_lacks` in `tests/known_issues` shows the
+missing segment. The full standby has no test.
