@@ -6,6 +6,7 @@ and the compilation of a pattern could exceed a timeout by 0.8 s.
 Listed by a review (a model) of the project's manual, journal and earlier work.
 
 **Fixed.** A pattern above 64 KiB is compiled on another thread, and an interrupt ends the wait for it.
+`test_compilation_of_a_pattern_obeys_statement_timeout` in `tests/integration/test_expansion_limits.py` shows it.
 
 **Still open.** RE2 and libpg_query have no way to stop a call, so a cancelled search keeps its thread and
 parsing overruns a timeout. The waits for memory are unchanged.

@@ -8,6 +8,8 @@ Listed by a review (a model) of the project's manual, journal and earlier work.
 - `1 / b = 1 OR true`: an operand that reads no column and cannot fail is evaluated first.
 - A failing condition of a `LEFT JOIN` on a unique key whose columns are unused: the join is removed.
 - Rare zone abbreviations: input accepts PostgreSQL's default set.
+- An empty `int2vector` or `oidvector` has one dimension in its binary form. That of an infinite `numeric` was
+  already right (`test_binary_form_matches_postgresql`).
 
 **Test.** `tests/integration/sql_cases/condition_order.sql`, and
 `test_abbreviation_has_the_offset_of_the_session_zone` in `tests/integration/test_text_values.py`.
@@ -16,4 +18,3 @@ Listed by a review (a model) of the project's manual, journal and earlier work.
 - A `NOT MATERIALIZED` query with several references fails on rows that none of them uses.
 - A date after the year 294276 cannot be compared with a timestamp.
 - Some views show their old definition after a rename.
-- The binary form of an empty `int2vector` differs.

@@ -22,14 +22,16 @@ void append_member(std::string& output, const Value& value, Oid type) {
   output += bytes;
 }
 
-void append_array(std::string& output, const Array& array, Oid element_type) {
+void append_array(std::string& output, const Array& array, Oid type) {
+  const Oid element_type = get_element_type(type);
+  const bool has_dimension = !array.elements.empty() || is_vector_type(type);
   ByteWriter writer(output);
-  writer.write_big_endian<int32_t>(array.elements.empty() ? 0 : 1);
+  writer.write_big_endian<int32_t>(has_dimension ? 1 : 0);
   writer.write_big_endian<int32_t>(std::ranges::any_of(array.elements, &Value::is_null) ? 1 : 0);
   writer.write_big_endian(element_type);
-  if (!array.elements.empty()) {
+  if (has_dimension) {
     writer.write_big_endian(static_cast<int32_t>(array.elements.size()));
-    writer.write_big_endian(array.lower_bound);
+    writer.write_big_endian(array.elements.empty() ? 0 : array.lower_bound);
   }
   for (const Value& element : array.elements) {
     runtime::yield_if_due();
@@ -164,7 +166,7 @@ void append_binary(std::string& output, const Value& value, Oid type) {
       append_member(output, record.fields[i], record.field_types[i]);
     }
   } else if (value.get_kind() == Value::Kind::kArray) {
-    append_array(output, value.get_array(), get_element_type(type));
+    append_array(output, value.get_array(), type);
   } else {
     output += is_enum_type(type) ? get_enum_label(value) : value.get_bytes();
   }

@@ -85,6 +85,11 @@ def test_cached_regular_expressions_share_a_limit(start_cluster):
             assert read_resident_size(node) - initial_size < 32 * MIB
 
 
+def test_compilation_of_a_pattern_obeys_statement_timeout(connection):
+    connection.execute("SET statement_timeout = '50ms'")
+    assert capture_outcome(connection, "SELECT 'a' ~ repeat('(a|b)c{255}', 90000)") == "57014"
+
+
 def test_nested_named_windows_are_bound_once(connection):
     assert connection.execute(nest_windows("count(*) OVER w", 40)).fetchall() == [(1,)]
 

@@ -49,6 +49,16 @@ def test_result_or_error_is_valid_text(connection, expression):
     assert output.decode(errors="replace").encode() == output and b"\0" not in output
 
 
+@pytest.mark.parametrize("value", [
+    "''::int2vector", "''::oidvector", "'1 2'::int2vector", "'{}'::int2[]", "'Infinity'::numeric",
+    "'-Infinity'::numeric"])
+def test_binary_form_matches_postgresql(connection, postgres, value):
+    with postgres.connect() as reference:
+        actual, expected = (read_outcome(session, f"SELECT {value}".encode(), is_binary=True)
+                            for session in (connection, reference))
+    assert actual == expected
+
+
 def copy_in(session, options, columns, data):
     with session.transaction(force_rollback=True):
         session.execute(f"CREATE TABLE copied ({columns})")

@@ -55,6 +55,14 @@ OTHER_QUERIES = [
     f" (json_each(json_build_object({CALL}, 1))).value::text",
     f"SELECT sum((SELECT {CALL})) < sum((SELECT {CALL})) FROM orders",
     f"SELECT row_number() OVER w, rank() OVER w FROM orders WINDOW w AS (ORDER BY {CALL})",
+    f"SELECT count(DISTINCT n) FROM orders o LEFT JOIN (lines l CROSS JOIN (SELECT {CALL} n) s)"
+    " ON l.order_id = o.id",
+    f"SELECT count(DISTINCT n) FROM orders o, LATERAL (SELECT n FROM lines l, (SELECT {CALL} n) s"
+    " WHERE l.order_id = o.id) x",
+    "SELECT count(*) FROM orders o WHERE EXISTS"
+    f" (SELECT FROM (SELECT {CALL} n FROM lines LIMIT 2) s WHERE n = o.id)",
+    f"SELECT (SELECT max(n) FROM (SELECT {CALL} n FROM lines) s WHERE o.id > 0) FROM orders o",
+    f"SELECT EXISTS (SELECT FROM (SELECT {CALL} n) s WHERE n = o.id) FROM orders o",
     "WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL"
     f" SELECT i + 1 FROM r, abs({CALL}) n WHERE i < 4) SELECT count(*) FROM r",
 ]
@@ -79,6 +87,18 @@ def test_call_counts_match_postgresql(connection, postgres):
     differences = [f"{query}\n  expected {expected}, actual {actual}"
                    for query, expected, actual in outcomes if actual != expected]
     assert not differences, "\n".join(differences)
+
+
+@pytest.mark.parametrize("condition", [
+    "EXISTS (SELECT FROM {} n WHERE n.id = j.id)", "id IN (SELECT id FROM {} n WHERE n.id <= j.id)",
+    "(SELECT count(*) FROM {} n WHERE n.id = j.id) > 0"])
+def test_uncorrelated_locking_subquery_runs_once(connection, condition):
+    subquery = "(SELECT id FROM jobs WHERE is_new ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED)"
+    with connection.transaction(force_rollback=True):
+        connection.execute("CREATE TABLE jobs (id int PRIMARY KEY, is_new bool);"
+                           "INSERT INTO jobs SELECT generate_series(1, 5), true")
+        update = f"UPDATE jobs j SET is_new = false WHERE {condition.format(subquery)} RETURNING id"
+        assert connection.execute(update).fetchall() == [(1,)]
 
 
 @pytest.fixture

@@ -91,7 +91,7 @@ struct FromItem {
   std::vector<FromItem> children;
   JoinKind join_kind = JoinKind::kInner;
   std::optional<Expression> condition;
-  // The columns of other items that a volatile item read before it was rewritten. They are never
+  // The outer columns that a volatile subquery read before it was rewritten. They are never
   // evaluated, but make it run again for each of their rows.
   std::vector<Expression> lateral_references;
 

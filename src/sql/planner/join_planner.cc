@@ -43,6 +43,14 @@ Operator plan_right_operands(Planner& planner, const FromItem& item,
                       plan_right_operands(planner, item, queries.subspan(middle)), &item};
 }
 
+FunctionScan make_function_scan(const FromItem& item) {
+  FunctionScan scan{item.functions};
+  if (item.has_ordinality) {
+    scan.ordinality_variable = item.variables.first + item.variables.count - 1;
+  }
+  return scan;
+}
+
 // Returns how narrowly an index restricts `item` under `conditions`; a higher result is narrower.
 std::pair<Selectivity, size_t> rate_access(const FromItem& item, const Expressions& conditions) {
   // A subquery without FROM, such as the projection of a view, adds no scan.
@@ -260,11 +268,11 @@ Operator Planner::plan_source(const FromItem& item, Conjuncts conjuncts) {
     case FromKind::kVirtualTable:
       return apply_conjuncts(VirtualTableScan{&item});
     case FromKind::kFunction:
-      return apply_conjuncts(plan_function(item));
+      return apply_conjuncts(add_stored_scan(make_function_scan(item), item));
     case FromKind::kValues:
       return apply_conjuncts(ValuesScan{&item});
     case FromKind::kSubquery:
-      return apply_conjuncts(plan_query(*item.query, item.variables));
+      return apply_conjuncts(add_stored_scan(plan_query(*item.query, item.variables), item));
     case FromKind::kCommonTable:
     case FromKind::kWorkingTable:
       return apply_conjuncts(CommonTableScan{&item});
@@ -281,15 +289,11 @@ Operator Planner::plan_source(const FromItem& item, Conjuncts conjuncts) {
   log_fatal("invalid FROM item kind {}", static_cast<int>(item.kind));
 }
 
-Operator Planner::plan_function(const FromItem& item) {
-  FunctionScan scan{item.functions};
-  if (item.has_ordinality) {
-    scan.ordinality_variable = item.variables.first + item.variables.count - 1;
-  }
+Operator Planner::add_stored_scan(Operator input, const FromItem& item) {
   if (!stored_scans_.items.contains(&item)) {
-    return scan;
+    return input;
   }
-  return StoredScan{scan, &item, list_variables(collect_live_variables(item))};
+  return StoredScan{std::move(input), &item, list_variables(collect_live_variables(item))};
 }
 
 Operator Planner::plan_barrier(const FromItem& barrier, Conjuncts conjuncts, bool is_index_join) {

@@ -48,7 +48,7 @@ class Planner {
   Operator plan_from(const FromItems& items, const std::optional<Expression>& where);
   Operator plan_item(const FromItem& item, Conjuncts conjuncts);
   Operator plan_source(const FromItem& item, Conjuncts conjuncts);
-  Operator plan_function(const FromItem& item);
+  Operator add_stored_scan(Operator input, const FromItem& item);
   Operator plan_cached_lookup(const FromItem& item, const Conjuncts& conjuncts);
   Operator plan_index_join(const FromItem& item, const Conjuncts& conjuncts);
   Operator plan_barrier(const FromItem& barrier, Conjuncts conjuncts, bool is_index_join);

@@ -29,22 +29,21 @@ bool has_side_effects(const Usage& usage) {
   return usage.is_volatile || !usage.row_locked_tables.empty();
 }
 
-// Later passes can remove every expression in which a LATERAL item reads another item.
+// Later passes can remove every expression in which a subquery reads an outer row.
 void record_lateral_references(const QueryLevel& level,
                                const std::vector<types::Type>& variable_types) {
-  VariableSet earlier_variables;
   visit_leaf_items(level.from, [&](FromItem& item, bool) {
-    if (item.query && !earlier_variables.empty()) {
-      const Usage usage(item);
-      for (const VariableIndex variable : usage.read_variables) {
-        if (usage.is_volatile && earlier_variables.contains(variable)) {
-          item.lateral_references.push_back({.kind = ExpressionKind::kVariable,
-                                             .type = variable_types[variable],
-                                             .index = variable});
-        }
+    if (item.kind != FromKind::kSubquery) {
+      return;
+    }
+    const Usage usage(item);
+    for (const VariableIndex variable : usage.read_variables) {
+      if (usage.is_volatile && !usage.defines_variable(variable)) {
+        item.lateral_references.push_back({.kind = ExpressionKind::kVariable,
+                                           .type = variable_types[variable],
+                                           .index = variable});
       }
     }
-    earlier_variables.merge(make_variable_set(item.variables));
   });
 }
 

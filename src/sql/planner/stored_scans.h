@@ -6,11 +6,11 @@
 
 namespace walshift::sql {
 
-// The volatile functions in FROM that can be scanned again with the same arguments. As in
-// PostgreSQL, such a scan repeats the stored rows instead of the call.
+// The functions and subqueries in FROM that are volatile or lock rows, and that can be scanned
+// again with the same arguments. Such a scan repeats the stored rows instead of the side effects.
 struct StoredScans {
   absl::flat_hash_set<const FromItem*> items;
-  // The items that get new arguments whenever a query starts.
+  // The items that must run again whenever a query starts.
   absl::flat_hash_map<const Query*, std::vector<const FromItem*>> discarded_items;
 };
 

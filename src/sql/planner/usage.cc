@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/functions/function.h"
+#include "sql/planner/conditions.h"
 
 namespace walshift::sql {
 
@@ -33,6 +34,17 @@ bool Usage::is_correlated(const VariableSet& local_variables) const {
          });
 }
 
+void Usage::add_tested_subqueries(const std::optional<Expression>& condition) {
+  for (const Expression* test : condition ? split_conjunction(*condition) : Expressions()) {
+    while (test->kind == ExpressionKind::kLet || test->kind == ExpressionKind::kNot) {
+      test = &test->arguments.back();
+    }
+    if (test->kind == ExpressionKind::kExists || test->kind == ExpressionKind::kAnyRow) {
+      tested_subqueries.insert(test->query.get());
+    }
+  }
+}
+
 void Usage::add_part(VariableRange defined_variables) {
   defined_variables_.merge(make_variable_set(defined_variables));
 }
@@ -46,8 +58,11 @@ void Usage::add_part(const Expression& expression) {
       }
       break;
     case ExpressionKind::kCall:
-      is_volatile |= expression.function != nullptr &&
-                     expression.function->volatility == Volatility::kVolatile;
+      if (expression.function != nullptr &&
+          expression.function->volatility == Volatility::kVolatile) {
+        is_volatile = true;
+        ++side_effect_count_;
+      }
       break;
     case ExpressionKind::kLet:
       defined_variables_.insert(expression.index);
@@ -94,16 +109,18 @@ void Usage::add_part(const CommonTable& table) {
 void Usage::add_part(const FromItem& item) {
   stack_guard_.check_depth();
   path_.emplace_back(&item);
-  const bool was_volatile = std::exchange(is_volatile, false);
+  add_tested_subqueries(item.condition);
+  const size_t initial_count = side_effect_count_;
   add_parts(item.variables, item.functions, item.rows, item.query, item.right_queries,
             item.children, item.condition, item.lateral_references);
-  if (item.kind == FromKind::kFunction && is_volatile) {
-    volatile_function_paths.push_back(path_);
+  if ((item.kind == FromKind::kFunction || item.kind == FromKind::kSubquery) &&
+      side_effect_count_ > initial_count) {
+    side_effect_paths.push_back(path_);
   }
-  is_volatile |= was_volatile;
   path_.pop_back();
   if (item.kind == FromKind::kTable && item.locks_rows) {
     row_locked_tables.insert(item.table->oid);
+    ++side_effect_count_;
   } else if (item.kind == FromKind::kWorkingTable) {
     working_tables_.push_back(item.common_table);
   } else if (item.kind == FromKind::kCommonTable) {
@@ -113,6 +130,7 @@ void Usage::add_part(const FromItem& item) {
 
 void Usage::add_part(const Query& query) {
   path_.emplace_back(&query);
+  add_tested_subqueries(query.where);
   add_parts(query.from, query.where, query.late_filter, query.group_keys, query.aggregates,
             query.having, query.windows, query.row_functions, query.outputs, query.offset,
             query.limit);
@@ -136,10 +154,12 @@ void Usage::add_part(const Insert& statement) {
 }
 
 void Usage::add_part(const Update& statement) {
+  add_tested_subqueries(statement.where);
   add_parts(statement.target, statement.from, statement.where, statement.assignments);
 }
 
 void Usage::add_part(const Delete& statement) {
+  add_tested_subqueries(statement.where);
   add_parts(statement.target, statement.from, statement.where);
 }
 

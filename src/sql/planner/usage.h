@@ -41,7 +41,10 @@ class Usage {
   absl::flat_hash_set<const Expression*> any_tests;
   absl::flat_hash_set<const CommonTable*> common_tables;
   absl::flat_hash_set<Oid> row_locked_tables;
-  std::vector<Path> volatile_function_paths;  // Each ends with a kFunction item.
+  // Each ends with a function or subquery in FROM that is volatile or locks rows.
+  std::vector<Path> side_effect_paths;
+  // Those of EXISTS and ANY tests that are a whole conjunct of WHERE or ON.
+  absl::flat_hash_set<const Query*> tested_subqueries;
   bool is_volatile = false;
   size_t expression_size = 0;  // The memory of the expressions and their constants.
 
@@ -68,6 +71,7 @@ class Usage {
     add_part(part.expression);
   }
 
+  void add_tested_subqueries(const std::optional<Expression>& condition);
   void add_part(VariableRange defined_variables);
   void add_part(const Expression& expression);
   void add_part(const RowFunction& function);
@@ -87,6 +91,7 @@ class Usage {
 
   StackGuard stack_guard_;
   Path path_;
+  size_t side_effect_count_ = 0;
   VariableSet defined_variables_;
   std::vector<const CommonTable*> working_tables_;
 };

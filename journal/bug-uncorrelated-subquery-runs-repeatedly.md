@@ -1,0 +1,19 @@
+# Bug: uncorrelated subquery runs repeatedly
+
+`UPDATE jobs j ... WHERE EXISTS (SELECT FROM (SELECT ... LIMIT 1 FOR UPDATE SKIP LOCKED) n WHERE n.id = j.id)`
+changed three rows instead of one. A subquery `(SELECT gen_random_uuid())` on the inner side of an index join
+had a new value for each outer row.
+
+Found by an independent tester of the core (a model).
+
+**Cause.** Each scan of a subquery in `FROM` ran it again, whatever its side effects.
+
+**Fix.** Such a subquery is stored like a [volatile function](bug-correlated-subquery-consumes-changes.md).
+Storing it once per statement would break `(SELECT string_agg(...) FROM (SELECT random() ...) s WHERE t.a > 0)`,
+which PostgreSQL runs for each row. So a volatile one is discarded whenever a correlated subquery starts that
+PostgreSQL does not merge into a join.
+
+**Test.** `test_uncorrelated_locking_subquery_runs_once` and `test_call_counts_match_postgresql` in
+`tests/integration/test_volatile_calls.py`.
+
+**Cost.** A stored subquery is read to its end, so it can lock rows that an `EXISTS` would not have reached.
