@@ -17,3 +17,7 @@ PostgreSQL does not merge into a join.
 `tests/integration/test_volatile_calls.py`.
 
 **Cost.** A stored subquery is read to its end, so it can lock rows that an `EXISTS` would not have reached.
+
+Of 672 generated combinations of nested volatile subqueries, 24 have another count of calls than PostgreSQL 18
+has under any of three planner settings. They nest a correlated subquery in `IN`, or have a correlation or a call
+that PostgreSQL's planner removes or moves.

@@ -7,6 +7,7 @@ Listed by a review (a model) of the project's manual, journal and earlier work.
 **Fixed.**
 - `1 / b = 1 OR true`: an operand that reads no column and cannot fail is evaluated first.
 - A failing condition of a `LEFT JOIN` on a unique key whose columns are unused: the join is removed.
+- Unused rows of a `NOT MATERIALIZED` query with several references: each reference gets a copy.
 - Rare zone abbreviations: input accepts PostgreSQL's default set.
 - An empty `int2vector` or `oidvector` has one dimension in its binary form. That of an infinite `numeric` was
   already right (`test_binary_form_matches_postgresql`).
@@ -15,6 +16,7 @@ Listed by a review (a model) of the project's manual, journal and earlier work.
 `test_abbreviation_has_the_offset_of_the_session_zone` in `tests/integration/test_text_values.py`.
 
 **Still open.**
-- A `NOT MATERIALIZED` query with several references fails on rows that none of them uses.
+- A `NOT MATERIALIZED` query with several references is computed whole if it is correlated or reads a stored
+  `WITH` query.
 - A date after the year 294276 cannot be compared with a timestamp.
 - Some views show their old definition after a rename.

@@ -35,5 +35,4 @@ would otherwise grow exponentially.
 
 ## Remaining gap
 
-A `NOT MATERIALIZED` query with several references is still computed whole. A join condition reaches a
-subquery only through the constants that it implies.
+A join condition reaches a subquery only through the constants that it implies.

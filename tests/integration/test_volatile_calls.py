@@ -62,7 +62,7 @@ OTHER_QUERIES = [
     "SELECT count(*) FROM orders o WHERE EXISTS"
     f" (SELECT FROM (SELECT {CALL} n FROM lines LIMIT 2) s WHERE n = o.id)",
     f"SELECT (SELECT max(n) FROM (SELECT {CALL} n FROM lines) s WHERE o.id > 0) FROM orders o",
-    f"SELECT EXISTS (SELECT FROM (SELECT {CALL} n) s WHERE n = o.id) FROM orders o",
+    f"SELECT EXISTS (SELECT FROM (SELECT {CALL} n) s WHERE n < o.id) FROM orders o",
     "WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL"
     f" SELECT i + 1 FROM r, abs({CALL}) n WHERE i < 4) SELECT count(*) FROM r",
 ]

@@ -207,6 +207,7 @@ std::vector<std::shared_ptr<const CommonTable>> bind_with_clause(const Node& nod
     const auto table = std::make_shared<CommonTable>();
     table->name = definition["ctename"].get_string();
     table->is_materialized = definition["ctematerialized"].get_string() == "CTEMaterializeAlways";
+    table->is_copyable = definition["ctematerialized"].get_string() == "CTEMaterializeNever";
     if (std::ranges::count(tables, table->name, &CommonTable::name) > 0) {
       throw Error(sql_state::kDuplicateAlias, "WITH query name \"{}\" specified more than once",
                   table->name);

@@ -32,6 +32,7 @@ struct CommonTable {
   std::shared_ptr<const Query> recursive_query;
   bool is_distinct = false;      // UNION instead of UNION ALL between the two terms.
   bool is_materialized = false;  // AS MATERIALIZED
+  bool is_copyable = false;      // AS NOT MATERIALIZED
 };
 
 // A call that produces rows. A set-returning kCall fills `variables` with its result columns; any

@@ -6,6 +6,7 @@
 #include "sql/planner/access_path.h"
 #include "sql/planner/infallible.h"
 #include "sql/planner/pushdown.h"
+#include "sql/planner/query_copy.h"
 #include "sql/planner/usage.h"
 
 namespace walshift::sql {
@@ -16,6 +17,8 @@ constexpr size_t kMaxPostponedNodeCount = 256;
 constexpr size_t kMaxCopiedNodeCount = 1024;
 // A chain of subqueries needs more stack to plan than a chain of WITH queries.
 constexpr size_t kMaxInlinedChainLength = 32;
+// Bounds the copies of NOT MATERIALIZED queries, which a chain of them doubles at each step.
+constexpr size_t kMaxCopiedQuerySize = size_t{256} << 10;
 
 using ReadCounts = absl::flat_hash_map<VariableIndex, size_t>;
 
@@ -51,6 +54,30 @@ bool can_inline(const CommonTable& table) {
   const Usage usage(table);
   return !table.recursive_query && !table.is_materialized && !has_side_effects(usage) &&
          usage.common_tables.size() <= kMaxInlinedChainLength;
+}
+
+// Gives each reference to a NOT MATERIALIZED query a subquery of its own. A WITH query is visited
+// before those that follow it, so that their copies have no reference left.
+void copy_common_tables(BoundStatement& statement) {
+  size_t copied_size = 0;
+  visit_levels(statement, LevelOrder::kInnerFirst, [&](const QueryLevel& level) {
+    visit_leaf_items(level.from, [&](FromItem& item, bool) {
+      const CommonTable* table = item.common_table;
+      if (table == nullptr || !table->is_copyable || !can_inline(*table)) {
+        return;
+      }
+      const Usage usage(table->query);
+      const size_t variable_count = statement.variable_types.size();
+      if (usage.common_tables.empty() && !usage.is_correlated() &&
+          copied_size + usage.expression_size <= kMaxCopiedQuerySize) {
+        item.kind = FromKind::kSubquery;
+        item.query = copy_query(table->query, statement.variable_types);
+        item.common_table = nullptr;
+        copied_size += sizeof(Query) + usage.expression_size +
+                       sizeof(Expression) * (statement.variable_types.size() - variable_count);
+      }
+    });
+  });
 }
 
 // Turns each WITH query that has one reference into a subquery. If that could run repeatedly, its
@@ -278,6 +305,7 @@ void remove_unused_results(const QueryLevel& level) {
 }  // namespace
 
 BoundStatement rewrite_statement(BoundStatement statement) {
+  copy_common_tables(statement);
   if (Usage(statement).is_volatile) {
     visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
       record_lateral_references(level, statement.variable_types);

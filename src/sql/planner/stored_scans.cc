@@ -9,8 +9,9 @@ namespace {
 bool is_merged_query(const Usage::Path& path, size_t index, const Usage& statement_usage) {
   const Query* query = std::get<const Query*>(path[index]);
   const auto* parent = index > 0 ? std::get_if<const FromItem*>(&path[index - 1]) : nullptr;
-  const bool is_joined = (statement_usage.tested_subqueries.contains(query) && !Usage(query->from).is_correlated()) ||
-                         (parent != nullptr && (*parent)->query.get() == query);
+  const bool is_joined =
+      (statement_usage.tested_subqueries.contains(query) && !Usage(query->from).is_correlated()) ||
+      (parent != nullptr && (*parent)->query.get() == query);
   return is_joined && !query->is_grouped && query->windows.empty() &&
          query->row_functions.empty() && query->distinct_outputs.empty() &&
          query->order_by.empty() && !query->limit && !query->offset &&

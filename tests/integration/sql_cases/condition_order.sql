@@ -42,3 +42,7 @@ SELECT a.id FROM purchases a LEFT JOIN purchases b ON b.id = a.id AND 1 / b.amou
 SELECT a.id, b.id FROM purchases a LEFT JOIN purchases b ON b.id = a.id AND 1 / (b.amount + 1) = 1
 SELECT a.id FROM purchases a LEFT JOIN purchases b ON b.id IN (a.id, 1) AND 9 / (b.amount + 1) > 0
 SELECT a.id FROM purchases a LEFT JOIN purchases b ON b.kind = a.kind AND 9 / (b.amount + 1) > 0
+WITH s AS NOT MATERIALIZED (SELECT id, amount, 8 / amount AS share FROM purchases) SELECT a.share, b.share FROM s a JOIN s b ON a.id < b.id WHERE a.amount > 0 AND b.amount > 1
+WITH s AS NOT MATERIALIZED (SELECT id, 8 / amount AS share FROM purchases), t AS NOT MATERIALIZED (SELECT * FROM s UNION ALL SELECT * FROM s) SELECT share FROM t WHERE id > 2 UNION ALL SELECT share FROM t WHERE id = 1
+WITH s AS NOT MATERIALIZED (SELECT id % 2 AS parity, sum(8 / amount) AS total, rank() OVER (PARTITION BY id % 2) AS position FROM purchases GROUP BY 1) SELECT * FROM s a, s b WHERE a.parity = 1 AND b.parity = 1
+WITH s AS NOT MATERIALIZED (SELECT p.id, n, generate_series(1, 2) AS step, (SELECT count(*) FROM notes WHERE kind = p.kind AND p.id IN (SELECT id FROM paid)) AS total, nullif(p.id + 1, 2) = ANY (ARRAY[1, 3]) AS is_listed FROM purchases p, unnest(ARRAY[p.id, 7]) n) SELECT * FROM s a, LATERAL (SELECT * FROM s b WHERE b.id > a.id OFFSET 0) c
