@@ -15,6 +15,7 @@ locks existing rows, so a plain `INSERT` after an update of a contended row stil
 **Test.** Four new cases of `test_result_that_reveals_a_commit_waits_for_it` in
 `tests/integration/test_unconfirmed_commits.py`. One case of `test_writes_of_a_contended_row_do_not_wait`
 asserted the old behavior and is gone.
+`OnlyReturnedDataWaitsForUnconfirmedCommit` did too, and now updates by key alone.
 
 **Cost.** Those statements wait for up to one commit.
 

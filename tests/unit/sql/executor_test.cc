@@ -184,7 +184,7 @@ TEST_F(ExecutorTest, OnlyReturnedDataWaitsForUnconfirmedCommit) {
   auto commit = start_commit(other_session.get_transaction());
   session.begin_transaction();
   EXPECT_EQ(execute_sql("UPDATE t SET amount = amount + 1 WHERE id = 1"), "UPDATE 1");
-  EXPECT_EQ(execute_sql("UPDATE t SET amount = 0 WHERE id = 2 AND amount = 20"), "UPDATE 1");
+  EXPECT_EQ(execute_sql("UPDATE t SET amount = 0 WHERE id = 2"), "UPDATE 1");
   EXPECT_EQ(execute_sql("INSERT INTO t VALUES (4) RETURNING id"), "4");
   auto task = start_task(
       [&] { EXPECT_EQ(execute_sql("DELETE FROM t WHERE id = 1 RETURNING amount"), "21"); });

@@ -8,13 +8,14 @@ namespace {
 class PlannerTest : public SqlFixture {
  protected:
   PlannerTest() {
-    engine.get_functions().add_scalar(
-        "visit", {types::kInt8}, types::kBool,
-        [this](const FunctionCall&) {
-          ++visit_count_;
-          return types::Value::from_bool(true);
-        },
-        Volatility::kStable);
+    const auto count_visit = [this](const FunctionCall&) {
+      ++visit_count_;
+      return types::Value::from_bool(true);
+    };
+    engine.get_functions().add_scalar("visit", {types::kInt8}, types::kBool, count_visit,
+                                      Volatility::kStable);
+    engine.get_functions().add_scalar("visit_first", {types::kInt4}, types::kBool, count_visit,
+                                      Volatility::kVolatile);
     execute_sql(
         "CREATE TABLE t (id int PRIMARY KEY, tens smallint, ones bigint, name varchar(8) UNIQUE);"
         "CREATE INDEX ON t (tens, ones);"
@@ -27,9 +28,9 @@ class PlannerTest : public SqlFixture {
     return visit_count_;
   }
 
-  // The volatile call keeps the conditions in their written order, so `visit` sees every row.
+  // No condition is cheaper than this volatile one, so it stays the first and sees every row.
   int count_scanned_rows(const std::string& clauses) {
-    return count_visits("SELECT * FROM t WHERE visit(id) AND random() < 2 " + clauses);
+    return count_visits("SELECT * FROM t WHERE visit_first(id) " + clauses);
   }
 
  private:
@@ -71,14 +72,14 @@ TEST_F(PlannerTest, UsesIndexOrder) {
 TEST_F(PlannerTest, SkipsScanForFalseCondition) { EXPECT_EQ(count_scanned_rows("AND 1 = 0"), 0); }
 
 TEST_F(PlannerTest, JoinsThroughIndexOrHashTable) {
-  EXPECT_EQ(count_visits("SELECT FROM t a, t b WHERE visit(a.id) AND a.id = b.ones AND b.id = 5 "
-                         "AND random() < 2"),
-            1);
+  EXPECT_EQ(
+      count_visits("SELECT FROM t a, t b WHERE visit_first(a.id) AND a.id = b.ones AND b.id = 5"),
+      1);
   EXPECT_EQ(count_visits("SELECT FROM t a JOIN t b ON visit(a.id + b.id) AND a.id + 1 = b.id + 1"),
             100);
   EXPECT_EQ(
-      count_visits("UPDATE t SET ones = 0 FROM (VALUES (1), (2)) v (i) WHERE visit(id) AND id = i "
-                   "AND random() < 2"),
+      count_visits(
+          "UPDATE t SET ones = 0 FROM (VALUES (1), (2)) v (i) WHERE visit_first(id) AND id = i"),
       2);
 }
 
