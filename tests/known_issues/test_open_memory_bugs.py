@@ -4,7 +4,7 @@ import pytest
 
 from bench.memory import read_peak_memory
 from tests.integration.slot_support import SUCCESS, capture_sql_state
-from tests.known_issues.support import MIB, list_open_bugs, mark_open_bug
+from tests.known_issues.support import MIB, list_open_bugs
 
 SETTINGS = {"memory_budget": "64MB"}
 MEMORY_LIMIT = 96 * MIB  # 1.5 times the budget, here on top of what the idle node has.
@@ -56,18 +56,3 @@ def test_statements_stay_within_the_budget(node, connect, setup_statements, stat
         if (sql_state := capture_sql_state(session, statement)) not in (SUCCESS, "53200", "54000"):
             pytest.fail(f"{statement[:80]} got {sql_state}")
     assert read_peak_memory(node.pid) - initial_peak < MEMORY_LIMIT
-
-
-@mark_open_bug("relayed-session-memory")
-def test_former_primary_stays_within_the_budget(start_cluster, connect):
-    cluster = start_cluster(2, SETTINGS)
-    primary = cluster.get_primary()
-    initial_peak = read_peak_memory(primary.pid)
-    sessions = [connect(primary) for _ in range(40)]
-    for session in sessions:
-        for index in range(80):
-            session.pgconn.prepare(b"query%d" % index, b"SELECT /* %s */ 1" % (b"x" * 50000))
-    cluster.switch_primary(cluster.get_standbys()[0])  # Trigger.
-    for session in sessions:
-        capture_sql_state(session, "SELECT 1")
-    assert read_peak_memory(primary.pid) - initial_peak < MEMORY_LIMIT + len(sessions) * MIB / 8

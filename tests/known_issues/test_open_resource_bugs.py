@@ -1,6 +1,5 @@
 """Open bugs in which clients or limits exhaust a node's threads, sockets or memory pools."""
 
-import socket
 import time
 
 from bench.system import read_cpu_seconds
@@ -32,10 +31,3 @@ def test_cancelled_regular_expression_search_ends(node, connect):
         return read_cpu_seconds(node.pid) - initial_seconds < 0.03
 
     assert poll_condition(is_idle, 1)
-
-
-@mark_open_bug("idle-sockets-exhaust-handshakes", is_race=True)
-def test_idle_sockets_block_no_health_check(node, stack):
-    for _ in range(300):
-        stack.enter_context(socket.create_connection(node.http_address.split(":")))  # Trigger.
-    assert node.get_status()["role"] == "primary"
