@@ -15,6 +15,9 @@ constexpr Duration kDiscoveryInterval = 1s;
 // A standby that still knows a primary after this long follows one that the router does not know.
 constexpr Duration kElectionTimeout = 2s;
 
+// A deposed primary stops reporting its term within this time.
+constexpr Duration kStepDownTimeout = 3s;
+
 }  // namespace
 
 void Router::start() {
@@ -120,7 +123,11 @@ void Router::handle_status(const std::string& address, const std::shared_ptr<Rou
       has_changed |= standby_addresses_.insert(member_address).second;
     }
   }
-  if (status.writable_term > primary_term_) {
+  // A restore can return the cluster to an earlier term.
+  const bool is_earlier_history = !primary_ && status.writable_term != 0 &&
+                                  get_monotonic_time() >= primary_loss_time_ + kStepDownTimeout;
+  if (status.writable_term > primary_term_ || is_earlier_history) {
+    has_changed = true;
     primary_term_ = status.writable_term;
     log_info("relaying sessions to the primary of term {} at {}", primary_term_, address);
   }

@@ -88,7 +88,7 @@ class Router {
   std::set<std::string> connector_addresses_;  // Those for which maintain_link is running.
   std::map<std::string, std::shared_ptr<Route>> routes_;
   uint64_t system_identifier_ = 0;
-  Term primary_term_ = 0;  // The highest writable term that a node has reported.
+  Term primary_term_ = 0;  // The highest writable term of the current history.
   std::shared_ptr<Route> primary_;
   TimePoint primary_loss_time_;
 };

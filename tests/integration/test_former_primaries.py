@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import re
+import shutil
 import signal
 from pathlib import Path
 
@@ -179,6 +180,37 @@ def test_idle_gateway_finds_a_primary_on_an_added_host(start_cluster, restarts_n
         cluster.switch_primary(added_node)
         wait_until(gateway.is_healthy, "the gateway's health", 10)
         assert gateway.fetch_value("SELECT pg_is_in_recovery()") is False
+
+
+def test_suspended_portal_fails_on_a_former_primary(primary, stack):
+    session = RawSession(stack, primary)
+    session.exchange_messages("BEGIN")
+    fetch_row = encode_execute("rows", 1) + SYNC
+    session.exchange_messages(encode_parse("SELECT pg_is_in_recovery() FROM generate_series(1, 3)")
+                              + encode_bind(portal="rows") + fetch_row)
+    switch_primary(primary.cluster)
+    assert read_sql_states(session.exchange_messages(fetch_row)) == ["40001"]
+
+
+def test_gateway_follows_a_cluster_that_returns_to_an_earlier_term(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    cluster.stop()
+    for node in cluster.nodes:
+        shutil.copytree(node.directory, tmp_path / node.name)
+    cluster.start()
+    with start_gateway(cluster) as gateway:
+        for _ in range(6):
+            cluster.wait_for_recovery()
+            switch_primary(cluster)
+        gateway.execute("SELECT 1")
+        cluster.stop()
+        for node in cluster.nodes:
+            shutil.rmtree(node.directory)
+            shutil.copytree(tmp_path / node.name, node.directory)
+            node.remove_witness()
+        cluster.start()
+        wait_until(gateway.is_healthy, "the gateway's health", 10)
+        assert gateway.fetch_value("SELECT 1") == 1
 
 
 def test_stopping_node_finishes_the_transaction_of_a_relayed_stream(node, stack):

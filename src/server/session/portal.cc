@@ -277,6 +277,9 @@ std::optional<std::string> Portal::execute(Session& session, uint64_t max_row_co
   if (is_resumed && statement_->find_result_columns() == nullptr) {
     throw Error(sql_state::kObjectNotInPrerequisiteState, "portal has already run to completion");
   }
+  if (is_resumed && statement_->get_plan()) {
+    session.wait_for_lease();  // The rest of its query would run on a former primary.
+  }
   session.publish_query(statement_->get_public_text());
   start(session);
   return send_rows(session, max_row_count, is_resumed);
