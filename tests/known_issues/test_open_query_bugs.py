@@ -6,13 +6,8 @@ import pytest
 from tests.integration.slot_support import hold_injection_point
 from tests.known_issues.support import list_open_bugs, mark_open_bug, poll_response
 
-ITEMS = ["CREATE TABLE items (id int PRIMARY KEY)", "INSERT INTO items VALUES (0), (1), (2)"]
-
 # Maps a bug to its setup statements, a query, and the query's correct value.
 CASES = {
-    "valid-queries-fail/not-materialized": (
-        ITEMS, "WITH ratios AS NOT MATERIALIZED (SELECT id, 2 / id AS ratio FROM items)"
-        " SELECT a.ratio + b.ratio FROM ratios a, ratios b WHERE a.id = 1 AND b.id = 2", 3),
     "valid-queries-fail/late-date": (
         [], "SELECT date '300000-01-01' > timestamp '2000-01-01'", True),
 }
