@@ -2,6 +2,7 @@
 
 #include "common/corruption.h"
 #include "node/slot_service.h"
+#include "runtime/transport.h"
 #include "transaction/database.h"
 #include "wal/wal.h"
 
@@ -215,14 +216,24 @@ void SlotService::roll_back_creation(slot::SessionId session, const slot::Slot& 
   }
 }
 
-void SlotService::drop_slot(SlotUser user, const std::string& name, bool wait_if_active) {
+void SlotService::drop_slot(SlotUser user, const std::string& name, bool wait_if_active,
+                            const runtime::Transport& client) {
   const slot::SessionId session{options_.node_id, user.process_id};
   while (true) {
     const Scope scope = resolve_scope(user, name);
     runtime::check_interrupts();
+    const TimePoint start_time = get_monotonic_time();
+    const Term term = replicator_.get_status().leadership.term;
     const slot::Result result =
         commit_command(scope, {.operation = Operation::kDrop, .session = session, .name = name});
     if (result.outcome == Outcome::kOutdated) {
+      // After a fault, the client may have given up on this drop and created the slot itself.
+      if (last_outage_time_.load() >= start_time || client.is_closed_by_peer() ||
+          replicator_.get_status().leadership.term != term) {
+        throw Error(sql_state::kSerializationFailure,
+                    "replication slot \"{}\" was created while its drop was delayed", name)
+            .with_hint("Repeat the drop if it should remove the new slot.");
+      }
       continue;  // This node had not applied the slot's creation.
     }
     if (result.slot.holder == session || !wait_for_release(result, wait_if_active)) {

@@ -198,9 +198,12 @@ std::string SlotService::capture_state() const {
 void SlotService::on_checkpoint_durable() { save_local_slots(); }
 
 void SlotService::run_maintenance() {
-  isolation_time_ = has_primary(replicator_.get_status().leadership)
-                        ? kNoDeadline
-                        : std::min(isolation_time_.load(), make_deadline(kIsolationTimeout));
+  if (has_primary(replicator_.get_status().leadership)) {
+    isolation_time_ = kNoDeadline;
+  } else {
+    isolation_time_ = std::min(isolation_time_.load(), make_deadline(kIsolationTimeout));
+    last_outage_time_ = get_monotonic_time();
+  }
   const DiskSpace space = get_disk_space(options_.directory);
   const slot::Limits limits = compute_limits(space);
   {

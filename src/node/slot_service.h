@@ -20,6 +20,10 @@
 #include "wal/record.h"
 #include "wal/retention.h"
 
+namespace walshift::runtime {
+class Transport;
+}
+
 namespace walshift::transaction {
 class Database;
 }
@@ -227,7 +231,8 @@ class SlotService final : private slot::Environment {
   // The remaining methods block the calling task. `process_id` identifies its session. If the
   // outcome cannot be learned, they throw a fatal 08007; any other error means no effect.
   slot::Slot create_slot(SlotUser user, const SlotCreation& creation);
-  void drop_slot(SlotUser user, const std::string& name, bool wait_if_active);
+  void drop_slot(SlotUser user, const std::string& name, bool wait_if_active,
+                 const runtime::Transport& client);
 
   // Sends `signal`, which is kCancel or kTerminate, to the active session of the cluster slot
   // `slot`. Returns false if that session no longer uses the slot.
@@ -294,6 +299,7 @@ class SlotService final : private slot::Environment {
   std::atomic<bool> has_requested_reseed_ = false;
   std::atomic<bool> has_timed_out_ = false;  // A command has, and no record was applied since.
   std::atomic<TimePoint> isolation_time_ = kNoDeadline;  // Set while there is no primary.
+  std::atomic<TimePoint> last_outage_time_;              // When the node last had no primary.
   std::atomic<uint64_t> version_ = 1;  // Changes with each event that can end an acquisition.
 
   std::mutex file_mutex_;  // Guards local_file_. Taken before mutex_.

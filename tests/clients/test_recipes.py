@@ -94,3 +94,17 @@ def test_npm_client_recipe_confirms_nothing_behind_a_pending_write(publisher):
     assert process.returncode == 0
     assert publisher.fetch_value("SELECT confirmed_flush_lsn < %s FROM pg_replication_slots",
                                  [commit_lsn])
+
+
+def test_npm_client_recipe_replies_behind_a_pending_write(publisher):
+    publisher.execute(read_recipe("pg-logical-replication", "`(.*?)`"))
+    publisher.execute("INSERT INTO parcels VALUES ('parcel-1')")
+    script = read_recipe("pg-logical-replication").replace(
+        "console.log(message);", "await new Promise(() => {});")
+    with subprocess.Popen(["node", "--eval", script], cwd=DIRECTORY,
+                          env=make_environment(publisher)) as process:
+        try:
+            wait_until(lambda: publisher.execute("SELECT 1 FROM pg_stat_replication WHERE"
+                                                 " flush_lsn > '0/0'"), "a reply", timeout=20)
+        finally:
+            process.kill()

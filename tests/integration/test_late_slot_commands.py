@@ -65,6 +65,23 @@ def test_lagging_standby_drops_a_slot_that_it_has_not_applied(start_cluster):
     assert list_slots(primary) == {"activation"}
 
 
+def test_drop_of_a_client_that_has_left_keeps_a_newer_slot(start_cluster):
+    cluster = start_cluster(3)
+    primary, standby = cluster.get_primary(), cluster.get_standbys()[0]
+    create_slot(standby, "activation")
+    with hold_injection_point(standby, "replay_before_slot"):
+        create_slot(primary, "orders")
+        lsn = cluster.get_wal_lsn()
+        with contextlib.closing(standby.connect()) as session:
+            process_id = session.info.backend_pid
+            session.pgconn.send_query(DROP_SLOT.replace("%s", "'orders'").encode())
+            wait_until(lambda: cluster.get_wal_lsn() > lsn, "the drop's record")
+    wait_until(lambda: not standby.execute("SELECT 1 FROM pg_stat_activity WHERE pid = %s",
+                                           [process_id]), "the session's end")
+    standby.execute(SYNCHRONIZE)
+    assert list_slots(primary) == {"activation", "orders"}
+
+
 @pytest.mark.parametrize("is_used", [False, True])
 def test_creation_with_an_unknown_outcome_is_undone_unless_used(start_cluster, is_used):
     cluster = start_cluster(3)

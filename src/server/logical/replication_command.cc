@@ -102,7 +102,8 @@ std::string_view dispatch_command(Session& session, const ReplicationCommand& co
     case Kind::kDropSlot:
       session.get_deferred_advances().discard_advance(command.slot_name);
       session.get_node().get_slot_service().drop_slot(session.get_slot_user(), command.slot_name,
-                                                      command.wait_if_active);
+                                                      command.wait_if_active,
+                                                      session.get_connection().get_transport());
       return "DROP_REPLICATION_SLOT";
     case Kind::kReadSlot:
       read_slot(session, command.slot_name);

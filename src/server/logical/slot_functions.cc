@@ -67,7 +67,8 @@ Row reject_physical_slot(const FunctionCall&) { throw_unsupported("a physical re
 Value drop_slot(const FunctionCall& call) {
   get_session(call.session).get_deferred_advances().discard_advance(get_string(call, 0));
   get_slot_service(call).drop_slot(get_session(call.session).get_slot_user(), get_string(call, 0),
-                                   false);
+                                   false,
+                                   get_session(call.session).get_connection().get_transport());
   get_session(call.session).disable_cancellation();
   return Value::from_text("");
 }
