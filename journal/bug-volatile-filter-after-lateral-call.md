@@ -7,7 +7,7 @@ Found on the release build of 0.2.0 by an independent tester of the slots (a mod
 
 **Cause.** The planner kept every volatile condition until all inputs were joined.
 
-**Fix.** A volatile condition runs as soon as the inputs that it reads are joined, as in PostgreSQL. One that
+**Fix.** A volatile condition runs before a volatile lateral item if the inputs that it reads are joined. One that
 reads no input still runs for each joined row. Two related orders had the same effect: a volatile lateral item
 could be joined before a table that removes its rows, and a volatile condition ran before a cheaper one that was
 written after it. Both now come later.

@@ -63,6 +63,9 @@ OTHER_QUERIES = [
     f" (SELECT FROM (SELECT {CALL} n FROM lines LIMIT 2) s WHERE n = o.id)",
     f"SELECT (SELECT max(n) FROM (SELECT {CALL} n FROM lines) s WHERE o.id > 0) FROM orders o",
     f"SELECT EXISTS (SELECT FROM (SELECT {CALL} n) s WHERE n < o.id) FROM orders o",
+    f"SELECT unnest(ARRAY(SELECT {CALL} FROM orders)), unnest(ARRAY(SELECT {CALL} FROM orders))",
+    f"SELECT (SELECT {CALL} FROM orders a LEFT JOIN orders b ON b.id = o.id + 1 WHERE a.id = 1)"
+    " FROM orders o",
     "WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL"
     f" SELECT i + 1 FROM r, abs({CALL}) n WHERE i < 4) SELECT count(*) FROM r",
 ]
@@ -149,6 +152,22 @@ def test_lateral_call_drops_only_the_selected_slots(backlog, clauses, expected_n
                     + clauses.format(call="pg_drop_replication_slot(s.slot_name)"))
     rows = backlog.execute("SELECT slot_name FROM pg_replication_slots ORDER BY 1")
     assert [name for name, in rows] == expected_names
+
+
+@pytest.mark.parametrize("clauses", [
+    "routes r JOIN {slots} ON r.slot = slot_name WHERE r.slot = 'feed' AND name = 'e1' AND {drop}",
+    "{slots} JOIN (VALUES ('feed')) v(slot_name) USING (slot_name) WHERE {drop}",
+    "(SELECT 'fe' prefix) p, {slots} WHERE slot_name LIKE prefix || '%' AND {drop}",
+    "{slots} LEFT JOIN (SELECT 'feed' n) p ON n = slot_name WHERE n = 'feed' AND {drop}",
+    "(SELECT 'feed' n) p LEFT JOIN {slots} ON n = slot_name AND {drop}",
+    "{slots} JOIN routes r ON name = 'e1' AND {drop} WHERE slot_name LIKE 'fe%'",
+    "{slots} WHERE {drop} AND slot_name LIKE 'fe%'",
+    "{slots} WHERE {drop} AND slot_name = (SELECT min(slot::text) FROM routes)",
+])
+def test_condition_drops_only_the_selected_slots(backlog, clauses):
+    backlog.execute("SELECT FROM " + clauses.format(
+        slots="pg_replication_slots s", drop="pg_drop_replication_slot(s.slot_name)::text = ''"))
+    assert backlog.execute("SELECT slot_name FROM pg_replication_slots").fetchall() == [("other",)]
 
 
 def test_stored_result_of_a_function_spills(connection):

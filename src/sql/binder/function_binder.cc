@@ -218,7 +218,11 @@ bool has_volatile_call(const Expression& expression) {
   const VariableRange variables = scope.allocate_columns(columns, /*is_from_item=*/false);
   const auto equal = std::ranges::find_if(
       functions, [&](const RowFunction& other) { return are_expressions_equal(other.call, call); });
-  if (equal == functions.end()) {
+  // Each volatile subquery has a result of its own.
+  const auto is_volatile_subquery = [](const Expression& node) {
+    return node.query && has_volatile_call(node);
+  };
+  if (equal == functions.end() || contains_node(call, is_volatile_subquery)) {
     functions.push_back({std::move(call), variables});
   } else {
     for (size_t index = 0; index < columns.size(); ++index) {

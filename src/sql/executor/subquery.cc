@@ -162,7 +162,9 @@ RowStream open_recursive_stream(const CommonTable& table, const CommonTablePlan&
   KeySet seen_keys(execution);
   std::string key;
   const Operator* term = &plan.root;
-  do {
+  // The recursive term can return rows for an empty working table, so it runs at least once.
+  for (int step = 0; step < 2 || spool.working_begin < spool.working_end;
+       step = std::min(step + 1, 2)) {
     for (RowStream rows = term->open_stream(execution); rows.advance();) {
       if (!table.is_distinct || seen_keys.insert_key(encode_key(columns, execution, key)).second) {
         co_yield RowReady{};
@@ -170,7 +172,7 @@ RowStream open_recursive_stream(const CommonTable& table, const CommonTablePlan&
     }
     term = &plan.recursive_root;
     spool.working_begin = std::exchange(spool.working_end, spool.rows.size());
-  } while (spool.working_begin < spool.working_end);
+  }
 }
 
 Spool& get_common_table_spool(const CommonTable& table, Execution& execution) {

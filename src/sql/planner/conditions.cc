@@ -44,24 +44,51 @@ void append_operands(Expressions& operands, const Expression& condition) {
   }
 }
 
+bool is_literal(const Expression& expression) {
+  return expression.kind == ExpressionKind::kConstant ||
+         expression.kind == ExpressionKind::kParameter;
+}
+
+// Unlike is_infallible, this accepts negative literals and arrays, which only need memory.
+bool is_guard_operand(const Expression& node) {
+  const bool is_negative_literal = node.function != nullptr && node.function->name == "-" &&
+                                   node.arguments.size() == 1 && is_literal(node.arguments[0]);
+  return (is_negative_literal || node.kind == ExpressionKind::kArray || is_infallible_node(node)) &&
+         std::ranges::all_of(list_evaluated_operands(node),
+                             [](const Expression* operand) { return is_guard_operand(*operand); });
+}
+
 // A match with a constant pattern can fail only because of that pattern.
 bool can_guard(const Conjunct& conjunct) {
   const Expression& condition = *conjunct.expression;
   const bool is_match = condition.function != nullptr && condition.arguments.size() == 2 &&
                         condition.function->name.find('~') != std::string::npos &&
-                        (condition.arguments[1].kind == ExpressionKind::kConstant ||
-                         condition.arguments[1].kind == ExpressionKind::kParameter);
-  return is_infallible(is_match ? condition.arguments[0] : condition);
+                        is_literal(condition.arguments[1]);
+  return is_guard_operand(is_match ? condition.arguments[0] : condition);
 }
 
-// Approximates PostgreSQL's cost, in which a subquery outweighs any usual expression.
+// PostgreSQL folds such an expression into a constant.
+bool is_foldable(const Expression& expression) {
+  return !is_volatile(expression) && !contains_node(expression, [](const Expression& node) {
+    return node.kind == ExpressionKind::kVariable || node.query;
+  });
+}
+
+// Approximates PostgreSQL's cost, in which a correlated subquery outweighs any usual expression.
 size_t count_calls(const Expression& condition) {
   constexpr size_t kSubqueryCallCount = 100;
   size_t count = 0;
   visit_nodes(condition, [&](const Expression& node) {
-    const bool is_conversion =
-        node.kind == ExpressionKind::kCast && node.arguments[0].kind == ExpressionKind::kVariable;
-    count += node.query ? kSubqueryCallCount : node.function != nullptr || is_conversion;
+    if (node.query) {
+      const Usage usage(*node.query);
+      count += usage.is_correlated() || usage.is_volatile ? kSubqueryCallCount : 0;
+    } else if (node.kind == ExpressionKind::kCast && !is_foldable(node)) {
+      const bool is_from_string = types::is_string_type(node.arguments[0].type.oid);
+      // A cast to or from a string calls an output and an input function.
+      count += is_from_string != types::is_string_type(node.type.oid) ? 2 : !is_from_string;
+    } else if (node.function != nullptr) {
+      count += !is_foldable(node);
+    }
   });
   return count;
 }
@@ -98,6 +125,28 @@ Conjuncts take_independent_conjuncts(Conjuncts& conjuncts, const VariableSet& va
     (is_independent ? independent : conjuncts).push_back(std::move(conjunct));
   }
   return independent;
+}
+
+Conjuncts merge_conjuncts(Conjuncts on_conjuncts, Conjuncts where_conjuncts) {
+  // For each conjunct of WHERE, the lowest cost among it and the later ones that can fail.
+  std::vector<size_t> min_call_counts(where_conjuncts.size() + 1, SIZE_MAX);
+  for (size_t i = on_conjuncts.empty() ? 0 : where_conjuncts.size(); i-- > 0;) {
+    const Conjunct& conjunct = where_conjuncts[i];
+    min_call_counts[i] = std::min(
+        min_call_counts[i + 1], can_guard(conjunct) ? SIZE_MAX : count_calls(*conjunct.expression));
+  }
+  Conjuncts merged;
+  size_t index = 0;
+  for (Conjunct& conjunct : on_conjuncts) {
+    for (const size_t count = count_calls(*conjunct.expression); min_call_counts[index] < count;) {
+      merged.push_back(std::move(where_conjuncts[index++]));
+    }
+    merged.push_back(std::move(conjunct));
+  }
+  while (index < where_conjuncts.size()) {
+    merged.push_back(std::move(where_conjuncts[index++]));
+  }
+  return merged;
 }
 
 void order_conjuncts(Conjuncts& conjuncts) {

@@ -26,8 +26,8 @@ Expressions split_conjunction(const Expression& condition);
 void append_conjuncts(Conjuncts& conjuncts, const std::optional<Expression>& condition);
 Expressions list_expressions(const Conjuncts& conjuncts);
 
-// Removes and returns the conjuncts that can be evaluated before `variables` are set. As in
-// PostgreSQL, a volatile one must also read one of `row_variables`, and then runs for their rows.
+// Removes and returns the conjuncts that can be evaluated before `variables` are set. A
+// volatile one must also read one of `row_variables`, and then runs for their rows.
 Conjuncts take_independent_conjuncts(Conjuncts& conjuncts, const VariableSet& variables,
                                      const VariableSet& row_variables = {});
 
@@ -40,6 +40,10 @@ void move_matches_first(std::vector<Element>& elements, const auto& is_match) {
   }
   std::ranges::move(others, std::back_inserter(elements));
 }
+
+// Keeps the order within each clause. As in PostgreSQL, ON comes first unless WHERE has fewer
+// calls.
+Conjuncts merge_conjuncts(Conjuncts on_conjuncts, Conjuncts where_conjuncts);
 
 // Puts the conjuncts that cannot fail first, so that they guard the others. A volatile conjunct
 // never moves forward, and as in PostgreSQL, only those with fewer calls move before it.

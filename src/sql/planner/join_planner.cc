@@ -105,6 +105,12 @@ struct Planner::JoinInput {
   bool is_argument_source = false;  // Such an input reads it, directly or not.
   bool is_stored = false;           // Other inputs are joined between its arguments and it.
 
+  // Returns the variables whose volatile conjuncts run inside this input, before its volatile
+  // calls.
+  VariableSet get_early_variables() const {
+    return is_volatile && !item->children.empty() ? variables : VariableSet();
+  }
+
   // The input with the highest rank is joined next. The criteria, in order: its LATERAL references
   // are available; a condition connects it to the joined inputs; it has no side effects for rows
   // that another input could remove; it is an argument source, whose rows later joins then repeat
@@ -327,14 +333,15 @@ Operator Planner::plan_table(const FromItem& item, AccessChoice choice) {
       std::move(choice.remaining_conditions));
 }
 
-// Orders the inputs greedily, and applies each conjunct as early as possible.
+// Orders the inputs greedily, and applies each conjunct as early as possible. A volatile one
+// follows the joins, which can remove its rows, unless it must limit the calls of a volatile input.
 Operator Planner::plan_inner_join(const FromItems& items, Conjuncts conjuncts) {
   FromItems leaves;
-  Conjuncts outer_conjuncts = std::exchange(conjuncts, {});
+  Conjuncts on_conjuncts;
   for (const FromItem* item : items) {
-    flatten_inner_joins(*item, leaves, conjuncts);
+    flatten_inner_joins(*item, leaves, on_conjuncts);
   }
-  std::ranges::move(outer_conjuncts, std::back_inserter(conjuncts));
+  conjuncts = merge_conjuncts(std::move(on_conjuncts), std::move(conjuncts));
   std::vector<JoinInput> inputs;
   VariableSet pending_variables;
   for (const FromItem* leaf : leaves) {
@@ -363,9 +370,15 @@ Operator Planner::plan_inner_join(const FromItems& items, Conjuncts conjuncts) {
         plan = StoredScanScope{std::move(plan), {input.item}, /*is_per_row=*/true};
       }
     }
+    if (plan && next->is_volatile_lateral) {
+      Conjuncts guards = take_independent_conjuncts(conjuncts, pending_variables, joined_variables);
+      order_conjuncts(guards);
+      plan = add_filter(std::move(plan), list_expressions(guards));
+    }
     absl::erase_if(pending_variables,
                    [&](VariableIndex variable) { return next->variables.contains(variable); });
-    Conjuncts ready = take_independent_conjuncts(conjuncts, pending_variables, next->variables);
+    Conjuncts ready =
+        take_independent_conjuncts(conjuncts, pending_variables, next->get_early_variables());
     plan = plan ? add_join(std::move(plan), joined_variables, *next, std::move(ready),
                            JoinKind::kInner)
                 : plan_item(*next->item, std::move(ready));
@@ -385,10 +398,18 @@ Operator Planner::plan_outer_join(const FromItem& join, Conjuncts conjuncts) {
                 "FOR UPDATE cannot be applied to the nullable side of an outer join");
   }
   const VariableSet left_variables = collect_live_variables(left);
-  Operator left_plan =
-      plan_item(left, kind == JoinKind::kLeft
-                          ? take_independent_conjuncts(conjuncts, right.variables, left_variables)
-                          : Conjuncts());
+  // A volatile conjunct follows those that can remove its rows, as in plan_inner_join.
+  const bool postpones_volatile =
+      std::ranges::any_of(conjuncts,
+                          [&](const Conjunct& conjunct) {
+                            return !conjunct.is_volatile && conjunct.reads_any(right.variables);
+                          }) &&
+      !Usage(join.children).is_volatile;
+  Operator left_plan = plan_item(
+      left, kind == JoinKind::kLeft
+                ? take_independent_conjuncts(conjuncts, right.variables,
+                                             postpones_volatile ? VariableSet() : left_variables)
+                : Conjuncts());
   Conjuncts join_conjuncts;
   append_conjuncts(join_conjuncts, join.condition);
   return add_filter(
@@ -411,7 +432,8 @@ Operator Planner::add_join(Operator left, const VariableSet& left_variables, con
   Conjuncts pair_conjuncts = conjuncts;
   Conjuncts right_conjuncts;
   if (kind != JoinKind::kFull) {
-    right_conjuncts = take_independent_conjuncts(pair_conjuncts, left_variables, right.variables);
+    right_conjuncts =
+        take_independent_conjuncts(pair_conjuncts, left_variables, right.get_early_variables());
   }
   HashJoin join{.kind = kind,
                 .left_variables = list_variables(left_variables),

@@ -257,13 +257,14 @@ bool is_unused_join(const FromItem& join, const QueryLevel& level) {
 }
 
 // As in PostgreSQL, the condition of such a LEFT JOIN is never evaluated, and so cannot fail.
-void remove_unused_joins(FromItem& item, const QueryLevel& level) {
+// A volatile statement keeps a correlated one, which can be the reason why a subquery runs per row.
+void remove_unused_joins(FromItem& item, const QueryLevel& level, bool is_volatile_statement) {
   while (item.join_kind == JoinKind::kLeft && item.condition && !is_infallible(*item.condition) &&
-         is_unused_join(item, level)) {
+         is_unused_join(item, level) && !(is_volatile_statement && Usage(item).is_correlated())) {
     item = FromItem(std::move(item.children[0]));
   }
   for (FromItem& child : item.children) {
-    remove_unused_joins(child, level);
+    remove_unused_joins(child, level, is_volatile_statement);
   }
 }
 
@@ -279,7 +280,7 @@ void move_constant_operands_first(Expression& expression) {
   }
 }
 
-void remove_unused_results(const QueryLevel& level) {
+void remove_unused_results(const QueryLevel& level, bool is_volatile_statement) {
   const auto remove_unused_calls = [&](auto& calls) {
     const ReadCounts read_counts = calls.empty() ? ReadCounts() : count_reads(level);
     std::erase_if(calls, [&](const auto& call) {
@@ -291,7 +292,7 @@ void remove_unused_results(const QueryLevel& level) {
     remove_unused_calls(level.query->aggregates);
   }
   if (level.from != nullptr) {
-    remove_unused_joins(*level.from, level);
+    remove_unused_joins(*level.from, level, is_volatile_statement);
   }
   std::optional<ReadCounts> read_counts;
   visit_leaf_items(level.from, [&](FromItem& item, bool) {
@@ -306,7 +307,8 @@ void remove_unused_results(const QueryLevel& level) {
 
 BoundStatement rewrite_statement(BoundStatement statement) {
   copy_common_tables(statement);
-  if (Usage(statement).is_volatile) {
+  const bool is_volatile_statement = Usage(statement).is_volatile;
+  if (is_volatile_statement) {
     visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
       record_lateral_references(level, statement.variable_types);
     });
@@ -319,8 +321,8 @@ BoundStatement rewrite_statement(BoundStatement statement) {
       }
     });
   });
-  visit_levels(statement, LevelOrder::kOuterFirst, [](const QueryLevel& level) {
-    remove_unused_results(level);
+  visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
+    remove_unused_results(level, is_volatile_statement);
     level.visit_roots(move_constant_operands_first);
     push_down_conditions(level);
   });

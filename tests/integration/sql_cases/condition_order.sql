@@ -21,6 +21,15 @@ SELECT id, (SELECT count(*) FROM notes n WHERE n.kind = p.kind AND n.reference::
 SELECT id, (SELECT count(*) FROM notes n WHERE n.reference::int = p.id) FROM purchases p
 SELECT reference, (SELECT count(*) FROM purchases p WHERE n.kind = p.kind AND CASE WHEN n.kind = p.kind THEN n.reference::int END = p.amount) FROM notes n
 SELECT id FROM purchases p JOIN notes n ON n.reference::int = p.amount AND n.kind >= p.kind
+SELECT id FROM purchases WHERE 2 / (amount - 1) > 0 AND amount = ANY (ARRAY[coalesce(2, 0), 4])
+SELECT id FROM purchases WHERE 2 / amount > 0 AND amount IN (-1, 1)
+-- Between ON and WHERE, the condition with fewer calls runs first.
+SELECT id FROM notes n JOIN purchases p ON n.reference::int > 0 WHERE ascii(n.reference) < 58
+SELECT id FROM notes n JOIN purchases p ON ascii(n.reference) < 58 WHERE n.reference::int > 0
+SELECT id FROM notes n JOIN purchases p ON n.reference::int > 0 WHERE trim(n.kind) = 'a'
+SELECT id FROM notes n JOIN purchases p ON 2 / p.amount > 0 WHERE p.amount = (SELECT 1)
+-- The recursive term also runs after an empty non-recursive term.
+WITH RECURSIVE r (n) AS (SELECT 0 WHERE false UNION (SELECT n + 1 FROM r WHERE n < 2 UNION SELECT 1)) SELECT n FROM r
 -- Calls over one window see one order of rows.
 SELECT bool_and(a = b) FROM (SELECT row_number() OVER w AS a, rank() OVER w AS b FROM generate_series(1, 100) n WINDOW w AS (ORDER BY random(), n)) s
 SELECT bool_and(a = -b) FROM (SELECT first_value(n) OVER w AS a, rank() OVER (ORDER BY n DESC) r, first_value(-n) OVER w AS b FROM generate_series(1, 100) n WINDOW w AS (PARTITION BY n % 3 ORDER BY n % 2)) s WHERE r > 0

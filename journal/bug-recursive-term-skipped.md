@@ -1,0 +1,12 @@
+# Bug: recursive term skipped
+
+A recursive query with an empty non-recursive term was empty, even if its recursive term returns rows for an
+empty working table. 0.2.0 has the bug too.
+
+Found by an independent tester of the query fixes (a model).
+
+**Cause.** The loop ended at the first empty working table.
+
+**Fix.** The recursive term runs at least once.
+
+**Test.** `tests/integration/sql_cases/condition_order.sql`.

@@ -1,0 +1,15 @@
+# Bug: volatile condition runs before join
+
+`WHERE c.slot_name = 'a' AND pg_drop_replication_slot(s.slot_name)::text = ''` over a join of `c` and `s` dropped
+every slot.
+
+Found by an independent tester of the query fixes (a model), as a regression after 0.2.0.
+
+**Cause.** The planner moved a volatile condition to the scan of its table. PostgreSQL does too, but first derives
+`s.slot_name = 'a'` from the equalities.
+
+**Fix.** A volatile condition follows the joins that can remove its rows, unless a volatile lateral item needs it
+first. The cost: where a join repeats a row, the condition runs once per joined row, as in 0.2.0, and so more
+often than in PostgreSQL.
+
+**Test.** `test_condition_drops_only_the_selected_slots` in `tests/integration/test_volatile_calls.py`.
