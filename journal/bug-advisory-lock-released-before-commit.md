@@ -1,8 +1,8 @@
-# Bug: advisory lock released before commit
+# A terminated session released its advisory lock too early
 
-Terminating a committing session frees its advisory locks before others can see the commit.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/transaction/transaction.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by.** An independent tester of transactions (a model).
+- **Symptom.** Two sessions both ran an insert that the lock should have allowed once.
+- **Cause.** The locks of a commit with an unknown outcome were retained, but not the session's own.
+- **Fix.** The retained workspace also keeps the session locks of its owner.
+- **Test.** `test_session_lock_outlasts_the_commit_of_a_terminated_holder` in
+  `tests/integration/test_interrupted_commits.py`.

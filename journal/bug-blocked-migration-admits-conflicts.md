@@ -1,8 +1,12 @@
-# Bug: blocked migration admits conflicts
+# A blocked migration admitted new conflicts
 
-While conflicts block the Unicode migration, more can be inserted.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/sql/ddl/unicode_migration.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by.** An independent tester of operations (a model).
+- **Symptom.** With `migration_blocked`, `köln` could be inserted beside `KÖLN` under a unique `lower(name)`.
+- **Cause.** The copies were built only if there was no conflict, and erased after a failed attempt.
+- **Fix.** They are always added, and stay between attempts. While conflicts exist, the build of a unique copy
+  skips the rows that it rejects.
+- **Cost and scope.** Writers maintain the copies for as long as the migration waits, and a rewrite of a table
+  with conflicts fails. Of two conflicting rows only one has an entry, so after its deletion a third can be
+  inserted until the next attempt.
+- **Test.** `test_waiting_migration_admits_no_new_conflict` in `tests/formats/test_unicode_migration.py`. It
+  replaces an assertion that such an insert succeeds.

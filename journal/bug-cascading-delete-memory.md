@@ -1,8 +1,8 @@
-# Bug: cascading delete memory
+# A DELETE that cascaded to several tables exceeded the memory budget
 
-`ON DELETE CASCADE` into several tables exceeds the memory budget.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/sql/executor/foreign_keys.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by.** An independent tester of transactions (a model).
+- **Symptom.** 944 MiB with a budget of 256 MB.
+- **Cause.** The key changes of actions had one queue for each run of one table, so for each row. None grew
+  large enough to spill.
+- **Fix.** All actions share one spilling queue, whose entries name their table.
+- **Test.** `test_cascade_to_several_tables_spills_its_changes` in `tests/integration/test_foreign_keys.py`.

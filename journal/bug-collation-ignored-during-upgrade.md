@@ -1,8 +1,8 @@
-# Bug: collation ignored during upgrade
+# COLLATE "C" was accepted and dropped during the upgrade
 
-`COLLATE "C"` has no effect if it is declared during an upgrade from 0.1.0.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/catalog/change.cc`, `src/sql/binder/collation.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by.** An independent tester of operations (a model).
+- **Symptom.** A column declared while a node still ran 0.1.0 had Unicode rules after the migration.
+- **Cause.** Format 1 has no field for a column's collation, and its encoder omitted it.
+- **Fix.** Below cluster version 2, any statement that would store one gets 0A000. The nodes of 0.1.0 could not
+  read it.
+- **Test.** `FirstFormatTest.RefusesACollationThatItCannotStore`.

@@ -1,8 +1,7 @@
-# Bug: default null blocks alter column
+# DEFAULT NULL made valid ALTER COLUMN commands fail
 
-Some `ALTER COLUMN` commands are wrongly refused on a column with `DEFAULT NULL`.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/sql/ddl/table_columns.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by.** An independent tester of transactions (a model).
+- **Symptom.** 42804 for TYPE with USING, and 55000 for ADD GENERATED.
+- **Cause.** A null constant counted as a default.
+- **Fix.** Both commands first remove such a default, which also covers stored tables.
+- **Test.** `test_null_default_is_no_default` in `tests/integration/test_column_defaults.py`.

@@ -1,8 +1,7 @@
-# Bug: do nothing keeps key lock
+# ON CONFLICT DO NOTHING kept the lock of a skipped key
 
-A key that `ON CONFLICT DO NOTHING` skips stays locked, which blocks other writers.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/sql/executor/modify.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by.** An independent tester of transactions (a model).
+- **Symptom.** 40P01 for two transactions that never wait in PostgreSQL.
+- **Cause.** The keys of earlier arbiters stayed locked when a later one had a conflict.
+- **Fix.** The skipped row rolls back to a savepoint.
+- **Test.** `test_skipped_insert_keeps_no_key_lock` in `tests/integration/test_key_locks.py`.

@@ -1,8 +1,7 @@
-# Bug: drop identity drops other sequences
+# DROP IDENTITY dropped the column's other sequences
 
-`DROP IDENTITY` also removes any other sequence that the column owns.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/sql/ddl/table_identity.cc`.
-
-The bug is open. The case `drop-identity-drops-other-sequences` in `tests/known_issues` shows it.
+- **Found by.** An independent tester of transactions (a model).
+- **Symptom.** The sequence of a former serial column was gone.
+- **Cause.** It dropped every sequence that the column owned.
+- **Fix.** It drops only the one that the identity's default calls.
+- **Test.** `test_drop_identity_keeps_other_sequences` in `tests/integration/test_column_defaults.py`.

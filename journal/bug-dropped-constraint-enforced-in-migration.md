@@ -1,8 +1,10 @@
-# Bug: dropped constraint enforced in migration
+# A constraint that was dropped during the Unicode migration was still enforced
 
-Dropping a constraint during the Unicode migration leaves it in force, so `ON CONFLICT` omits rows.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/sql/ddl/unicode_migration.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by.** An independent tester of operations (a model).
+- **Symptom.** 23505 or 23514 for a hidden `pg_unicode_*` copy, and `ON CONFLICT DO NOTHING` skipped rows. After
+  a change to `COLLATE "C"`, the copies stayed for good.
+- **Cause.** A drop left the copy, and the clean-up visited only tables that still depended on the rules.
+- **Fix.** A drop removes the copy too. Any table with a copy counts as affected, also in a database that 0.2.0
+  has migrated: each new primary checks that once.
+- **Test.** `test_no_copy_outlives_its_index_or_check` in `tests/formats/test_unicode_migration.py`. No fixture
+  has a copy that 0.2.0 left.

@@ -1,8 +1,7 @@
-# Bug: empty statement crashes execute
+# EXECUTE of an empty statement crashed the node
 
-`EXECUTE` crashes the node if the prepared statement is empty.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/server/utility/prepared_statements.cc`, `src/server/session/portal.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by.** An independent tester of the code (a model).
+- **Symptom.** SIGSEGV after a Parse message that had only a comment.
+- **Cause.** `open_cursor` assumed a plan or a utility.
+- **Fix.** `EXECUTE` returns its own tag for an empty statement.
+- **Test.** `test_execute_of_an_empty_statement` in `tests/integration/test_failing_statements.py`.

@@ -1,8 +1,8 @@
-# Bug: for update duplicates row
+# FOR UPDATE returned one row twice
 
-Beside a concurrent writer, `FOR UPDATE` can return a duplicate row.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/transaction/transaction_locks.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by.** An independent tester of transactions (a model).
+- **Symptom.** After a wait for a transaction that deleted one row and moved another onto its key, the moved row
+  came twice.
+- **Cause.** The log of key updates had no deletions, so the deleted row resolved to whichever row had its key.
+- **Fix.** The log also has deletions; see [the recheck's differences](bug-read-committed-recheck-differs.md).
+- **Test.** `test_new_row_with_the_key_of_an_old_one_is_another_row` in `tests/integration/test_isolation.py`.

@@ -1,8 +1,13 @@
-# Bug: for update stale lateral values
+# FOR UPDATE kept stale lateral values
 
-After a lock wait, `FOR UPDATE` with a lateral subquery can return a row that no longer qualifies.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/sql/executor/row_lock.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by.** An independent tester of transactions (a model).
+- **Symptom.** After a lock wait, the query returned the new row with values that a lateral subquery had
+  computed from the old one, although it now failed the condition.
+- **Cause.** The recheck evaluated only join conditions. PostgreSQL merges a simple lateral subquery into its
+  parent, and so rechecks it too.
+- **Fix.** The recheck evaluates the conditions and outputs of such a subquery, or of a one-row VALUES list, on
+  the same rows of its FROM list. The plan carries those rows through joins and sorts, with a variable that
+  tells whether an outer join produced any.
+- **Cost and scope.** As in PostgreSQL, a function or a subquery with an aggregate, a sort or a limit keeps its
+  old row. So does a lateral UNION ALL, which PostgreSQL rechecks.
+- **Test.** `test_recheck_of_a_lateral_subquery_matches_postgres` in `tests/integration/test_isolation.py`.

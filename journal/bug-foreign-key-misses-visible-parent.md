@@ -1,8 +1,7 @@
-# Bug: foreign key misses visible parent
+# A foreign key check missed a parent that a standby had shown
 
-A foreign key can reject a row whose parent is already visible on a standby.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/transaction/transaction_references.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by.** An independent tester of transactions (a model).
+- **Symptom.** 23503 for the child of a row from a spilled transaction.
+- **Cause.** The lookup by primary key never waited for committed but unapplied WAL.
+- **Fix.** After a miss it waits and looks again, as the lookup by unique index does.
+- **Test.** `test_primary_has_what_a_standby_has_shown` in `tests/integration/test_statement_snapshots.py`.

@@ -1,8 +1,13 @@
-# Bug: interval index after upgrade
+# An index on a cast to interval second kept the keys of 0.1.0
 
-An index from 0.1.0 on a cast to `interval second` returns wrong rows and does not enforce uniqueness.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/types/typmod.cc`, `src/sql/ddl/unicode_conflicts.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by.** An independent tester of operations (a model).
+- **Symptom.** After the upgrade, lookups missed rows and returned others, and duplicates were accepted.
+- **Cause.** 0.1.0 dropped the fraction in that cast and 0.2.0 keeps it, but nothing rebuilt the index.
+- **Fix.** The Unicode migration rebuilds these indexes, and queries do not use them before it. In a database
+  that is already migrated, each new primary compares them with their tables, and rebuilds those that differ.
+  Duplicates are reported as `migration_blocked`.
+- **Cost and scope.** One scan for each such index and primary process. Until the rebuild, a duplicate of an old
+  row is accepted and then blocks it, and a migrated database still reads the old index. Checks and row filters
+  follow the new cast without a validation. A cast that keeps the old result until the migration was rejected,
+  because it would truncate stored values again.
+- **Test.** `test_index_on_a_cast_to_seconds_is_rebuilt` in `tests/formats/test_unicode_migration.py`.

@@ -1,8 +1,10 @@
-# Bug: key share omits rows
+# FOR KEY SHARE omitted rows whose key had just changed
 
-`FOR KEY SHARE` misses a row after a concurrent change of its key.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/transaction/transaction_locks.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by.** An independent tester of transactions (a model).
+- **Symptom.** After a wait for an update of 2,000 primary keys, the query returned 0 to 1,997 rows.
+- **Cause.** A commit releases its keys one by one. The waiter followed the row to its new key, whose lock does
+  not conflict with FOR KEY SHARE, and found no version there yet.
+- **Fix.** A statement that follows a key update first waits until that commit is visible.
+- **Cost and scope.** Following a moved row takes a quorum round trip.
+- **Test.** `test_key_share_follows_rows_while_their_locks_are_released` in
+  `tests/integration/test_isolation.py`.

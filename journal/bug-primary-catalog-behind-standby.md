@@ -1,8 +1,13 @@
-# Bug: primary catalog behind standby
+# The primary lacked a table that a standby had shown
 
-The primary's catalog and `pg_current_wal_lsn()` can be older than what a standby has shown.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/transaction/transaction.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by.** An independent tester of durability (a model).
+- **Symptom.** 42P01 on the primary after a successful read on a standby. `pg_current_wal_lsn()` could be as
+  stale.
+- **Cause.** Only the first read of rows waited for the apply of committed WAL. Names were resolved before that.
+- **Fix.** `begin_statement` waits too while a catalog change of the term is unpublished. So do logins,
+  resumptions, replication commands, `SET ROLE`, `CHECKPOINT`, `ALTER SYSTEM`, and `PREPARE` and `EXECUTE` with
+  arguments. `pg_current_wal_lsn()` waits for the apply of the committed WAL.
+- **Cost and scope.** Statements and logins beside DDL wait for its apply; the cost was not measured. `SHOW` of
+  a superuser's setting still checks the applied catalog.
+- **Test.** `test_primary_has_what_a_standby_has_shown` and the three tests after it in
+  `tests/integration/test_statement_snapshots.py`.

@@ -1,8 +1,12 @@
-# Bug: row lock memory pool deadlock
+# Row locks and a memory pool deadlocked for 60 s
 
-Sessions that wait for each other's row locks and row memory hang for 60 s.
-
-Found on the release build of 0.2.0 by an independent tester (a model). The suspected cause is in
-`src/server/session/request_memory.h`, `src/runtime/memory_pool.cc`.
-
-The bug is open. It has no expected-failure test yet.
+- **Found by.** An independent tester of queries (a model).
+- **Symptom.** Thirty sessions that locked and updated one 1 MB row all stopped, until the holder got 53200.
+  Large statement texts did the same.
+- **Cause.** The sessions that waited for the lock held all grants of the pool, and had borrowed the free work
+  memory.
+- **Fix.** The lock table marks a task once another waits for it, and each pool has a further share for marked
+  tasks. Releasing a grant during a lock wait was rejected: the waiter's row or parse tree stays in memory.
+- **Cost and scope.** The share is a quarter of the pool, or one larger request. Marked tasks that fill it while
+  they wait for other locks can still cause 53200 after 60 s.
+- **Test.** `test_lock_waiters_leave_memory_for_the_holder` in `tests/integration/test_session_memory.py`.

@@ -31,8 +31,8 @@ snapshot, so one commit changes the flag and the indexes for all of them.
 | Keep old indexes under ASCII rules for ever | Not built. Queries could no longer use them, and the duplicates would continue. |
 | Build copies as `CREATE INDEX CONCURRENTLY` does, then swap their storage in | Chosen. The swap waits at most 100 ms for its table locks, and otherwise tries again. |
 
-A scan looks for conflicts before any copy exists, so a migration that waits changes nothing and can name
-many rows, where a failed build would name one. DDL under the old rules shares a lock with the swap, which
+A scan looks for conflicts before the copies are built, so a migration that waits can name many rows, where a
+failed build would name one. It [keeps its copies](bug-blocked-migration-admits-conflicts.md). DDL under the old rules shares a lock with the swap, which
 starts again if an index has appeared without a copy.
 
 The format test showed that `test_decoding` consumers got each step as an empty transaction. The steps now

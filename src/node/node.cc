@@ -171,6 +171,8 @@ void Node::start() {
     record_initialization();
   }
   database_.set_commit_watermark(replicator_.get_commit_watermark());
+  database_.set_lease_waiter(
+      [this](Term term) { return replicator_.wait_for_lease() && get_writable_term() == term; });
   log_info("recovery starts at {}; the WAL ends at {}", format_lsn(initial_checkpoint_.redo_lsn),
            format_lsn(wal_.get_flush_watermark().get_lsn()));
   replayer_.emplace(initial_checkpoint_, wal_, replicator_.get_commit_watermark(), database_,

@@ -52,7 +52,9 @@ size_t MemoryPool::get_capacity() { return std::max(get_memory_budget() / 32, kM
 
 MemoryPool::GrantPtr MemoryPool::try_grant_unlocked(Lane& lane, size_t size,
                                                     size_t work_memory_limit) {
-  const size_t capacity = get_capacity() / (&lane == &small_lane_ ? 4 : 1);
+  const bool has_full_share =
+      &lane == &large_lane_ || (&lane == &lock_holder_lane_ && lane.grant_count == 0);
+  const size_t capacity = get_capacity() / (has_full_share ? 1 : 4);
   size_t pool_size = 0;
   MemoryReservation borrowed;
   if (lane.used_size + size <= capacity) {
@@ -87,6 +89,12 @@ MemoryPool::GrantPtr MemoryPool::acquire_memory(const Request& request) {
     if (lane.waiters.front() == &task || is_stalled) {
       const size_t limit = get_work_memory_limit() / (is_stalled && request.holds_locks ? 1 : 2);
       if (GrantPtr grant = try_grant_unlocked(lane, request.size, limit)) {
+        return grant;
+      }
+    }
+    if (task.is_blocking_others()) {
+      if (GrantPtr grant =
+              try_grant_unlocked(lock_holder_lane_, request.size, get_work_memory_limit())) {
         return grant;
       }
     }

@@ -11,7 +11,8 @@ namespace walshift::runtime {
 // Admission control for memory that a request needs only while it runs. The pool has its own share
 // of the memory budget, then borrows work memory while half of that is free, and then makes
 // requests wait in order. Small requests have a separate share and queue, so that they do not wait
-// behind large ones. Thread-safe. Must outlive its grants.
+// behind large ones. A last share is for the tasks that block others, because those can hold all
+// other grants. Thread-safe. Must outlive its grants.
 //
 // A task that waits must hold no grant of the same pool, and all tasks use pools in one order.
 class MemoryPool {
@@ -64,6 +65,7 @@ class MemoryPool {
   mutable std::mutex mutex_;
   Lane small_lane_;
   Lane large_lane_;
+  Lane lock_holder_lane_;  // Has no waiters of its own.
 };
 
 }  // namespace walshift::runtime

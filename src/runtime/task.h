@@ -20,8 +20,8 @@ enum class Interrupts { kAll, kFatalOnly, kNone };
 // primitive is built on park and unpark, so it works for both. A coroutine may wait inside a catch
 // block or a destructor.
 //
-// unpark, interrupt and is_urgent are thread-safe; keep the task alive with shared_from_this. The
-// other methods are for the task itself.
+// unpark, interrupt, is_urgent and set_blocking_others are thread-safe; keep the task alive with
+// shared_from_this. The other methods are for the task itself.
 class Task : public std::enable_shared_from_this<Task> {
  public:
   virtual ~Task() = default;
@@ -41,6 +41,12 @@ class Task : public std::enable_shared_from_this<Task> {
   // that others are waiting for.
   void set_urgent(bool is_urgent) { is_urgent_.store(is_urgent, std::memory_order_relaxed); }
   bool is_urgent() const { return is_urgent_.load(std::memory_order_relaxed); }
+
+  // Set once another task waits for a lock of this task's current transaction.
+  void set_blocking_others(bool is_blocking) {
+    is_blocking_others_.store(is_blocking, std::memory_order_relaxed);
+  }
+  bool is_blocking_others() const { return is_blocking_others_.load(std::memory_order_relaxed); }
 
   // Makes the current or next interruptible wait throw `error`. A fatal error stays pending
   // forever; any other is thrown once.
@@ -78,6 +84,7 @@ class Task : public std::enable_shared_from_this<Task> {
   friend void yield_if_due(Interrupts interrupts);
 
   std::atomic<bool> is_urgent_ = false;
+  std::atomic<bool> is_blocking_others_ = false;
   bool are_interrupts_deferred_ = false;
   std::atomic<bool> has_interrupt_ = false;
   std::mutex interrupt_mutex_;

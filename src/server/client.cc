@@ -129,7 +129,7 @@ std::pair<Oid, std::string> authenticate_user(const ServerContext& server,
     throw Error(sql_state::kInvalidAuthorizationSpecification,
                 "no user name specified in startup packet");
   }
-  const catalog::CatalogPtr catalog = server.node.get_database().get_catalog();
+  const catalog::CatalogPtr catalog = server.node.get_database().wait_for_committed_catalog();
   const catalog::Role* role = sql::find_role(*catalog, user->second);
   const std::shared_ptr<const SettingSnapshot> settings = server.settings.get_snapshot();
   const std::optional<ScramVerifier> verifier = find_verifier(*settings, role);

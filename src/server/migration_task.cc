@@ -53,7 +53,8 @@ class BackgroundSession final : public sql::SessionContext {
 };
 
 // Returns what prevented the migration, if anything did.
-std::optional<Problem> attempt_migration(const ServerContext& server, Term term) {
+std::optional<Problem> attempt_migration(const ServerContext& server, Term term,
+                                         bool changes_rules) {
   std::string cause;
   try {
     BackgroundSession session(server, term);
@@ -63,12 +64,13 @@ std::optional<Problem> attempt_migration(const ServerContext& server, Term term)
           return server.engine.open_cursor(plan, {}, session);
         });
     if (conflicts.empty()) {
-      log_info("the migration to Unicode case rules is complete");
+      if (changes_rules) {
+        log_info("the migration to Unicode case rules is complete");
+      }
       return std::nullopt;
     }
-    cause =
-        fmt::format("under them, {}; change or delete these rows, or drop the index or constraint",
-                    fmt::join(conflicts, "; "));
+    cause = fmt::format("{}; change or delete these rows, or drop the index or constraint",
+                        fmt::join(conflicts, "; "));
   } catch (const Error& error) {
     runtime::check_interrupts();
     if (server.node.get_writable_term() != term) {
@@ -76,7 +78,11 @@ std::optional<Problem> attempt_migration(const ServerContext& server, Term term)
     }
     cause = error.get_message();
   }
-  return Problem{"migration_blocked", "the migration to Unicode case rules waits: " + cause};
+  return Problem{"migration_blocked",
+                 fmt::format("{} waits: {}",
+                             changes_rules ? "the migration to Unicode case rules"
+                                           : "the rebuild of an index from release 0.1.0",
+                             cause)};
 }
 
 }  // namespace
@@ -86,11 +92,14 @@ void run_migration_task(const ServerContext& server) {
     // A writable node has applied all earlier terms, so the catalog is read after the term.
     const Term term = server.node.get_writable_term();
     const catalog::CatalogPtr catalog = server.node.get_database().get_catalog();
-    const bool is_due = term != 0 && !catalog->has_unicode_rules() &&
+    const bool is_migrated = catalog->find_schema(catalog::kSystemSchemaOid)->has_unicode_rules;
+    const bool is_due = term != 0 && (is_migrated || !catalog->has_unicode_rules()) &&
                         server.node.get_cluster_version() >= kFormatVersion2;
     const TimePoint start_time = get_monotonic_time();
-    server.node.set_migration_problem(is_due ? attempt_migration(server, term) : std::nullopt);
-    if (catalog->find_schema(catalog::kSystemSchemaOid)->has_unicode_rules) {
+    const std::optional<Problem> problem =
+        is_due ? attempt_migration(server, term, !is_migrated) : std::nullopt;
+    server.node.set_migration_problem(problem);
+    if (is_due && is_migrated && !problem && server.node.get_writable_term() == term) {
       return;
     }
     delay = kRetryDelayFactor * (get_monotonic_time() - start_time);

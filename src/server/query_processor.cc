@@ -448,6 +448,7 @@ class QueryProcessor {
     statement->check_transaction_state(session_);
     has_bound_portal_ = true;
     block_.get_transaction();  // Its end closes the portal.
+    statement->refresh_catalog_for_parameters(session_);
     types::Row parameters = read_parameters(reader, statement->get_parameter_types());
     Formats result_formats;
     read_formats(reader, result_formats);

@@ -29,7 +29,7 @@ Attachment attach_new_session(Session& session, bool is_direct) {
 }
 
 SessionOptions make_resumed_options(const ServerContext& server, const SessionIdentity& identity) {
-  const catalog::CatalogPtr catalog = server.node.get_database().get_catalog();
+  const catalog::CatalogPtr catalog = server.node.get_database().wait_for_committed_catalog();
   const catalog::Role* role = sql::find_role(*catalog, identity.user_oid);
   SessionOptions options{
       .user_name = role != nullptr ? role->name : std::to_string(identity.user_oid),

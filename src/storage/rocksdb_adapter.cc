@@ -2,6 +2,7 @@
 
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/flush_block_policy.h>
 #include <rocksdb/merge_operator.h>
 #include <rocksdb/sst_file_manager.h>
 #include <rocksdb/table.h>
@@ -91,11 +92,50 @@ class WarningLogger final : public rocksdb::Logger {
   }
 };
 
+// The index has an entry for each block, which it cannot shorten if the keys have a long common
+// prefix, and its top level stays in memory. So long keys get proportionally large blocks.
+class KeySizeBlockPolicy final : public rocksdb::FlushBlockPolicy {
+ public:
+  KeySizeBlockPolicy(const rocksdb::BlockBasedTableOptions& options,
+                     const rocksdb::BlockBuilder& block)
+      : min_size_(options.block_size), deviation_(options.block_size_deviation), block_(block) {}
+
+  bool Update(const rocksdb::Slice& key, const rocksdb::Slice& value) override {
+    constexpr size_t kMinKeyCount = 16;
+    constexpr size_t kMaxBlockSize = size_t{1} << 20;
+    if (const size_t size = std::clamp(kMinKeyCount * key.size(), min_size_, kMaxBlockSize);
+        size != size_) {
+      size_ = size;
+      policy_.reset(
+          rocksdb::FlushBlockBySizePolicyFactory::NewFlushBlockPolicy(size, deviation_, block_));
+    }
+    return policy_->Update(key, value);
+  }
+
+ private:
+  const size_t min_size_;
+  const int deviation_;
+  const rocksdb::BlockBuilder& block_;
+  size_t size_ = 0;  // That of policy_.
+  std::unique_ptr<rocksdb::FlushBlockPolicy> policy_;
+};
+
+class KeySizeBlockPolicyFactory final : public rocksdb::FlushBlockPolicyFactory {
+ public:
+  const char* Name() const override { return "KeySizeBlockPolicyFactory"; }
+  rocksdb::FlushBlockPolicy* NewFlushBlockPolicy(
+      const rocksdb::BlockBasedTableOptions& options,
+      const rocksdb::BlockBuilder& block) const override {
+    return new KeySizeBlockPolicy(options, block);
+  }
+};
+
 rocksdb::BlockBasedTableOptions make_table_options(size_t cache_bytes) {
   rocksdb::BlockBasedTableOptions options;
   options.block_cache = rocksdb::NewLRUCache(cache_bytes);
   options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   options.checksum = rocksdb::kXXH3;
+  options.flush_block_policy_factory = std::make_shared<KeySizeBlockPolicyFactory>();
   // Partitioned indexes and filters in the cache keep memory independent of the row count.
   options.cache_index_and_filter_blocks = true;
   options.pin_l0_filter_and_index_blocks_in_cache = true;

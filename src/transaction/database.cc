@@ -79,7 +79,8 @@ std::optional<Lsn> Database::read_newest_value(std::string_view key, std::string
 
 void Database::publish(Lsn lsn) {
   if (applier_->write_batch(lsn)) {
-    primary_state_->get_key_update_log().discard_updates(replace_snapshot(lsn));
+    replace_snapshot(lsn);
+    primary_state_->get_key_update_log().discard_updates(lsn);
   }
   if (const Term term = wal_.get_term_at(lsn); term > primary_state_->get_term()) {
     change_term(term);
@@ -88,16 +89,10 @@ void Database::publish(Lsn lsn) {
   primary_state_->publish_lsn(lsn);
 }
 
-Lsn Database::replace_snapshot(Lsn lsn) {
-  SnapshotPtr snapshot(new Snapshot{lsn, store_.create_snapshot(), applier_->get_catalog(),
-                                    applier_->get_overlays()},
-                       [this](const Snapshot* unused_snapshot) {
-                         const std::unique_ptr<const Snapshot> owner(unused_snapshot);
-                         const std::lock_guard guard(mutex_);
-                         snapshot_lsns_.erase(snapshot_lsns_.find(owner->lsn));
-                       });
+void Database::replace_snapshot(Lsn lsn) {
+  SnapshotPtr snapshot = std::make_shared<const Snapshot>(
+      Snapshot{lsn, store_.create_snapshot(), applier_->get_catalog(), applier_->get_overlays()});
   const std::lock_guard guard(mutex_);
-  snapshot_lsns_.insert(lsn);
   snapshot_.swap(snapshot);  // The previous one is released after the mutex.
   catalog_version_ = snapshot_->catalog->get_version();
   publications_id_ = snapshot_->catalog->get_publications_id();
@@ -105,7 +100,6 @@ Lsn Database::replace_snapshot(Lsn lsn) {
   if (!snapshot_->overlays.empty()) {
     chunked_commit_lsn_ = snapshot_->overlays.back().commit_lsn;
   }
-  return *snapshot_lsns_.begin();
 }
 
 void Database::change_term(Term term) {
@@ -133,6 +127,21 @@ void Database::announce_slot_creation(Term term) {
 SnapshotPtr Database::get_snapshot() const {
   const std::lock_guard guard(mutex_);
   return snapshot_;
+}
+
+Lsn Database::wait_for_committed_lsn() const {
+  applied_watermark_.wait_for(commit_watermark_->get_lsn());
+  return applied_watermark_.get_lsn();
+}
+
+catalog::CatalogPtr Database::wait_for_committed_catalog() const {
+  std::unique_lock lock(mutex_);
+  const bool should_wait = primary_state_->may_have_unpublished_catalog();
+  lock.unlock();
+  if (should_wait) {
+    wait_for_committed_lsn();
+  }
+  return get_catalog();
 }
 
 uint64_t Database::estimate_storage_size(catalog::StorageId storage_id) const {

@@ -4,7 +4,6 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <set>
 #include <string>
 
 #include "catalog/history.h"
@@ -46,6 +45,12 @@ class Database {
   // which a standby may already show. Call before the first transaction.
   void set_commit_watermark(const runtime::Watermark& watermark) { commit_watermark_ = &watermark; }
 
+  // `wait_for_lease` returns whether the node is still the primary of its argument. Call before the
+  // first transaction.
+  void set_lease_waiter(std::function<bool(Term)> wait_for_lease) {
+    wait_for_lease_ = std::move(wait_for_lease);
+  }
+
   std::unique_ptr<Transaction> begin(const TransactionOptions& options);
 
   // For the applier thread. apply_record takes the committed records in log order, and skips those
@@ -66,10 +71,15 @@ class Database {
   // The primary of `term` calls this before it appends the record that creates a slot.
   void announce_slot_creation(Term term);
 
-  // The end of the quorum-committed WAL, which a standby can apply before this node does.
+  // The end of the quorum-committed WAL.
   Lsn get_commit_lsn() const {
     return std::max(commit_watermark_->get_lsn(), applied_watermark_.get_lsn());
   }
+
+  // A standby can apply a commit before the primary does. The first waits for the apply of all
+  // committed WAL, and the second for that of its catalog changes.
+  Lsn wait_for_committed_lsn() const;
+  catalog::CatalogPtr wait_for_committed_catalog() const;
 
   // The last `lsn` given to publish. During redo, get_snapshot can be ahead of it.
   const runtime::Watermark& get_applied_watermark() const { return applied_watermark_; }
@@ -99,8 +109,7 @@ class Database {
   // Returns null unless `term` is that of the last published record.
   std::shared_ptr<PrimaryState> find_primary_state(Term term) const;
 
-  // Returns the LSN of the oldest snapshot in use.
-  Lsn replace_snapshot(Lsn lsn);
+  void replace_snapshot(Lsn lsn);
   void change_term(Term term);
 
   wal::Wal& wal_;
@@ -110,15 +119,15 @@ class Database {
   const std::unique_ptr<Applier> applier_;
   runtime::Watermark applied_watermark_;
   const runtime::Watermark* commit_watermark_ = &applied_watermark_;
+  std::function<bool(Term)> wait_for_lease_ = [](Term) { return true; };
   std::atomic<uint64_t> catalog_version_ = 0;          // Of snapshot_.
   std::atomic<uint64_t> publications_id_ = 0;          // Of snapshot_.
   std::atomic<Lsn> chunked_commit_lsn_ = kInvalidLsn;  // Of the latest overlay so far.
   std::atomic<bool> has_overlays_ = false;             // Of snapshot_.
 
-  // Guards the members below. The deleter of a snapshot takes it too, so no snapshot may be
-  // released under it. Only the applier writes primary_state_, and so reads it without the mutex.
+  // Guards the members below. Only the applier writes primary_state_, and so reads it without the
+  // mutex.
   mutable AdaptiveMutex mutex_;
-  std::multiset<Lsn> snapshot_lsns_;  // Of the snapshots in use.
   SnapshotPtr snapshot_;
   std::shared_ptr<PrimaryState> primary_state_;
   std::map<std::string, std::weak_ptr<const ExportedSnapshot>> exported_snapshots_;

@@ -32,7 +32,7 @@ class KeyUpdateLog::Run {
       : directory_(directory),
         prefix_(allocate_index_prefix(directory)),
         store_(directory.acquire_index()) {}
-  ~Run() { directory_.release_index(storage::make_prefix_range(prefix_)); }
+  ~Run() { directory_.release_index(std::move(store_), storage::make_prefix_range(prefix_)); }
 
   // Blocks the thread.
   void add_updates(std::span<const UpdateMap::iterator> updates) {
@@ -40,12 +40,12 @@ class KeyUpdateLog::Run {
     for (const auto& update : updates) {
       items.emplace_back(make_key(update->first.key, update->first.lsn), update->second);
     }
-    store_.put_items(items);
+    store_->put_items(items);
   }
 
   // Considers only the commits before `end_lsn`.
   std::optional<RowLocation> find_next_location(const RowLocation& location, Lsn end_lsn) const {
-    const auto iterator = store_.create_iterator(
+    const auto iterator = store_->create_iterator(
         {make_key(location.key, location.lsn + 1), make_key(location.key, end_lsn)},
         storage::Direction::kForward);
     if (!iterator->is_valid()) {
@@ -59,6 +59,7 @@ class KeyUpdateLog::Run {
   // The lowest and the highest commit LSN. Guarded by the log's mutex.
   Lsn first_lsn = kMaxLsn;
   Lsn last_lsn = kInvalidLsn;
+  bool has_failed = false;  // Guarded likewise.
 
  private:
   std::string make_key(std::string_view row_key, Lsn lsn) const {
@@ -71,7 +72,7 @@ class KeyUpdateLog::Run {
 
   SpillDirectory& directory_;
   const std::string prefix_;
-  storage::TemporaryStore& store_;
+  std::shared_ptr<storage::TemporaryStore> store_;
 };
 
 void KeyUpdateLog::add_update(const KeyUpdate& update, Lsn commit_lsn) {
@@ -96,7 +97,9 @@ void KeyUpdateLog::move_oldest_updates_to_disk(std::unique_lock<std::mutex>& loc
   }
   // A run that is partly obsolete stops growing, so that overlapping snapshots cannot retain it.
   std::shared_ptr<Run> run =
-      runs_.empty() || runs_.back()->first_lsn <= discard_lsn_ ? nullptr : runs_.back();
+      runs_.empty() || runs_.back()->has_failed || runs_.back()->first_lsn <= discard_lsn_
+          ? nullptr
+          : runs_.back();
   const bool is_new_run = run == nullptr;
   is_moving_ = true;
   lock.unlock();
@@ -115,6 +118,9 @@ void KeyUpdateLog::move_oldest_updates_to_disk(std::unique_lock<std::mutex>& loc
   lock.lock();
   if (updates.empty()) {
     retry_time_ = make_deadline(kMoveRetryInterval);
+    if (run != nullptr) {
+      run->has_failed = true;
+    }
   } else if (is_new_run) {
     runs_.push_back(run);
   }
@@ -141,6 +147,7 @@ size_t KeyUpdateLog::get_memory_size() const {
 void KeyUpdateLog::add_spill(std::shared_ptr<const Spill> spill, Lsn commit_lsn) {
   const std::lock_guard guard(mutex_);
   spills_.emplace(commit_lsn, std::move(spill));
+  discard_unneeded_updates();  // The commit can be visible already.
 }
 
 std::optional<RowLocation> KeyUpdateLog::find_next_location(const RowLocation& location) const {
@@ -173,8 +180,29 @@ std::optional<RowLocation> KeyUpdateLog::find_next_location(const RowLocation& l
   return next_location;
 }
 
-void KeyUpdateLog::discard_updates(Lsn oldest_snapshot_lsn) {
+Lsn KeyUpdateLog::add_reader() {
   const std::lock_guard guard(mutex_);
+  ++reader_counts_[snapshot_lsn_];
+  return snapshot_lsn_;
+}
+
+void KeyUpdateLog::remove_reader(Lsn lsn) {
+  const std::lock_guard guard(mutex_);
+  if (const auto entry = reader_counts_.find(lsn); --entry->second == 0) {
+    reader_counts_.erase(entry);
+    discard_unneeded_updates();
+  }
+}
+
+void KeyUpdateLog::discard_updates(Lsn snapshot_lsn) {
+  const std::lock_guard guard(mutex_);
+  snapshot_lsn_ = snapshot_lsn;
+  discard_unneeded_updates();
+}
+
+void KeyUpdateLog::discard_unneeded_updates() {
+  const Lsn oldest_snapshot_lsn =
+      reader_counts_.empty() ? snapshot_lsn_ : reader_counts_.begin()->first;
   spills_.erase(spills_.begin(), spills_.upper_bound(oldest_snapshot_lsn));
   if (is_moving_) {
     return;

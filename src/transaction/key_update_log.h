@@ -19,10 +19,10 @@ class SpillDirectory;
 
 struct KeyUpdate {
   std::string_view old_key;
-  std::string_view new_key;
+  std::string_view new_key;  // Empty if the row was deleted.
 };
 
-// The key of a row as of `lsn`.
+// The key of a row as of `lsn`, or an empty key if the row has been deleted.
 struct RowLocation {
   std::string key;
   Lsn lsn = kInvalidLsn;
@@ -30,11 +30,12 @@ struct RowLocation {
   auto operator<=>(const RowLocation&) const = default;
 };
 
-// The recent commits that changed a primary key. Rows are clustered by that key, so without this
-// log a READ COMMITTED writer would take a moved row for a deleted one. Thread-safe.
+// The recent commits that changed a primary key or deleted a row. Rows are clustered by that key,
+// so without this log a READ COMMITTED writer would take a moved row for a deleted one, and a new
+// row with the same key for an updated one. Thread-safe.
 class KeyUpdateLog {
  public:
-  // An old snapshot retains any number of updates. Those beyond this size move to disk.
+  // A long statement retains any number of updates. Those beyond this size move to disk.
   static constexpr size_t kMaxMemorySize = size_t{8} << 20;
 
   explicit KeyUpdateLog(SpillDirectory& directory) : directory_(directory) {}
@@ -44,10 +45,17 @@ class KeyUpdateLog {
   // Adds all key updates of a chunked transaction, which stay on disk.
   void add_spill(std::shared_ptr<const Spill> spill, Lsn commit_lsn);
 
-  // Returns the result of the first later commit that changed the row's key, if there is one.
+  // Returns the result of the first later commit that changed the row's key or deleted it, if there
+  // is one.
   std::optional<RowLocation> find_next_location(const RowLocation& location) const;
 
-  void discard_updates(Lsn oldest_snapshot_lsn);
+  // Retains the updates after the current snapshot, until remove_reader gets the result.
+  Lsn add_reader();
+  void remove_reader(Lsn lsn);
+
+  // Discards the updates up to `snapshot_lsn`, that of the current snapshot, when no reader needs
+  // them.
+  void discard_updates(Lsn snapshot_lsn);
 
   size_t get_memory_size() const;
 
@@ -57,7 +65,9 @@ class KeyUpdateLog {
   using UpdateMap = std::map<RowLocation, std::string>;  // (old key, commit LSN) to new key.
 
   void move_oldest_updates_to_disk(std::unique_lock<std::mutex>& lock);
-  void erase_oldest_update();  // Requires mutex_.
+  // These require mutex_.
+  void erase_oldest_update();
+  void discard_unneeded_updates();
 
   SpillDirectory& directory_;
   mutable std::mutex mutex_;
@@ -67,6 +77,8 @@ class KeyUpdateLog {
   bool is_moving_ = false;  // The oldest updates are being written to a run.
   runtime::WaitQueue move_finished_;
   std::vector<std::shared_ptr<Run>> runs_;
+  Lsn snapshot_lsn_ = kInvalidLsn;
+  std::map<Lsn, size_t> reader_counts_;  // By snapshot_lsn_ at their start.
   Lsn discard_lsn_ = kInvalidLsn;
   TimePoint retry_time_;                                // After a failed move.
   std::map<Lsn, std::shared_ptr<const Spill>> spills_;  // By commit LSN.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/bytes.h"
+#include "common/error.h"
 #include "types/key_codec.h"
 
 namespace walshift::transaction {
@@ -95,6 +96,25 @@ IndexEntry make_index_entry(const catalog::Table& table, const catalog::Index& i
     (key.is_unique ? entry.value : entry.key).append(remove_storage_prefix(row_key));
   }
   return entry;
+}
+
+std::optional<IndexEntry> try_make_index_entry(const catalog::Table& table,
+                                               const catalog::Index& index, const RowValues& values,
+                                               std::string_view row_key,
+                                               IndexEvaluator* evaluator) {
+  try {
+    return make_index_entry(table, index, values, row_key, evaluator);
+  } catch (const Error& error) {
+    const SqlState state = error.get_state();
+    const bool is_caused_by_values =
+        state.starts_with(sql_state::kDataException.substr(0, 2)) ||
+        (!index.is_valid &&
+         (state == sql_state::kProgramLimitExceeded || state == sql_state::kFeatureNotSupported));
+    if (!is_caused_by_values) {
+      throw;
+    }
+    return std::nullopt;
+  }
 }
 
 std::optional<std::string> make_unique_key(const catalog::Table& table, const catalog::Index& index,

@@ -55,6 +55,13 @@ IndexEntry make_index_entry(const catalog::Table& table, const catalog::Index& i
                             const RowValues& values, std::string_view row_key,
                             IndexEvaluator* evaluator);
 
+// Returns nullopt if `values` makes the expressions of `index` fail. An invalid index has no entry
+// for such a row. A valid one can have an entry from a release that accepted more input. Errors
+// that a retry could avoid are rethrown.
+std::optional<IndexEntry> try_make_index_entry(const catalog::Table& table,
+                                               const catalog::Index& index, const RowValues& values,
+                                               std::string_view row_key, IndexEvaluator* evaluator);
+
 // Returns the key that `values` occupies in the unique `index`, or nullopt if the row can conflict
 // with no other.
 std::optional<std::string> make_unique_key(const catalog::Table& table, const catalog::Index& index,

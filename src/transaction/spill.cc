@@ -160,7 +160,7 @@ uint64_t Spill::add_batch(std::span<const Write* const> writes, std::vector<Spil
         write->key.empty()
             ? kNoOffset
             : std::exchange(states[state_indexes[position]].last_offset, file_.get_size());
-    has_key_updates_ |= write->type == EntryType::kKeyUpdate;
+    has_key_updates_ |= write->type == EntryType::kKeyUpdate || write->type == EntryType::kDelete;
     encode_write(*write, previous_offset, record);
     file_.append_record(record);
     constexpr size_t kFlushSize = size_t{512} << 10;
@@ -267,17 +267,17 @@ std::optional<std::string> Spill::Reader::find_updated_key(std::string_view key)
   for (size_t first_index = 0;; first_index = write_.index + 1) {
     // The row leaves its key with the first write that is not a kUpdate.
     uint64_t key_update_offset = kNoOffset;
-    bool is_removed = false;
+    std::optional<EntryType> first_type;
     for (const Write* write = find_write(new_key ? *new_key : key, SIZE_MAX);
          write != nullptr && write->index >= first_index;
          write = find_linked_write(previous_offset_, SIZE_MAX)) {
       if (write->type != EntryType::kUpdate) {
-        is_removed = write->type != EntryType::kErase;
+        first_type = write->type;
         key_update_offset = next_offset_;
       }
     }
-    if (is_removed || key_update_offset == kNoOffset) {
-      return is_removed ? std::nullopt : new_key;
+    if (first_type != EntryType::kErase) {
+      return first_type == EntryType::kDelete ? std::string() : new_key;
     }
     load_write(key_update_offset);
     new_key = write_.key;

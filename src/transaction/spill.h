@@ -91,6 +91,7 @@ class Spill::Reader {
   bool may_have_previous_write() const { return previous_offset_ != kNoOffset; }
 
   // Returns the final key of the row that had `key` before the transaction, if that has changed.
+  // It is empty if the row was deleted.
   std::optional<std::string> find_updated_key(std::string_view key);
 
  private:

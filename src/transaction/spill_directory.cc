@@ -73,30 +73,26 @@ void SpillDirectory::discard_file(File file) {
   });
 }
 
-storage::TemporaryStore& SpillDirectory::acquire_index() {
+std::shared_ptr<storage::TemporaryStore> SpillDirectory::acquire_index() {
   const std::lock_guard guard(index_mutex_);
+  if (index_ != nullptr) {
+    try {
+      index_->put_items({});  // After a failed flush, RocksDB refuses every write.
+    } catch (const Error& error) {
+      log_warning("replacing the index of spilled data: {}", error.what());
+      index_.reset();
+    }
+  }
   if (index_ == nullptr) {
-    index_ = std::make_unique<storage::TemporaryStore>(options_.directory /
+    index_ = std::make_shared<storage::TemporaryStore>(options_.directory /
                                                        std::to_string(allocate_id()));
   }
-  ++index_user_count_;
-  return *index_;
+  return index_;
 }
 
-void SpillDirectory::release_index(storage::KeyRange range) {
-  add_job([this, range = std::move(range)] {
-    const std::lock_guard guard(index_mutex_);
-    --index_user_count_;
-    try {
-      index_->erase_range(range);
-    } catch (const Error&) {
-      // After a failed flush, RocksDB refuses every write.
-      if (index_user_count_ == 0) {
-        index_.reset();
-      }
-      throw;
-    }
-  });
+void SpillDirectory::release_index(std::shared_ptr<storage::TemporaryStore> index,
+                                   storage::KeyRange range) {
+  add_job([index = std::move(index), range = std::move(range)] { index->erase_range(range); });
 }
 
 void SpillDirectory::add_job(std::function<void()> job) {
@@ -119,7 +115,7 @@ void SpillDirectory::run_jobs() {
     if (!job_added_.wait_until(lock, [this] { return !jobs_.empty(); }, deadline)) {
       lock.unlock();
       deadline = kNoDeadline;
-      if (const std::lock_guard guard(index_mutex_); index_user_count_ == 0) {
+      if (const std::lock_guard guard(index_mutex_); index_.use_count() == 1) {
         index_.reset();
       }
       continue;

@@ -57,9 +57,10 @@ class SpillDirectory {
   void discard_file(File file);
 
   // All transactions share one index, so that its memory does not grow with their number. Each
-  // user has its own `range` of keys. acquire_index blocks the thread.
-  storage::TemporaryStore& acquire_index();
-  void release_index(storage::KeyRange range);
+  // user has its own `range` of keys. acquire_index blocks the thread. It replaces an index
+  // that has failed, whose users keep it until their release_index.
+  std::shared_ptr<storage::TemporaryStore> acquire_index();
+  void release_index(std::shared_ptr<storage::TemporaryStore> index, storage::KeyRange range);
 
  private:
   void add_job(std::function<void()> job);
@@ -72,8 +73,7 @@ class SpillDirectory {
   std::atomic<size_t> file_count_ = 0;
 
   std::mutex index_mutex_;
-  std::unique_ptr<storage::TemporaryStore> index_;
-  size_t index_user_count_ = 0;
+  std::shared_ptr<storage::TemporaryStore> index_;
 
   std::mutex job_mutex_;
   runtime::WaitQueue job_added_;

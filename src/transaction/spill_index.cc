@@ -125,7 +125,9 @@ SpillIndex::SpillIndex(SpillDirectory& directory)
       prefix_(allocate_index_prefix(directory)),
       store_(directory.acquire_index()) {}
 
-SpillIndex::~SpillIndex() { directory_.release_index(storage::make_prefix_range(prefix_)); }
+SpillIndex::~SpillIndex() {
+  directory_.release_index(std::move(store_), storage::make_prefix_range(prefix_));
+}
 
 // Returns how many of the last `items`, which share a storage id, belong in blocks.
 size_t SpillIndex::count_packable_items(std::span<const Item> items) const {
@@ -164,7 +166,7 @@ void SpillIndex::put_items(std::span<const Item> items) {
     }
     items = {end, items.end()};
   }
-  store_.put_items(entries);
+  store_->put_items(entries);
   const std::lock_guard guard(mutex_);
   for (const auto& [storage_id, addition] : additions) {
     Partition& partition = partitions_[storage_id];
@@ -190,10 +192,10 @@ bool SpillIndex::read_value(std::string_view key, std::string& value) const {
     block_key = block_prefix_ + *std::ranges::lower_bound(partition.last_block_keys, key);
   }
   lock.unlock();
-  if (may_be_single && store_.read_value(std::string(single_prefix_).append(key), value)) {
+  if (may_be_single && store_->read_value(std::string(single_prefix_).append(key), value)) {
     return true;
   }
-  if (std::string block; !block_key.empty() && store_.read_value(block_key, block)) {
+  if (std::string block; !block_key.empty() && store_->read_value(block_key, block)) {
     for (ByteReader reader(block); !reader.is_at_end();) {
       if (const auto item = BlockItem::decode(reader); item.key >= key) {
         value = item.value;
@@ -222,8 +224,9 @@ std::unique_ptr<storage::Iterator> SpillIndex::create_iterator(const storage::Ke
   const std::string block_end = last_key == last_keys.end() ? range.end : *last_key + '\0';
   lock.unlock();
   return std::make_unique<IndexIterator>(
-      store_.create_iterator({single_prefix_ + range.begin, single_prefix_ + range.end}, direction),
-      store_.create_iterator({block_prefix_ + range.begin, block_prefix_ + block_end}, direction),
+      store_->create_iterator({single_prefix_ + range.begin, single_prefix_ + range.end},
+                              direction),
+      store_->create_iterator({block_prefix_ + range.begin, block_prefix_ + block_end}, direction),
       single_prefix_.size(), range, direction);
 }
 

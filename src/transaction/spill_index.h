@@ -64,7 +64,7 @@ class SpillIndex {
   const std::string prefix_;                         // Of all entries in store_.
   const std::string single_prefix_ = prefix_ + 's';  // Precedes a key.
   const std::string block_prefix_ = prefix_ + 'b';   // Precedes the last key of a block.
-  storage::TemporaryStore& store_;
+  std::shared_ptr<storage::TemporaryStore> store_;
   MemoryReservation reservation_;  // For last_block_keys.
 
   mutable std::mutex mutex_;

@@ -98,10 +98,20 @@ void Transaction::set_snapshot(SnapshotPtr snapshot) {
   view_.snapshot = std::move(snapshot);
 }
 
+KeyUpdateRetention Transaction::retain_key_updates() {
+  if (options_.term == 0 || is_repeatable_read()) {
+    return nullptr;
+  }
+  KeyUpdateLog& log = get_primary_state().get_key_update_log();
+  return {&log, [state = primary_state_, lsn = log.add_reader()](KeyUpdateLog* retained_log) {
+            retained_log->remove_reader(lsn);
+          }};
+}
+
 void Transaction::begin_statement(bool is_query) {
   is_snapshot_fixed_ = is_repeatable_read() && has_run_query_;
   view_.dependency_lsn = dependency_lsn_;
-  if (!is_snapshot_fixed_) {
+  if (!std::exchange(keeps_snapshot_, false) && !is_snapshot_fixed_) {
     if (options_.term != 0) {
       view_.dependency_lsn = std::max(dependency_lsn_, database_.commit_watermark_->get_lsn());
     }
@@ -115,7 +125,9 @@ void Transaction::begin_statement(bool is_query) {
       }
       return primary_state_ != nullptr && primary_state_->may_have_unpublished_catalog();
     };
-    if ((is_query && is_repeatable_read()) || may_lack_catalog_change()) {
+    if (may_lack_catalog_change()) {
+      primary_state_->wait_until_visible(view_.dependency_lsn);
+    } else if (is_query && is_repeatable_read()) {
       database_.applied_watermark_.wait_for(view_.dependency_lsn);
     }
     set_snapshot(database_.get_snapshot());
@@ -163,6 +175,9 @@ const StatementView& Transaction::prepare_read() {
   if (use_snapshot().lsn < view_.dependency_lsn && !is_snapshot_fixed_) {
     get_primary_state().wait_until_visible(view_.dependency_lsn);
     view_.snapshot = database_.get_snapshot();
+  } else if (dependency_lsn_ != kInvalidLsn && !is_snapshot_fixed_) {
+    // The snapshot can have passed the dependency with the WAL of a later term.
+    primary_state_->wait_until_visible(std::min(dependency_lsn_, view_.dependency_lsn));
   }
   return view_;
 }
@@ -277,6 +292,7 @@ Lsn Transaction::emit_message(const LogicalMessage& message) {
     primary_state_->wait_until_visible(end_lsn);
     return end_lsn;
   }
+  confirm_term();
   return database_.wal_.get_insert_watermark().get_lsn();
 }
 
@@ -364,6 +380,14 @@ void Transaction::rollback_to_savepoint(const Savepoint& savepoint) {
   }
 }
 
+// For a success without a record, whose append would check the term. A later primary can have a
+// slot that needs the record, and can have granted this transaction's locks to others.
+void Transaction::confirm_term() {
+  if (!database_.wait_for_lease_(options_.term)) {
+    throw_term_ended(options_.term);
+  }
+}
+
 // Returns kInvalidLsn if there is nothing to log.
 Lsn Transaction::append_commit_record() {
   if (workspace_ == nullptr || workspace_->get_write_set().get_write_count() == 0) {
@@ -438,6 +462,9 @@ Lsn Transaction::commit() {
     end_lsn = announce_and_append_commit();
   }
   if (end_lsn == kInvalidLsn) {
+    if (workspace_ != nullptr && workspace_->has_writes_or_explicit_locks()) {
+      confirm_term();
+    }
     workspace_ = nullptr;
     wait_for_dependencies();
   } else {

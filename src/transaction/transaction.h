@@ -21,6 +21,7 @@ struct ExportedSnapshot;
 struct IndexEntry;
 struct LockOwner;
 struct LockRequest;
+struct RowLocation;
 class Workspace;
 class WriteSet;
 
@@ -69,6 +70,8 @@ struct StatementView {
   Lsn dependency_lsn = kInvalidLsn;
 };
 
+using KeyUpdateRetention = std::shared_ptr<void>;
+
 struct Savepoint {
   size_t write_count = 0;
   size_t key_lock_count = 0;
@@ -103,9 +106,16 @@ class Transaction {
   // A lock wait longer than `timeout` throws 55P03. Zero disables the limit.
   void set_lock_timeout(Duration timeout) { lock_timeout_ = timeout; }
 
+  // A statement that uses lock_scanned_row calls this before begin_statement, and keeps the result
+  // until its end.
+  [[nodiscard]] KeyUpdateRetention retain_key_updates();
+
   // Takes the statement's snapshot. Pass false for a statement that does not fix the snapshot of
   // REPEATABLE READ, such as LOCK TABLE.
   void begin_statement(bool is_query = true);
+
+  // Makes the next begin_statement keep the current snapshot. Only for a standby.
+  void keep_snapshot() { keeps_snapshot_ = view_.snapshot != nullptr; }
 
   // Charges or spills the last rows of a statement, which otherwise waits for the next write.
   void end_large_statement();
@@ -163,7 +173,9 @@ class Transaction {
                                     WaitPolicy policy = WaitPolicy::kWait,
                                     RowLockMode mode = RowLockMode::kNoKeyUpdate);
 
-  // Like lock_row, for a key that a scan returned. Follows concurrent updates of the primary key.
+  // Like lock_row, for the row that had `key` at the start of the statement. Follows concurrent
+  // updates of the primary key, and returns nullopt after a deletion, even if another row has the
+  // key now.
   std::optional<LockedRow> lock_scanned_row(const catalog::Table& table, std::string_view key,
                                             WaitPolicy policy = WaitPolicy::kWait,
                                             RowLockMode mode = RowLockMode::kNoKeyUpdate);
@@ -207,10 +219,15 @@ class Transaction {
   void build_index(const catalog::Table& table, const catalog::Index& index);
 
   // Locks some rows of `table`, from the key `first_key` on, and adds them to the invalid `index`.
-  // Returns the key at which to continue, or nullopt after the last row. Throws 23505.
+  // Returns the key at which to continue, or nullopt after the last row. Throws 23505, unless
+  // `skips_conflicts` omits the rows that the index rejects.
   std::optional<std::string> backfill_index(const catalog::Table& table,
                                             const catalog::Index& index,
-                                            const std::string& first_key);
+                                            const std::string& first_key, bool skips_conflicts);
+
+  // Returns whether the secondary `index` has exactly the entries of the snapshot's rows. The
+  // transaction must not have written `table`.
+  bool verify_index(const catalog::Table& table, const catalog::Index& index);
 
   // Copies each row, changed by `convert_row`, to `new_table`, whose storage ids are all new.
   // Consumers see no changes. Needs the kAccessExclusive lock. Throws 23505.
@@ -279,6 +296,7 @@ class Transaction {
   const catalog::Sequence& lock_sequence(const catalog::Sequence& sequence,
                                          catalog::CatalogPtr& newest_catalog);
   void add_keyless_write(EntryType type, std::string_view value);
+  void confirm_term();
   Lsn append_commit_record();
   void release_locks_early(Lsn end_lsn) noexcept;
   void wait_for_commit(Lsn end_lsn);
@@ -295,6 +313,8 @@ class Transaction {
   void release_lock(LockRequest* lock);
   bool is_in_snapshot(std::string_view key);
   bool is_uncommitted_insert(std::string_view key);
+  RowLocation get_start_location(std::string_view key) const;
+  bool has_row_left_key(std::string_view key);
   std::optional<LockedKey> lock_conflicting_key(const catalog::Table& table,
                                                 const catalog::Index& index,
                                                 const RowValues& values);
@@ -306,6 +326,8 @@ class Transaction {
   void add_row(const catalog::Table& table, const RowValues& values, EntryType type);
   bool add_index_entry(const IndexEntry& entry);
   void remove_index_entry(const IndexEntry& entry);
+  IndexEntry search_index_entry(const catalog::Table& table, const catalog::Index& index,
+                                std::string_view row_key);
 
   // transaction_publications.cc. A write calls track_publications before it adds its entries.
   void track_publications();
@@ -325,6 +347,7 @@ class Transaction {
   StatementView view_;
   bool has_run_query_ = false;
   bool is_snapshot_fixed_ = false;
+  bool keeps_snapshot_ = false;
   std::vector<std::shared_ptr<const ExportedSnapshot>> exported_snapshots_;
 
   catalog::CatalogPtr committed_catalog_;

@@ -41,8 +41,10 @@ void Transaction::build_index(const catalog::Table& table, const catalog::Index&
 
 std::optional<std::string> Transaction::backfill_index(const catalog::Table& table,
                                                        const catalog::Index& index,
-                                                       const std::string& first_key) {
+                                                       const std::string& first_key,
+                                                       bool skips_conflicts) {
   get_primary_state().wait_while_backlogged();
+  get_workspace().begin_backfill();
   const auto scan = open_latest_scan(table, {.first_key = first_key});
   size_t row_count = 0;
   for (TableRow row; scan->read_row(row); ++row_count) {
@@ -59,22 +61,54 @@ std::optional<std::string> Transaction::backfill_index(const catalog::Table& tab
       continue;
     }
     table.decode_row(*locked->value, row.values);
+    IndexEvaluator* evaluator = options_.index_evaluator;
     const IndexEntry entry =
-        make_index_entry(table, index, row.values, row.key, options_.index_evaluator);
+        skips_conflicts ? try_make_index_entry(table, index, row.values, row.key, evaluator)
+                              .value_or(IndexEntry())
+                        : make_index_entry(table, index, row.values, row.key, evaluator);
     if (entry.is_unique()) {
-      const auto locked_entry = try_lock_key(entry.key, should_wait);
+      const auto locked_entry = try_lock_key(entry.key, /*should_wait=*/false);
       if (!locked_entry) {
+        if (should_wait) {
+          release_lock(locked->new_lock);
+          release_lock(lock_key(entry.key).new_lock);
+        }
         return row.key;
       }
       if (locked_entry->value == entry.value) {
         continue;
       }
     }
-    if (!add_index_entry(entry)) {
+    if (!add_index_entry(entry) && !skips_conflicts) {
       throw_unique_violation(*this, table, index, row.values, /*is_index_build=*/true);
     }
   }
   return std::nullopt;
+}
+
+bool Transaction::verify_index(const catalog::Table& table, const catalog::Index& index) {
+  const auto scan = open_scan(table);
+  int64_t entry_count = 0;
+  std::string value;
+  for (TableRow row; scan->read_row(row);) {
+    const auto entry =
+        try_make_index_entry(table, index, row.values, row.key, options_.index_evaluator);
+    if (entry && entry->key.empty()) {
+      continue;
+    }
+    if (!entry || !read_value(database_.store_, *view_.snapshot, entry->key, value) ||
+        value != entry->value) {
+      return false;
+    }
+    ++entry_count;
+  }
+  for (const auto entries =
+           create_iterator(database_.store_, *view_.snapshot, make_key_range(table, {&index}));
+       entries->is_valid(); entries->advance()) {
+    --entry_count;
+    runtime::yield_if_due();
+  }
+  return entry_count == 0;
 }
 
 void Transaction::rewrite_table(const catalog::Table& old_table, const catalog::Table& new_table,

@@ -21,8 +21,9 @@ std::nullopt_t handle_unavailable_row(const catalog::Table& table, WaitPolicy po
 
 bool have_equal_keys(const catalog::Table& table, const RowValues& left, const RowValues& right) {
   return std::ranges::all_of(table.list_indexes(), [&](const catalog::Index* index) {
-    return !is_referenceable(*index) ||
-           make_index_key(table, *index, left) == make_index_key(table, *index, right);
+    return !is_referenceable(*index) || std::ranges::all_of(index->columns, [&](auto number) {
+      return left[number - 1] == right[number - 1];
+    });
   });
 }
 
@@ -120,13 +121,24 @@ bool Transaction::is_uncommitted_insert(std::string_view key) {
   return !is_in_snapshot(key);
 }
 
+RowLocation Transaction::get_start_location(std::string_view key) const {
+  return {std::string(key), std::max(view_.snapshot->lsn, view_.dependency_lsn)};
+}
+
+// REPEATABLE READ retains no key updates, and reports any newer version as a conflict.
+bool Transaction::has_row_left_key(std::string_view key) {
+  return !is_repeatable_read() &&
+         primary_state_->get_key_update_log().find_next_location(get_start_location(key));
+}
+
 std::optional<LockedRow> Transaction::lock_row(const catalog::Table& table, std::string_view key,
                                                WaitPolicy policy, RowLockMode mode) {
   check_writable("a command that locks rows");
   get_workspace().spill_if_due();
   std::optional<LockedKey> locked = try_lock_key(key, /*should_wait=*/false, mode);
-  if (!locked) {
-    if (is_uncommitted_insert(key)) {
+  const bool has_conflict = !locked;
+  if (has_conflict) {
+    if (is_uncommitted_insert(key) || has_row_left_key(key)) {
       return std::nullopt;
     }
     if (policy != WaitPolicy::kWait) {
@@ -135,11 +147,15 @@ std::optional<LockedRow> Transaction::lock_row(const catalog::Table& table, std:
     locked = try_lock_key(key, /*should_wait=*/true, mode);
   }
   // An update that keeps the keys does not conflict with kKeyShare, so the snapshot's row stands.
-  if (mode == RowLockMode::kKeyShare && locked->value && locked->lsn > view_.snapshot->lsn) {
+  // As in PostgreSQL, one that was made under a kUpdate lock counts as a change of the keys.
+  const bool has_awaited_key_change =
+      has_conflict && !(locked->new_lock != nullptr && locked->new_lock->has_awaited_later_lock);
+  if (mode == RowLockMode::kKeyShare && !has_awaited_key_change && locked->value &&
+      locked->lsn > view_.snapshot->lsn) {
     LockedRow row{.key = locked->key,
                   .new_lock = locked->new_lock,
                   .write_set = workspace_->share_write_set()};
-    if (read_row(table, key, row.values) &&
+    if (read_row(table, key, row.values) && !has_row_left_key(key) &&
         have_equal_keys(table, row.values, make_locked_row(table, *locked).values)) {
       return row;
     }
@@ -175,16 +191,26 @@ std::optional<LockedRow> Transaction::lock_scanned_row(const catalog::Table& tab
   std::optional<LockedRow> row = lock_row(table, key, policy, mode);
   const bool is_scanned_version =
       row && !row->is_newer_than_snapshot && !row->is_written_by_statement;
-  if (is_scanned_version ||
+  if (is_scanned_version || is_repeatable_read() ||
       workspace_->get_write_set().find_write(key, view_.write_count) != nullptr) {
     return row;
   }
-  RowLocation location{std::string(key), view_.snapshot->lsn};
-  while (auto next_location = primary_state_->get_key_update_log().find_next_location(location)) {
+  const KeyUpdateLog& log = primary_state_->get_key_update_log();
+  RowLocation location = get_start_location(key);
+  while (auto next_location = log.find_next_location(location)) {
     if (row) {
-      unlock_row(*row);
+      unlock_row(*std::exchange(row, std::nullopt));
     }
-    location = std::move(*next_location);
+    for (; next_location; next_location = log.find_next_location(location)) {
+      location = *std::move(next_location);
+      if (location.key.empty()) {
+        dependency_lsn_ = std::max(dependency_lsn_, location.lsn);
+        revealed_lsn_ = std::max(revealed_lsn_, location.lsn);
+        return std::nullopt;
+      }
+    }
+    // The commit releases one key after another, and kKeyShare does not wait for the new one.
+    primary_state_->wait_until_visible(location.lsn);
     const auto locked = try_lock_key(location.key, policy == WaitPolicy::kWait, mode);
     if (!locked) {
       return handle_unavailable_row(table, policy);
@@ -194,7 +220,6 @@ std::optional<LockedRow> Transaction::lock_scanned_row(const catalog::Table& tab
       row->is_newer_than_snapshot = true;
     } else {
       release_lock(locked->new_lock);
-      row.reset();
     }
   }
   return row;

@@ -5,29 +5,30 @@
 #include "transaction/conflict_errors.h"
 #include "transaction/database.h"
 #include "transaction/keys.h"
+#include "transaction/overlay.h"
 #include "transaction/primary_state.h"
 #include "types/row_codec.h"
 
 namespace walshift::transaction {
 namespace {
 
-// Returns nullopt if `index` is invalid and `values` makes its expressions fail. The build has not
-// passed such a row, so the row has no entry. Errors that a retry could avoid are rethrown.
-std::optional<IndexEntry> try_make_index_entry(const catalog::Table& table,
-                                               const catalog::Index& index, const RowValues& values,
-                                               std::string_view row_key,
-                                               IndexEvaluator* evaluator) {
-  try {
-    return make_index_entry(table, index, values, row_key, evaluator);
-  } catch (const Error& error) {
-    const SqlState state = error.get_state();
-    const bool is_caused_by_values = state.starts_with(sql_state::kDataException.substr(0, 2)) ||
-                                     state == sql_state::kProgramLimitExceeded ||
-                                     state == sql_state::kFeatureNotSupported;
-    if (index.is_valid || !is_caused_by_values) {
-      throw;
-    }
-    return std::nullopt;
+bool has_changed_inputs(const catalog::Index& index, const RowValues& old_values,
+                        const RowValues& new_values) {
+  const auto has_changed = [&](catalog::AttributeNumber number) {
+    return number != 0 && old_values[number - 1] != new_values[number - 1];
+  };
+  return std::ranges::any_of(index.columns, has_changed) ||
+         std::ranges::any_of(index.expression_columns, has_changed);
+}
+
+// The store keeps some keys in memory, and copies them many times. Only new keys are checked, so
+// that the longer ones of earlier releases can be removed.
+void check_key_size(std::string_view key) {
+  constexpr size_t kMaxKeySize = size_t{64} << 10;
+  if (key.size() > kMaxKeySize) {
+    throw Error(sql_state::kProgramLimitExceeded, "index row size {} exceeds maximum {}",
+                key.size(), kMaxKeySize)
+        .with_hint("Index a hash or a prefix of the value.");
   }
 }
 
@@ -45,6 +46,7 @@ bool Transaction::add_index_entry(const IndexEntry& entry) {
   if (entry.key.empty()) {
     return true;
   }
+  check_key_size(entry.key);
   Workspace& workspace = get_workspace();
   const LockedKey locked =
       entry.is_unique() ? lock_new_key(entry.key) : LockedKey{workspace.copy_bytes(entry.key)};
@@ -69,6 +71,23 @@ void Transaction::remove_index_entry(const IndexEntry& entry) {
       {.type = EntryType::kErase, .key = locked.key, .old_value = locked.value});
 }
 
+// Scans the whole index for the entry of a locked row whose key cannot be computed. No pending
+// write can have made that entry. The result's key is empty if there is none.
+IndexEntry Transaction::search_index_entry(const catalog::Table& table, const catalog::Index& index,
+                                           std::string_view row_key) {
+  const SnapshotPtr snapshot = database_.get_snapshot();
+  for (const auto entries =
+           create_iterator(database_.store_, *snapshot, make_key_range(table, {&index}));
+       entries->is_valid(); entries->advance()) {
+    IndexEntry entry{std::string(entries->get_key()), std::string(entries->get_value().bytes)};
+    if (get_indexed_row_key(table, index, entry.key, entry.value) == row_key) {
+      return entry;
+    }
+    runtime::yield_if_due();
+  }
+  return {};
+}
+
 // A new row id cannot exist or conflict, so it needs no lock and no read. Other transactions find
 // the row only after it is applied, or through a unique key, whose pending version needs the row's.
 Transaction::LockedKey Transaction::allocate_row_id_key(const catalog::Table& table) {
@@ -85,6 +104,7 @@ void Transaction::add_row(const catalog::Table& table, const RowValues& values, 
   const LockedKey locked = table.primary_key
                                ? lock_new_key(make_index_key(table, *table.primary_key, values))
                                : allocate_row_id_key(table);
+  check_key_size(locked.key);
   if (locked.value) {
     throw_unique_violation(*this, table, table.primary_key.value(), values, is_rewrite);
   }
@@ -125,9 +145,7 @@ void Transaction::update_row(const catalog::Table& table, const LockedRow& row,
   if (new_key == row.key) {
     // A change from 1 to 1.00 keeps the index key, but runs the referential actions.
     const auto has_changed_image = [&](const catalog::Index& index) {
-      return is_referenceable(index) && std::ranges::any_of(index.columns, [&](auto number) {
-               return row.values[number - 1] != new_values[number - 1];
-             });
+      return is_referenceable(index) && has_changed_inputs(index, row.values, new_values);
     };
     if ((table.primary_key && has_changed_image(*table.primary_key)) ||
         std::ranges::any_of(table.indexes, has_changed_image)) {
@@ -135,6 +153,7 @@ void Transaction::update_row(const catalog::Table& table, const LockedRow& row,
     }
     write_set.add_write({EntryType::kUpdate, table.oid, old.key, new_row, old.value});
   } else {
+    check_key_size(new_key);
     reveal_row(row);  // Later statements can test for the new key.
     upgrade_row_lock(row.key);
     const LockedKey locked = lock_key(new_key);
@@ -146,7 +165,13 @@ void Transaction::update_row(const catalog::Table& table, const LockedRow& row,
   }
   for (const catalog::Index& index : table.indexes) {
     IndexEvaluator* evaluator = options_.index_evaluator;
-    const auto old_entry = try_make_index_entry(table, index, row.values, row.key, evaluator);
+    auto old_entry = try_make_index_entry(table, index, row.values, row.key, evaluator);
+    if (!old_entry && index.is_valid) {
+      if (new_key == row.key && !has_changed_inputs(index, row.values, new_values)) {
+        continue;
+      }
+      old_entry = search_index_entry(table, index, row.key);
+    }
     // A row may remain without an entry only under its old key, which the build has yet to reach.
     const auto new_entry = !old_entry && new_key == row.key
                                ? try_make_index_entry(table, index, new_values, new_key, evaluator)
@@ -178,6 +203,8 @@ void Transaction::delete_row(const catalog::Table& table, const LockedRow& row) 
     if (const auto entry =
             try_make_index_entry(table, index, row.values, row.key, options_.index_evaluator)) {
       remove_index_entry(*entry);
+    } else if (index.is_valid) {
+      remove_index_entry(search_index_entry(table, index, row.key));
     }
   }
 }

@@ -40,6 +40,7 @@ Workspace::~Workspace() {
   release_key_locks_from(0);
   registration_ = nullptr;
   release_object_locks_from(0);
+  owner_->session_task->set_blocking_others(false);
 }
 
 // Like LockTable::acquire_lock, but treats a lock in the spill as held.
@@ -67,6 +68,10 @@ LockTable::AcquireResult Workspace::acquire_key_lock(std::string_view key, LockM
       unused_request_ = create_request(write_set_->get_arena(), *owner_, mode);
     }
     unused_request_->mode = mode;
+    unused_request_->has_awaited_later_lock = false;
+    unused_request_->write_count = write_set_->get_write_count();
+    unused_request_->is_internal =
+        is_backfill_ && mode == static_cast<LockMode>(RowLockMode::kShare);
     const LockTable::AcquireResult result =
         spill_ == nullptr ? lock_table_.acquire_lock(key, *unused_request_, options)
                           : acquire_lock_after_spill(key, *unused_request_, options);
@@ -156,6 +161,13 @@ Outcome Workspace::acquire_object_lock(std::string_view key, std::optional<uint6
     object_lock_reservation_.add_bytes(kLockSize, "table and advisory locks");
   }
   return outcome;
+}
+
+bool Workspace::has_writes_or_explicit_locks() const {
+  return write_set_->get_write_count() > 0 || spilled_lock_count_ + key_locks_.size() > 0 ||
+         std::ranges::any_of(object_locks_, [](const ObjectLock& lock) {
+           return !lock.object_id || lock.request->mode > LockMode::kRowExclusive;
+         });
 }
 
 Savepoint Workspace::create_savepoint() const {
@@ -248,7 +260,8 @@ void Workspace::release_written_keys(Lsn commit_lsn) {
       const bool changes_existence =
           write->value.has_value() != write_set_->get_original_value(*write).has_value();
       lock_table_.release_lock_early(
-          *lock, {commit_lsn, write->value, changes_existence ? commit_lsn : kInvalidLsn});
+          *lock, {commit_lsn, write->value, changes_existence ? commit_lsn : kInvalidLsn},
+          /*follows_write=*/write->index < lock->write_count);
       runtime::yield_if_due(runtime::Interrupts::kNone);
     }
   }

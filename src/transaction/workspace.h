@@ -44,6 +44,9 @@ class Workspace {
   std::optional<KeyLock> lock_key(std::string_view key, bool should_wait, TimePoint deadline,
                                   RowLockMode mode);
 
+  // Makes the later kShare row locks internal. See LockRequest::is_internal.
+  void begin_backfill() { is_backfill_ = true; }
+
   // A cheaper kNoKeyUpdate lock for the ascending inserts of a transaction that has spilled. Only a
   // rollback releases it. Returns nullopt if the caller must use lock_key.
   std::optional<KeyLock> try_append_lock(std::string_view key);
@@ -51,6 +54,9 @@ class Workspace {
   LockTable::Outcome lock_object(uint64_t object_id, LockMode mode, WaitPolicy policy,
                                  TimePoint deadline);
   bool lock_advisory_key(std::string_view key, LockMode mode, bool should_wait, TimePoint deadline);
+
+  // False if it has only the table locks that every statement takes.
+  bool has_writes_or_explicit_locks() const;
 
   // These ignore catalog_change_count.
   Savepoint create_savepoint() const;
@@ -113,6 +119,7 @@ class Workspace {
   std::pmr::vector<LockRequest*> key_locks_{&arena_};  // Null for an appended lock.
   std::pmr::vector<ObjectLock> object_locks_{&arena_};
   LockRequest* unused_request_ = nullptr;
+  bool is_backfill_ = false;
   std::shared_ptr<WriteSet> write_set_ = std::make_shared<WriteSet>();
   std::string value_buffer_;
   KeyGap key_gap_;

@@ -110,25 +110,33 @@ void WriteSet::encode_rich_entries(std::string& output) const {
 }
 
 std::vector<KeyUpdate> WriteSet::list_key_updates() const {
+  std::vector<KeyUpdate> updates;
   std::map<std::string_view, std::string_view> original_keys;  // By current key.
+  // Returns nullopt if the transaction has inserted the row whose key `removal` removes.
+  const auto take_original_key =
+      [&](const LinkedWrite& removal) -> std::optional<std::string_view> {
+    uint32_t creation_index = removal.previous_index;
+    while (creation_index != kNoIndex && writes_[creation_index].type == EntryType::kUpdate) {
+      creation_index = writes_[creation_index].previous_index;
+    }
+    if (creation_index == kNoIndex) {
+      return removal.key;
+    }
+    const auto earlier_update = original_keys.extract(removal.key);
+    return earlier_update ? std::optional(earlier_update.mapped()) : std::nullopt;
+  };
   for (size_t index = 0; index < writes_.size(); ++index) {
-    const Write& write = writes_[index];
+    const LinkedWrite& write = writes_[index];
     if (write.type == EntryType::kDelete) {
-      original_keys.erase(write.key);
-    } else if (write.type == EntryType::kKeyUpdate) {
-      const LinkedWrite& erasure = writes_[index - 1];
-      uint32_t creation_index = erasure.previous_index;
-      while (creation_index != kNoIndex && writes_[creation_index].type == EntryType::kUpdate) {
-        creation_index = writes_[creation_index].previous_index;
+      if (const auto original_key = take_original_key(write)) {
+        updates.push_back({*original_key, {}});
       }
-      if (creation_index == kNoIndex) {
-        original_keys[write.key] = erasure.key;
-      } else if (const auto earlier_update = original_keys.extract(erasure.key)) {
-        original_keys[write.key] = earlier_update.mapped();
+    } else if (write.type == EntryType::kKeyUpdate) {
+      if (const auto original_key = take_original_key(writes_[index - 1])) {
+        original_keys[write.key] = *original_key;
       }
     }
   }
-  std::vector<KeyUpdate> updates;
   for (const auto& [new_key, old_key] : original_keys) {
     updates.push_back({old_key, new_key});
   }

@@ -46,7 +46,8 @@ class WriteSet {
   std::optional<std::string_view> get_original_value(const Write& write) const;
   void encode_lean_entries(std::string& output) const;
   void encode_rich_entries(std::string& output) const;
-  // Returns the net change of key of each row that existed before the transaction.
+  // Returns the net change of key, or the deletion, of each row that existed before the
+  // transaction.
   std::vector<KeyUpdate> list_key_updates() const;
 
  private:

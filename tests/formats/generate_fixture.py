@@ -1,6 +1,6 @@
 """Archives the directory of a killed node, with the results that queries on it must return.
 
-usage: python3 -m tests.formats.generate_fixture BINARY ARCHIVE [--script FILE]
+usage: python3 -m tests.formats.generate_fixture BINARY ARCHIVE [--script FILE] [--upgrade BINARY]
 """
 
 import argparse
@@ -9,7 +9,7 @@ import tarfile
 from pathlib import Path
 
 from bench.cluster import Cluster
-from bench.system import create_directory, reserve_ports
+from bench.system import create_directory, reserve_ports, wait_until
 
 SETTINGS = {"transaction_spill_threshold": "64kB"}  # The bulk insert commits in chunks.
 SAMPLE_VALUES = {
@@ -103,7 +103,7 @@ def write_across_a_publication_change(node):
         connection.execute("INSERT INTO samples VALUES (5)")
 
 
-def generate_fixture(binary, archive_path, statements, queries):
+def generate_fixture(binary, archive_path, statements, queries, upgrade_binary=None):
     with create_directory("walshift-fixture-") as directory, reserve_ports() as port:
         with Cluster(binary, directory, port, 1, SETTINGS) as cluster:
             [node] = cluster.nodes
@@ -112,6 +112,11 @@ def generate_fixture(binary, archive_path, statements, queries):
                     connection.execute(statement)
             if statements is STATEMENTS:
                 write_across_a_publication_change(node)
+            if upgrade_binary:
+                node.stop()
+                cluster.binary = upgrade_binary.resolve()
+                node.start()
+                wait_until(lambda: node.fetch_value("SELECT upper('ö') = 'Ö'"), "the migration")
             expected = {"system_identifier": node.get_status()["system_identifier"],
                         "results": {query: node.execute(query) for query in queries}}
             node.kill()  # A clean stop would take another checkpoint.
@@ -126,7 +131,8 @@ if __name__ == "__main__":
     parser.add_argument("binary", type=Path)
     parser.add_argument("archive", type=Path, help="a new .tar.xz file")
     parser.add_argument("--script", type=Path, help="other statements, one on each line")
+    parser.add_argument("--upgrade", type=Path, help="a later release that then migrates the node")
     arguments = parser.parse_args()
     contents = ((arguments.script.read_text().splitlines(), []) if arguments.script
                 else (STATEMENTS, QUERIES))
-    generate_fixture(arguments.binary.resolve(), arguments.archive, *contents)
+    generate_fixture(arguments.binary.resolve(), arguments.archive, *contents, arguments.upgrade)

@@ -67,3 +67,23 @@ def test_records_of_a_failed_write_do_not_return_in_the_next_term(start_cluster,
     for member in cluster.nodes:
         assert member.execute("SELECT label FROM items") == [("c" * 200,)]
     cluster.verify_wal()
+
+
+@pytest.mark.parametrize("has_other_user", [False, True])
+def test_large_transaction_commits_after_a_failed_sync_of_the_spill_index(
+        start_cluster, restart_with_faults, has_other_user):
+    node = start_cluster(1, {"memory_budget": "64MB"}).nodes[0]
+    faults = restart_with_faults(node)
+    node.execute("CREATE TABLE items (id text PRIMARY KEY)")
+    load = "INSERT INTO items SELECT repeat(md5(random()::text), 8) FROM generate_series(1, {})"
+    with contextlib.closing(node.connect()) as other:
+        if has_other_user:
+            other.execute("BEGIN;" + load.format(10_000))
+        with (faults.fail_calls("sync_errno", errno.EIO, "/spill/"),
+              pytest.raises(psycopg.errors.IoError)):
+            with node.connect() as session:
+                session.execute("BEGIN")
+                while True:
+                    session.execute(load.format(10_000))
+        node.execute(load.format(10_000))
+    assert node.fetch_value("SELECT count(*) FROM items") == 10_000

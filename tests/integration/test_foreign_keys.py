@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from psycopg import errors
 
+from bench.memory import MIB, read_peak_memory
+
 SETUP = """
     DROP TABLE IF EXISTS parent, child;
     CREATE TABLE parent (id int PRIMARY KEY, amount int);
@@ -68,3 +70,30 @@ def test_cascade_has_no_depth_limit(connection):
         INSERT INTO chain SELECT n, nullif(n - 1, 0) FROM generate_series(1, 20000) n""")
     connection.execute("DELETE FROM chain WHERE id = 2")
     assert connection.execute("SELECT id FROM chain").fetchall() == [(1,)]
+
+
+def test_cascade_to_several_tables_spills_its_changes(start_cluster):
+    node = start_cluster(1, {"memory_budget": "64MB"}).nodes[0]
+    node.execute("CREATE TABLE parent (id text PRIMARY KEY);"
+                 "INSERT INTO parent SELECT rpad(n::text, 8000) FROM generate_series(1, 1500) n")
+    for name in "abcdefgh":
+        node.execute(f"""
+            CREATE TABLE {name} (id int PRIMARY KEY,
+                                 parent_id text REFERENCES parent ON DELETE CASCADE);
+            CREATE INDEX ON {name} (parent_id);
+            INSERT INTO {name} SELECT id::int, id FROM parent""")
+    initial_peak = read_peak_memory(node.pid)
+    node.execute("BEGIN; DELETE FROM parent; ROLLBACK")
+    assert read_peak_memory(node.pid) - initial_peak < 48 * MIB
+
+
+def test_owner_needs_no_usage_of_the_schema(connection):
+    with connection.transaction(force_rollback=True):
+        connection.execute("""
+            CREATE ROLE keeper; CREATE SCHEMA shop;
+            CREATE TABLE shop.orders (id int PRIMARY KEY);
+            CREATE TABLE shop.items (id int REFERENCES shop.orders ON DELETE CASCADE);
+            ALTER TABLE shop.orders OWNER TO keeper; ALTER TABLE shop.items OWNER TO keeper;
+            INSERT INTO shop.orders VALUES (1), (2); INSERT INTO shop.items VALUES (1), (2);
+            DELETE FROM shop.orders WHERE id = 1""")
+        assert connection.execute("TABLE shop.items").fetchall() == [(2,)]

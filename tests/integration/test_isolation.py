@@ -297,6 +297,15 @@ SUBQUERY_SETUP = SETUP + """;
     "(id * 0, amount + 1) IN (SELECT 0, high FROM tiers)",
     "amount <= ANY (SELECT high FROM tiers)",
     "id IN (SELECT low / 10 FROM tiers)",
+    "(amount, 0) IN (VALUES (10, 0), (12, 0))",
+    "EXISTS (SELECT FROM unnest(ARRAY[10, 11 + id]) value WHERE value = amount)",
+    "EXISTS (SELECT FROM tiers WHERE low = amount UNION ALL SELECT FROM tiers WHERE high = amount)",
+    "EXISTS (SELECT FROM tiers a JOIN tiers b ON a.low = b.low AND b.low = amount)",
+    "NOT EXISTS (SELECT FROM tiers WHERE high = amount)",
+    "amount < 12 AND NOT EXISTS (SELECT FROM tiers WHERE high = amount)",
+    "code = 0 OR NOT EXISTS (SELECT FROM tiers WHERE high = amount)",
+    "NOT EXISTS (SELECT FROM unnest(ARRAY[10 + id]) value WHERE value = amount)",
+    "amount NOT IN (SELECT high FROM tiers)",
 ])
 def test_recheck_of_a_subquery_matches_postgres(runners, condition):
     compare_schedules(runners, "READ COMMITTED", [
@@ -305,6 +314,90 @@ def test_recheck_of_a_subquery_matches_postgres(runners, condition):
         for statement in [f"UPDATE t SET code = -code WHERE {condition}",
                           f"SELECT * FROM t WHERE {condition} ORDER BY code FOR UPDATE"]
     ], setup=SUBQUERY_SETUP)
+
+
+@pytest.mark.parametrize("join", [
+    ", LATERAL (SELECT 12 - amount AS value) s WHERE value > 0",
+    ", LATERAL (SELECT 12 - amount AS value WHERE amount < 12) s",
+    ", LATERAL (VALUES (amount)) s (value)",
+    ", LATERAL (SELECT amount AS a) r, LATERAL (SELECT a = 10 AS is_original) s",
+    ", LATERAL (SELECT * FROM tiers WHERE low = amount) s",
+    ", LATERAL (SELECT label, amount, high FROM tiers WHERE low <= amount AND amount <= high) s",
+    ", LATERAL (SELECT max(low) FROM tiers WHERE low <= amount) s",
+    ", LATERAL (SELECT amount OFFSET 0) s",
+    "LEFT JOIN LATERAL (SELECT 1, amount FROM tiers WHERE low = amount) s ON true",
+    "LEFT JOIN LATERAL (SELECT 1 FROM tiers WHERE coalesce(high, 12) = amount) s ON true",
+    "LEFT JOIN LATERAL (SELECT amount AS value) s ON value = 11",
+])
+def test_recheck_of_a_lateral_subquery_matches_postgres(runners, join):
+    compare_schedules(runners, "READ COMMITTED", [
+        [f"a: UPDATE t SET amount = {amount} WHERE id = 1",
+         f"b: SELECT * FROM t {join} ORDER BY {key} FOR UPDATE OF t", "a: COMMIT"]
+        for amount in (10, 11, 12) for key in ("id", "-id")
+    ], setup=SUBQUERY_SETUP)
+
+
+def test_values_list_is_rechecked_as_a_list(runners):
+    """As in PostgreSQL 18. Earlier versions run it as a join."""
+    steps = [f"a: {INCREMENT}", "b: DELETE FROM t WHERE amount IN (VALUES (10), (11))", "a: COMMIT"]
+    results, _ = runners[0].run_schedule("READ COMMITTED", steps)
+    assert results[1][1] == ("DELETE 1", None)
+
+
+FILLER = "CREATE TABLE filler AS SELECT repeat('x', 1000) FROM generate_series(1, 10000)"
+
+
+@pytest.mark.parametrize("filler", ["SELECT", FILLER + "; DROP TABLE filler"],
+                         ids=["in memory", "spilled"])
+@pytest.mark.parametrize("change", [
+    f"{DELETE}; INSERT INTO t VALUES (1, 1, 10)",
+    f"{DELETE}; UPDATE t SET id = 1 WHERE id = 2",
+    f"{UPDATE_ID}; INSERT INTO t VALUES (1, 4, 10)",
+    f"{UPDATE_ID}; UPDATE t SET id = 1 WHERE id = 3",
+    f"{UPDATE_ID}; UPDATE t SET id = 1 WHERE id = 2; UPDATE t SET id = 2 WHERE id = 3",
+    f"{UPDATE_ID}; DELETE FROM t WHERE id = 3; INSERT INTO t VALUES (1, 1, 10), (3, 3, 10)",
+])
+def test_new_row_with_the_key_of_an_old_one_is_another_row(runners, change, filler):
+    compare_schedules(runners, "READ COMMITTED", [
+        [f"a: {change}; {filler}", f"b: {statement}", "a: COMMIT"]
+        for statement in [INCREMENT, DELETE, "UPDATE t SET amount = amount + 1",
+                          READ + " FOR UPDATE", READ + " FOR KEY SHARE",
+                          "SELECT * FROM t WHERE id = 1 FOR SHARE"]])
+
+
+@pytest.mark.parametrize("condition", ["id = 1", "amount = 10"])
+def test_locking_cursor_does_not_return_or_await_a_later_row(runners, condition):
+    declare = f"DECLARE rows CURSOR FOR SELECT * FROM t WHERE {condition} FOR UPDATE"
+    changes = [f"a: {DELETE}; COMMIT; BEGIN", "a: INSERT INTO t VALUES (1, 1, 10); COMMIT; BEGIN"]
+    compare_schedules(runners, "READ COMMITTED", [
+        [*changes[:count], f"b: {declare}", *changes[count:], *lock,
+         "b: SET LOCAL lock_timeout = '1s'", "b: FETCH ALL rows"]
+        for count in (0, 1) for lock in ([], [f"a: {INCREMENT}"])])
+
+
+def test_locking_lookup_sees_no_insert_after_the_snapshot(runners):
+    lookup = "(SELECT * FROM t WHERE id = {} FOR UPDATE)"
+    compare_schedules(runners, "READ COMMITTED", [[
+        f"a: {INCREMENT}; {INSERT}",
+        f"b: WITH x AS {lookup.format(1)}, y AS {lookup.format(3)} TABLE x UNION ALL TABLE y",
+        "a: COMMIT"]])
+
+
+def test_key_share_follows_rows_while_their_locks_are_released(runners):
+    setup = SETUP + "; INSERT INTO t SELECT n, n, n FROM generate_series(3, 2000) n"
+    steps = ["a: UPDATE t SET id = -id",
+             f"b: SELECT count(*) FROM ({READ} FOR KEY SHARE) locked", "a: COMMIT"]
+    for _ in range(10):
+        results, _ = runners[0].run_schedule("READ COMMITTED", steps, setup=setup)
+        assert results[1][1] == ("SELECT 1", [(2000,)])
+
+
+def test_change_of_the_scale_of_a_key_cascades_to_a_concurrent_child(runners):
+    setup = FOREIGN_KEY_SETUP.format(key="PRIMARY KEY", action="CASCADE").replace("int", "numeric")
+    compare_schedules(
+        runners, "READ COMMITTED",
+        [[f"a: {INSERT_CHILD}", "b: UPDATE parent SET id = 1.00 WHERE id = 1", "a: COMMIT"]],
+        setup=setup, final_read="SELECT parent_id::text FROM child ORDER BY id")
 
 
 @pytest.mark.parametrize("action", ["CASCADE", "SET NULL"])
@@ -325,6 +418,13 @@ def test_row_lock_modes_match_postgres(runners, level):
              (f"{INCREMENT}; {locks[3]}", locks[0]), (f"{locks[1]}; {INCREMENT}", INCREMENT)]
     compare_schedules(runners, level,
                       [[f"a: {first}", f"b: {second}", "a: COMMIT"] for first, second in pairs])
+
+
+def test_key_share_that_has_waited_rechecks_the_row(runners, level):
+    compare_schedules(runners, level, [
+        [f"a: {change}", "b: SELECT * FROM t WHERE amount = 10 FOR KEY SHARE", "a: COMMIT"]
+        for change in [f"{READ} FOR UPDATE; {INCREMENT}",
+                       f"{UPDATE_CODE}; UPDATE t SET code = 1, amount = 0 WHERE id = 1"]])
 
 
 def test_drop_type_and_its_first_use_exclude_each_other(runners, shared_node):

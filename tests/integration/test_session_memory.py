@@ -11,6 +11,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from bench.memory import read_peak_memory
 from bench.system import wait_until
 from tests.integration.sql_outcome import capture_outcome, make_outcome
 
@@ -149,3 +150,55 @@ def test_idle_transactions_spill_their_last_large_row(node, connect):
     for session in sessions:
         session.execute("COMMIT")
     assert node.fetch_value("SELECT sum(length(note)) FROM scans") == 60_000_000
+
+
+@pytest.mark.parametrize("statement", [
+    "SELECT * FROM scans FOR UPDATE",
+    f"UPDATE scans SET id = 1 WHERE id IN ({format_list(3000)})"], ids=["row", "text"])
+def test_lock_waiters_leave_memory_for_the_holder(node, connect, statement):
+    node.execute("INSERT INTO scans VALUES (1, repeat('x', 900000))")
+    holder = connect()
+    holder.execute(f"SET statement_timeout = '20s'; BEGIN; {statement}")
+
+    def run_transaction(session):
+        with session.transaction():
+            session.execute(statement)
+            session.execute(statement)
+
+    def count_lock_waiters():
+        return node.fetch_value(
+            "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'")
+
+    with ThreadPoolExecutor(20) as executor:
+        transactions = [executor.submit(run_transaction, connect()) for _ in range(20)]
+        try:
+            wait_until(lambda: count_lock_waiters() >= 4)
+            # Waiters that borrow work memory need 100 ms each.
+            for _ in range(3):
+                holder.execute("SELECT pg_sleep(0.5)")
+                holder.execute(statement)
+        finally:
+            holder.execute("COMMIT")
+        for transaction in transactions:
+            transaction.result(timeout=50)
+
+
+def test_equal_long_index_keys_do_not_stay_in_memory(node):
+    node.execute("CREATE INDEX ON scans (note)")
+    for _ in range(60):
+        node.execute("INSERT INTO scans SELECT n, repeat('x', 8000) FROM generate_series(1, 100) n")
+    node.execute("CHECKPOINT")
+    node.restart()
+    initial_peak = read_peak_memory(node.pid)
+    assert node.fetch_value("SELECT count(*) FROM scans WHERE note = repeat('x', 8000)") == 6000
+    assert read_peak_memory(node.pid) - initial_peak < 40 * MIB
+
+
+@pytest.mark.parametrize("index", ["CREATE INDEX ON scans (note)",
+                                   "ALTER TABLE scans ADD PRIMARY KEY (note)"])
+def test_size_of_an_index_entry_is_limited(node, connect, index):
+    session = connect()
+    session.execute(f"{index}; INSERT INTO scans VALUES (1, repeat('x', 65000))")
+    for statement in ("INSERT INTO scans VALUES (2, repeat('x', 66000))",
+                      "UPDATE scans SET note = repeat('x', 66000)"):
+        assert capture_outcome(session, statement) == "54000"

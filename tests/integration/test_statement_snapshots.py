@@ -17,7 +17,7 @@ def replicas(start_shared_cluster):
         CREATE TABLE revisions (number int); INSERT INTO revisions VALUES (0);
         CREATE TABLE parents (id int PRIMARY KEY);
         CREATE TABLE children (id int PRIMARY KEY REFERENCES parents);
-        CREATE ROLE analyst""")
+        CREATE ROLE analyst; CREATE TYPE color AS ENUM ()""")
     cluster.wait_for_replay()
     return cluster.get_primary(), cluster.get_standbys()[0]
 
@@ -48,6 +48,60 @@ def apply_on_standby_first(replicas, statement):
 def test_primary_has_what_a_standby_has_shown(replicas, statement, query, expected_tag):
     with apply_on_standby_first(replicas, statement) as reader:
         assert reader.execute(query).statusmessage == expected_tag
+
+
+@pytest.mark.parametrize("statement", ["CHECKPOINT", "ALTER SYSTEM RESET max_connections"])
+def test_revoked_superuser_cannot_administer(replicas, statement):
+    replicas[0].execute("DROP ROLE IF EXISTS operator; CREATE ROLE operator SUPERUSER")
+    with replicas[0].connect() as session:
+        session.execute("SET ROLE operator")
+        with (apply_on_standby_first(replicas, "ALTER ROLE operator NOSUPERUSER"),
+              pytest.raises(psycopg.errors.InsufficientPrivilege)):
+            session.execute(statement)
+
+
+def test_role_that_a_standby_has_shown_can_log_in(replicas):
+    with apply_on_standby_first(replicas, "CREATE ROLE visitor LOGIN PASSWORD 'secret'"):
+        replicas[0].connect(user="visitor", password="secret").close()
+
+
+def test_write_sees_its_target_and_the_system_relations_at_one_time(replicas):
+    replicas[0].execute("CREATE TABLE parts (name text)")
+    # The DELETE waits for one commit, and the next one is applied along with it.
+    with ThreadPoolExecutor() as pool:
+        for number in range(5):
+            with apply_on_standby_first(replicas, "SELECT") as reader:
+                reader.pgconn.send_query(
+                    b"DELETE FROM parts WHERE name NOT IN (SELECT tablename FROM pg_tables)")
+                creation = pool.submit(replicas[0].execute, f"""
+                    CREATE TABLE part{number} (); INSERT INTO parts VALUES ('part{number}')""")
+                assert list(iter(reader.pgconn.get_result, None))[0].command_status == b"DELETE 0"
+                creation.result()
+
+
+@pytest.mark.parametrize("statement, type_name, value", [
+    ("ALTER TYPE color ADD VALUE 'red'", "color", "red"),
+    ("CREATE SEQUENCE numbers", "regclass", "numbers"),
+    ("CREATE SCHEMA shop", "regnamespace[]", "{shop}")])
+def test_parameter_is_resolved_in_the_current_catalog(replicas, statement, type_name, value):
+    with replicas[0].connect() as session:
+        session.execute("BEGIN")
+        session.pgconn.prepare(b"query", f"SELECT $1::{type_name}".encode())
+        with apply_on_standby_first(replicas, statement):
+            result = session.pgconn.exec_prepared(b"query", [value.encode()])
+        assert not result.error_message and result.get_value(0, 0) == value.encode()
+
+
+def test_transaction_from_before_the_promotion_sees_what_a_standby_has_shown(start_cluster):
+    cluster = start_cluster(3)
+    cluster.get_primary().execute("CREATE TABLE revisions AS SELECT 0 AS number")
+    cluster.wait_for_replay()
+    successor, standby = cluster.get_standbys()
+    with successor.connect() as session:
+        session.execute("BEGIN; TABLE revisions")
+        cluster.switch_primary(successor)
+        with apply_on_standby_first((successor, standby), "SELECT"):
+            assert session.execute("TABLE revisions").fetchall() == [(1,)]
 
 
 def test_current_lsn_includes_what_a_standby_has_replayed(replicas):
@@ -88,10 +142,13 @@ def test_primary_without_a_lease_reports_no_missing_table(start_cluster):
             assert reader.get_result().error_field(psycopg.pq.DiagnosticField.SQLSTATE) != b"42P01"
 
 
-def test_replayed_ddl_fails_no_simple_query(replicas):
+@pytest.mark.parametrize("statement", [
+    "{}", "{} WHERE id = %s", "COPY ({}) TO STDOUT (HEADER)",
+    "DECLARE rows CURSOR FOR {}; FETCH rows; CLOSE rows"])
+def test_replayed_ddl_fails_no_simple_query(replicas, statement):
     primary, standby = replicas
-    primary.execute("CREATE TABLE items (id int)")
-    wait_until(lambda: standby.fetch_value("SELECT to_regclass('items')"))
+    primary.execute("DROP TABLE IF EXISTS items; CREATE TABLE items (id int)")
+    primary.cluster.wait_for_replay()
 
     def alter_table():
         with primary.connect() as session:
@@ -99,9 +156,15 @@ def test_replayed_ddl_fails_no_simple_query(replicas):
                 session.execute("ALTER TABLE items ADD note text")
                 session.execute("ALTER TABLE items DROP note")
 
+    text = statement.format("SELECT *" + ", id" * 300 + " FROM items")
     with ThreadPoolExecutor() as pool, standby.connect() as reader:
         changes = pool.submit(alter_table)
         while not changes.done():
-            assert reader.execute("SELECT *" + ", id" * 300 + " FROM items",
-                                  prepare=False).fetchall() == []
+            if text.startswith("COPY"):
+                with reader.cursor() as cursor, cursor.copy(text) as copy:
+                    [header] = copy.rows()
+                    assert len(header) == 301 + header.count("note")
+            else:
+                assert reader.execute(text, [1] if "%s" in text else None,
+                                      prepare=False).rowcount <= 0
         changes.result()

@@ -135,7 +135,8 @@ void execute_replication_command(Session& session, std::string_view text) {
   runtime::Task::get_current().set_urgent(command.kind != Kind::kBackup);
   session.get_transaction_block().check_not_failed();
   // The role can have lost the attribute since it connected.
-  sql::Authorizer(*session.get_node().get_database().get_catalog(), session.get_status().user_oid)
+  sql::Authorizer(*session.get_node().get_database().wait_for_committed_catalog(),
+                  session.get_status().user_oid)
       .check_replication("execute replication commands");
   protocol::write_command_complete(session.get_connection().get_output(),
                                    dispatch_command(session, command));

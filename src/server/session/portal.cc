@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "server/session/session.h"
+#include "sql/access/privileges.h"
+#include "transaction/database.h"
 #include "types/text.h"
 
 namespace walshift::server {
@@ -17,12 +19,30 @@ bool is_transaction_exit(const sql::Node& statement) {
   return kind == "TRANS_STMT_COMMIT" || kind.starts_with("TRANS_STMT_ROLLBACK");
 }
 
-// True for the utility statements that resolve names outside a plan.
-bool reads_catalog(const sql::Node& statement) {
+// True for the utility statements that resolve names or check attributes of roles outside a plan.
+bool reads_catalog(const sql::Node& statement, const Session& session) {
+  if (statement.has_type("CheckPointStmt") || statement.has_type("AlterSystemStmt")) {
+    return session.get_role_oid() != sql::kInitialRoleOid;
+  }
   return (statement.has_type("PrepareStmt") && statement["argtypes"]) ||
          (statement.has_type("ExecuteStmt") && statement["params"]) ||
          (statement.has_type("VariableSetStmt") && statement["args"] &&
           statement["name"].get_string() == "role");
+}
+
+// Ensures that the next snapshot has each commit that any node has shown, if this is the primary.
+void wait_for_current_state(Session& session) {
+  session.wait_for_lease();
+  // A transaction that began before the promotion does not wait by itself.
+  if (transaction::Transaction& transaction = session.get_transaction();
+      transaction.get_options().term == 0 && session.get_status().primary_term != 0) {
+    transaction.get_database().wait_for_committed_lsn();
+  }
+}
+
+void refresh_catalog(Session& session) {
+  wait_for_current_state(session);
+  session.get_transaction().begin_statement(/*is_query=*/false);
 }
 
 }  // namespace
@@ -56,7 +76,8 @@ PreparedStatement::PreparedStatement(sql::PlanPtr plan, std::string_view text)
 
 void PreparedStatement::prepare_plan(Session& session, const sql::Statement& statement,
                                      std::span<const Oid> parameter_oids) {
-  session.wait_for_lease();  // Errors and descriptions reveal the catalog.
+  wait_for_current_state(session);  // Errors and descriptions reveal the catalog.
+  preparation_time_ = session.get_statement_start_time();
   plan_ = session.get_engine().prepare(statement, parameter_oids, session);
   // Views, defaults and `*` can make a plan much larger than its text suggests.
   if (const size_t size = get_memory_size();
@@ -139,6 +160,21 @@ void PreparedStatement::check_transaction_state(Session& session) const {
   }
 }
 
+bool PreparedStatement::is_prepared_by_current_statement(const Session& session) const {
+  return preparation_time_ == session.get_statement_start_time();
+}
+
+void PreparedStatement::refresh_catalog_for_parameters(Session& session) const {
+  const auto reads_catalog = [](const types::Type& type) {
+    return types::is_user_type(type.oid) ||
+           types::is_oid_alias_type(types::get_scalar_type(type.oid));
+  };
+  if (std::ranges::any_of(get_parameter_types(), reads_catalog) &&
+      !is_prepared_by_current_statement(session)) {
+    refresh_catalog(session);
+  }
+}
+
 CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters,
                                          bool is_described) {
   if (parameters.size() != get_parameter_types().size()) {
@@ -156,8 +192,14 @@ CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters
     if (root_->has_type("LockStmt") && !session.get_transaction_block().is_in_block()) {
       throw make_no_block_error("LOCK TABLE");
     }
-    session.wait_for_lease();
+    wait_for_current_state(session);
     session.get_request_memory().begin_execution(*plan_);
+    // A standby has no lock that would keep replay from changing the columns since the Parse
+    // message.
+    if (session.get_status().primary_term == 0 && !plan_->is_ddl() &&
+        is_prepared_by_current_statement(session)) {
+      session.get_transaction().keep_snapshot();
+    }
     // The engine can replace the plan before it throws.
     const absl::Cleanup plan_update = [&, old_plan = plan_.get()] {
       if (plan_.get() != old_plan) [[unlikely]] {
@@ -167,9 +209,8 @@ CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters
     };
     return session.get_engine().open_cursor(plan_, std::move(parameters), session, is_described);
   }
-  if (reads_catalog(*root_)) {
-    session.wait_for_lease();
-    session.get_transaction().begin_statement(/*is_query=*/false);
+  if (reads_catalog(*root_, session)) {
+    refresh_catalog(session);
   }
   if (utility_->describe != nullptr) {
     // The cursor or statement that FETCH or EXECUTE names may have been replaced.

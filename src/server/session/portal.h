@@ -66,6 +66,9 @@ class PreparedStatement {
   // Throws 25P02 unless the statement may run in the session's transaction state.
   void check_transaction_state(Session& session) const;
 
+  // Call before parsing parameters, which can name relations or enum labels.
+  void refresh_catalog_for_parameters(Session& session) const;
+
   // The result columns may change unless `is_described`.
   CursorPtr open_cursor(Session& session, types::Row parameters = {}, bool is_described = true);
 
@@ -86,11 +89,13 @@ class PreparedStatement {
   void prepare_plan(Session& session, const sql::Statement& statement,
                     std::span<const Oid> parameter_oids);
   void adopt_plan();
+  bool is_prepared_by_current_statement(const Session& session) const;
 
   std::string name_;
   std::string text_prefix_;          // Replaces the text of plan_ or utility_statement_.
   const sql::Node* root_ = nullptr;  // Owned by plan_ or utility_statement_.
   bool is_select_ = false;
+  WallTime preparation_time_ = 0;  // The start of the statement that made plan_.
   sql::PlanPtr plan_;
   const Utility* utility_ = nullptr;
   sql::Statement utility_statement_;

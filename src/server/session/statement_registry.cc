@@ -48,6 +48,14 @@ bool try_keep_loaded(const PreparedStatement& statement) {
 
 }  // namespace
 
+void check_execute_depth(int depth) {
+  constexpr int kMaxExecuteDepth = 32;
+  if (depth > kMaxExecuteDepth) {
+    throw Error(sql_state::kStatementTooComplex, "EXECUTE is nested more than {} levels deep",
+                kMaxExecuteDepth);
+  }
+}
+
 void StatementRegistry::add_statement(std::string_view name, PreparedStatementPtr statement) {
   StatementEntry entry;
   if (!name.empty()) {
@@ -155,6 +163,9 @@ void StatementRegistry::add_unprepared_statement(std::string_view name, std::str
 }
 
 PreparedStatementPtr StatementRegistry::prepare_imported_statement(std::string_view bytes) {
+  // Preparing an EXECUTE loads the statement that it names.
+  const absl::Cleanup restore_depth = [this] { --import_depth_; };
+  check_execute_depth(++import_depth_);
   protocol::MessageReader reader(bytes);
   std::optional<std::string_view> described_columns;
   if (reader.read_fixed<ExportKind>() == ExportKind::kDescribedText) {
@@ -219,13 +230,6 @@ PreparedStatementPtr StatementRegistry::load_statement(std::string_view name) {
     return entry.statement;
   }
   if (entry.imported_bytes) {
-    // Preparing an EXECUTE loads the statement that it names, which can lead back here.
-    if (entry.save_error) {
-      throw Error(*entry.save_error);
-    }
-    entry.save_error = std::make_unique<Error>(
-        Error(sql_state::kStatementTooComplex, "prepared statement \"{}\" executes itself", name));
-    const absl::Cleanup clear_error = [&] { entry.save_error = nullptr; };
     PreparedStatementPtr statement = prepare_imported_statement(*entry.imported_bytes);
     session_.get_memory().grow_charge(entry.charge,
                                       entry.charge.get_size() + statement->get_memory_size(),

@@ -10,6 +10,10 @@
 
 namespace walshift::server {
 
+// A Parse message can prepare an EXECUTE, so statements can form a chain or a cycle. Throws 54001
+// if `depth` exceeds the limit on their nesting.
+void check_execute_depth(int depth);
+
 // The prepared statements and portals of a session. The empty name denotes the unnamed one, which
 // a new one replaces; any other duplicate or unknown name throws PostgreSQL's error.
 //
@@ -92,6 +96,7 @@ class StatementRegistry {
   std::vector<std::string> loaded_names_;  // The statements that may have to be unloaded.
   std::map<std::string, PortalEntry, std::less<>> portals_;
   uint64_t added_portal_count_ = 0;
+  int import_depth_ = 0;  // The nesting of prepare_imported_statement.
   bool is_unnamed_portal_uncharged_ = false;
 };
 

@@ -1,10 +1,33 @@
 #include "server/settings/settings.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
 #include "common/bytes.h"
 #include "common/error.h"
 #include "types/text.h"
 
 namespace walshift::server {
+namespace {
+
+void check_custom_setting_name(std::string_view name) {
+  const auto is_letter = [](unsigned char character) {
+    return absl::ascii_isalpha(character) || character == '_' || !absl::ascii_isascii(character);
+  };
+  const auto is_later_character = [&](unsigned char character) {
+    return is_letter(character) || absl::ascii_isdigit(character) || character == '$';
+  };
+  for (const std::string& part : std::vector<std::string>(absl::StrSplit(std::string(name), '.'))) {
+    if (part.empty() || !is_letter(part[0]) || !std::ranges::all_of(part, is_later_character)) {
+      throw Error(sql_state::kInvalidName, "invalid configuration parameter name \"{}\"", name)
+          .with_detail("A custom name consists of simple identifiers that are separated by dots.");
+    }
+  }
+}
+
+}  // namespace
 
 // A node of a map with a setting's name or value, without the characters.
 constexpr size_t kEntryOverhead = 96;
@@ -99,6 +122,7 @@ Setting Settings::define_custom_setting(std::string_view name) {
   if (const std::optional<Setting> setting = find_custom_setting(name)) {
     return *setting;
   }
+  check_custom_setting_name(name);
   if (custom_settings_.size() == kMaxCustomSettingCount) {
     throw Error(sql_state::kProgramLimitExceeded,
                 "cannot set \"{}\": a session can have at most {} custom settings", name,

@@ -170,8 +170,18 @@ void write_copy_header(std::string& output, const CopyOptions& options) {
   output.back() = '\n';
 }
 
-uint64_t copy_to_client(Session& session, PreparedStatement& query, const CopyOptions& options) {
-  const CursorPtr cursor = query.open_cursor(session);
+CopyOptions resolve_copy_options(const sql::Node& statement, const PreparedStatement& query) {
+  const ResultColumns* columns = query.find_result_columns();
+  if (columns == nullptr || columns->empty()) {
+    throw_unsupported("COPY without columns");
+  }
+  return parse_copy_options(statement, get_column_names(*columns));
+}
+
+uint64_t copy_to_client(Session& session, PreparedStatement& query, const sql::Node& statement) {
+  // On a standby, replay can have changed the columns since the preparation.
+  const CursorPtr cursor = query.open_cursor(session, {}, /*is_described=*/false);
+  const CopyOptions options = resolve_copy_options(statement, query);
   const ResultColumns& columns = *query.find_result_columns();
   const Formats formats{get_wire_format(options)};
   std::string& output = session.get_connection().get_output();
@@ -227,15 +237,11 @@ CursorPtr execute_copy(Session& session, const NodePtr& statement) {
     throw_unsupported("COPY FROM with WHERE");
   }
   const PreparedStatementPtr query = prepare_source_query(session, statement);
-  const ResultColumns* columns = query->find_result_columns();
-  if (columns == nullptr || columns->empty()) {
-    throw_unsupported("COPY without columns");
-  }
-  const CopyOptions options = parse_copy_options(*statement, get_column_names(*columns));
-  const uint64_t row_count =
-      (*statement)["is_from"].get_boolean()
-          ? copy_from_client(session, format_table_name(*statement), *columns, options)
-          : copy_to_client(session, *query, options);
+  const CopyOptions options = resolve_copy_options(*statement, *query);
+  const uint64_t row_count = (*statement)["is_from"].get_boolean()
+                                 ? copy_from_client(session, format_table_name(*statement),
+                                                    *query->find_result_columns(), options)
+                                 : copy_to_client(session, *query, *statement);
   return make_result(fmt::format("COPY {}", row_count));
 }
 

@@ -48,7 +48,7 @@ CursorPtr execute_declare(Session& session, const sql::Node& statement, const Po
     throw make_no_block_error("DECLARE CURSOR");
   }
   session.get_statements().add_portal(statement["portalname"].get_string(), query);
-  query->start(session);  // Fixes the cursor's snapshot.
+  query->start(session, /*is_described=*/false);  // Fixes the cursor's snapshot.
   return make_result("DECLARE CURSOR");
 }
 

@@ -55,10 +55,10 @@ PreparedStatementPtr prepare_query(Session& session, const sql::Statement& state
   }
 }
 
-// A Parse message can prepare an EXECUTE, so statements can form a chain or a cycle.
-void check_execute_depth(Session& session, std::string name) {
-  constexpr int kMaxExecuteDepth = 32;
-  for (int depth = 0; depth < kMaxExecuteDepth; ++depth) {
+// Follows the EXECUTE statements that the statement `name` leads to.
+void check_execute_chain(Session& session, std::string name) {
+  for (int depth = 1;; ++depth) {
+    check_execute_depth(depth);
     const PreparedStatementPtr prepared = session.get_statements().load_statement(name);
     if (prepared->get_plan() || prepared->is_empty()) {
       return;
@@ -69,8 +69,6 @@ void check_execute_depth(Session& session, std::string name) {
     }
     name = (*root)["name"].get_string();
   }
-  throw Error(sql_state::kStatementTooComplex, "EXECUTE is nested more than {} levels deep",
-              kMaxExecuteDepth);
 }
 
 }  // namespace
@@ -95,7 +93,7 @@ std::optional<ResultColumns> describe_prepared(Session& session, const sql::Node
 
 CursorPtr execute_prepared(Session& session, const NodePtr& statement) {
   const std::string& name = (*statement)["name"].get_string();
-  check_execute_depth(session, name);
+  check_execute_chain(session, name);
   const PreparedStatementPtr prepared = session.get_statements().load_statement(name);
   const std::vector<types::Type>& parameter_types = prepared->get_parameter_types();
   const sql::Node& arguments = (*statement)["params"];

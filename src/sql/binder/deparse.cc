@@ -58,7 +58,10 @@ class Deparser {
       throw_unsupported(fmt::format("{} in a stored expression",
                                     node.has_type("SubLink") ? "a subquery" : node.get_type()));
     }
-    return add_cast(node, (this->*entry->second)(node));
+    std::string text = add_cast(node, (this->*entry->second)(node));
+    return std::ranges::count(renaming_.c_collated_nodes, &node) > 0
+               ? "((" + text + ") COLLATE \"C\")"
+               : text;
   }
 
  private:

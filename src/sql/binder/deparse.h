@@ -12,6 +12,7 @@ struct Renaming {
   const catalog::Catalog* new_catalog = nullptr;
   // If set, these casts are written too.
   const ImplicitCasts* added_casts = nullptr;
+  std::span<const Node* const> c_collated_nodes;  // These get COLLATE "C".
 };
 
 // Returns SQL text that parse_expression reads back as `expression`, with unqualified column

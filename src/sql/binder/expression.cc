@@ -4,6 +4,7 @@
 
 #include "sql/functions/function.h"
 #include "types/cast.h"
+#include "types/typmod.h"
 
 namespace walshift::sql {
 
@@ -17,6 +18,13 @@ bool is_list_test(const Expression& node) {
   };
   return node.kind == kAnyElement && node.arguments[0].kind == kArray &&
          std::ranges::all_of(node.arguments[0].arguments, is_plain);
+}
+
+bool has_cast_to_seconds(const Expression& expression) {
+  return contains_node(expression, [](const Expression& node) {
+    return (node.kind == ExpressionKind::kCast || node.kind == ExpressionKind::kConstant) &&
+           types::find_interval_field(node.type) == types::TimeUnit::kSecond;
+  });
 }
 
 bool is_volatile(const Expression& expression) {

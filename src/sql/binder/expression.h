@@ -102,6 +102,10 @@ void visit_nodes(const Expression& expression, const auto& visit) {
   }
 }
 
+// Returns whether `expression` converts a value to an interval whose last field is SECOND. Release
+// 0.1.0 dropped the fraction there, so an index from that release can have other keys.
+bool has_cast_to_seconds(const Expression& expression);
+
 // Returns whether `expression` calls a volatile function outside its subqueries.
 bool is_volatile(const Expression& expression);
 

@@ -67,7 +67,13 @@ BoundIndexes bind_indexes(const catalog::Table& table, const std::vector<OutputC
       const ScopedValue view_sources(state.view_sources, {});
       Scope scope(state);
       scope.add_relation({.name = table.name, .columns = columns});
-      indexes.push_back(bind_index(table, index, scope));
+      BoundIndex bound = bind_index(table, index, scope);
+      // The migration to Unicode rules also rebuilds these.
+      if (state.environment.catalog.has_unicode_rules() ||
+          !(std::ranges::any_of(bound.keys, has_cast_to_seconds) ||
+            (bound.predicate && has_cast_to_seconds(*bound.predicate)))) {
+        indexes.push_back(std::move(bound));
+      }
     }
   }
   return indexes;

@@ -30,12 +30,13 @@ void check_outside_transaction_block(std::string_view command, Context& context)
   }
 }
 
-void backfill_index(Oid table_oid, Oid index_oid, transaction::Transaction& transaction) {
+void backfill_index(Oid table_oid, Oid index_oid, transaction::Transaction& transaction,
+                    bool skips_conflicts) {
   // A rewrite or truncation between two steps fills the index itself, and later steps are harmless.
   for (std::optional<std::string> key = ""; key;) {
     const catalog::TablePtr table =
         begin_step(table_oid, index_oid, LockMode::kRowExclusive, transaction);
-    key = transaction.backfill_index(*table, *table->find_index(index_oid), *key);
+    key = transaction.backfill_index(*table, *table->find_index(index_oid), *key, skips_conflicts);
   }
 }
 

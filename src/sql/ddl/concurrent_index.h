@@ -15,7 +15,8 @@ inline transaction::WaitPolicy choose_wait_policy(bool is_concurrent) {
 void check_outside_transaction_block(std::string_view command, Context& context);
 
 // The part of build_index_concurrently that commits the index and adds the existing rows.
-void backfill_index(Oid table_oid, Oid index_oid, transaction::Transaction& transaction);
+void backfill_index(Oid table_oid, Oid index_oid, transaction::Transaction& transaction,
+                    bool skips_conflicts = false);
 
 // Commits the new, invalid index `index_oid`, which writers then maintain. Adds the existing rows
 // in short transactions, and marks the index valid in the last one, which stays open. After an

@@ -27,6 +27,19 @@ RelationKind get_relation_kind(const catalog::Relation& relation) {
   return relation.is_table() ? RelationKind::kTable : RelationKind::kIndex;
 }
 
+// A view derives its collations from its query, and the type `name` implies its own.
+void check_collations_storable(const catalog::Table& table, FormatVersion cluster_version) {
+  for (const catalog::Column& column : table.columns) {
+    if (cluster_version < kFormatVersion2 && column.collation != types::Collation::kDefault &&
+        types::get_scalar_type(column.type.oid) != types::kName && !table.is_view()) {
+      throw Error(sql_state::kFeatureNotSupported,
+                  "cannot store the collation of column \"{}\" while a node runs release 0.1.0",
+                  column.name)
+          .with_hint("Declare it when the upgrade is complete.");
+    }
+  }
+}
+
 }  // namespace
 
 const catalog::Catalog& Context::get_catalog() {
@@ -63,6 +76,7 @@ void Context::apply_change(const catalog::Change& change) {
     enable_unicode_rules(get_transaction());
   }
   if (const auto* table = std::get_if<catalog::TablePtr>(&change.object)) {
+    check_collations_storable(**table, get_transaction().get_database().get_cluster_version());
     lock_used_types(**table, *this);
   }
   const auto is_secured_object = [&] {

@@ -51,7 +51,9 @@ void drop_index(const catalog::Relation& relation, bool is_cascade, Context& con
         .with_hint(
             fmt::format("You can drop constraint {} on table {} instead.", index.name, table.name));
   }
-  std::erase_if(table.indexes, [&](const catalog::Index& other) { return other.oid == index.oid; });
+  std::erase_if(table.indexes, [&](const catalog::Index& other) {
+    return other.oid == index.oid || other.replaced_oid == index.oid;
+  });
   context.put_object(std::move(table));
   drop_referencing_keys(*relation.table, index.oid, "index " + index.name, is_cascade, context);
 }

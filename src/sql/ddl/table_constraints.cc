@@ -178,8 +178,12 @@ void TableEditor::drop_constraint(const std::string& name, bool is_missing_ok, b
     table_.primary_key.reset();
     needs_rewrite_ = true;
   }
-  std::erase_if(table_.checks,
-                [&](const catalog::CheckConstraint& check) { return check.name == name; });
+  if (const auto dropped = std::ranges::find(table_.checks, name, &catalog::CheckConstraint::name);
+      dropped != table_.checks.end()) {
+    std::erase_if(table_.checks, [oid = dropped->oid](const catalog::CheckConstraint& check) {
+      return check.oid == oid || check.replaced_oid == oid;
+    });
+  }
   std::erase_if(table_.indexes, [&](const catalog::Index& index) {
     return index.name == name && index.constraint_oid != kInvalidOid;
   });

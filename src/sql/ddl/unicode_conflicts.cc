@@ -4,6 +4,7 @@
 
 #include "runtime/task.h"
 #include "sql/access/privileges.h"
+#include "sql/binder/deparse.h"
 #include "sql/ddl/unicode_migration.h"
 #include "sql/executor/index_evaluator.h"
 #include "sql/executor/pipeline.h"
@@ -24,20 +25,33 @@ using catalog::Table;
 constexpr size_t kMaxListedRowCount = 20;
 constexpr size_t kMaxListedValueSize = 100;
 
-StandaloneExpression bind_with_unicode_rules(const std::string& text, const Table& table,
-                                             SessionContext& session) {
+BindEnvironment make_unicode_environment(SessionContext& session) {
   BindEnvironment environment{*session.get_transaction().get_catalog(), session.get_functions()};
   environment.uses_unicode_rules = true;
-  return bind_table_expression(*parse_expression(text), table, types::kUnknown,
-                               "stored expressions", environment);
+  return environment;
+}
+
+StandaloneExpression bind_with_unicode_rules(const Node& tree, const Table& table,
+                                             SessionContext& session) {
+  return bind_table_expression(tree, table, types::kUnknown, "stored expressions",
+                               make_unicode_environment(session));
+}
+
+bool is_collated_call(const Expression& node) {
+  return node.function != nullptr && node.function->ascii_variant;
 }
 
 bool calls_collated_function(const std::string& text, const Table& table, SessionContext& session) {
-  return !text.empty() && contains_node(bind_with_unicode_rules(text, table, session).expression,
-                                        [](const Expression& node) {
-                                          return node.function != nullptr &&
-                                                 node.function->ascii_variant;
-                                        });
+  return contains_node(bind_with_unicode_rules(*parse_expression(text), table, session).expression,
+                       is_collated_call);
+}
+
+// Returns whether `predicate` holds for the text of any expression of `index`.
+bool has_expression(const catalog::Index& index, const auto& predicate) {
+  return (!index.predicate.empty() && predicate(index.predicate)) ||
+         std::ranges::any_of(index.elements, [&](const catalog::IndexElement& element) {
+           return !element.expression.empty() && predicate(element.expression);
+         });
 }
 
 // The rows that conflict with one index or check.
@@ -141,10 +155,46 @@ void add_duplicate_rows(ConflictList& list, const Table& table, const catalog::I
 
 }  // namespace
 
+bool may_have_outdated_keys(const Table& table, const catalog::Index& index,
+                            SessionContext& session) {
+  return has_expression(index, [&](const std::string& text) {
+    return text.find("interval") != std::string::npos &&
+           has_cast_to_seconds(
+               bind_with_unicode_rules(*parse_expression(text), table, session).expression);
+  });
+}
+
+std::string pin_ascii_rules(const std::string& text, const Table& table, SessionContext& session) {
+  const auto tree = parse_expression(text);
+  std::vector<const Node*> operands;
+  visit_nodes(bind_with_unicode_rules(*tree, table, session).expression,
+              [&](const Expression& node) {
+                for (const Expression& argument : node.arguments) {
+                  if (is_collated_call(node) && types::is_string_type(argument.type.oid)) {
+                    const Expression* operand = &argument;
+                    while (operand->source == nullptr && !operand->arguments.empty()) {
+                      operand = operand->arguments.data();  // The binder has added a conversion.
+                    }
+                    operands.push_back(operand->source);
+                  }
+                }
+              });
+  if (operands.empty()) {
+    return text;
+  }
+  std::string result =
+      deparse_expression(*tree, make_unicode_environment(session), {.c_collated_nodes = operands});
+  if (calls_collated_function(result, table, session)) {
+    throw Error(sql_state::kFeatureNotSupported,
+                "the row filter {} of table \"{}\" needs an explicit collation", text, table.name);
+  }
+  return result;
+}
+
 bool depends_on_rules(const Table& table, const catalog::Index& index, SessionContext& session) {
-  return calls_collated_function(index.predicate, table, session) ||
-         std::ranges::any_of(index.elements, [&](const catalog::IndexElement& element) {
-           return calls_collated_function(element.expression, table, session);
+  return may_have_outdated_keys(table, index, session) ||
+         has_expression(index, [&](const std::string& text) {
+           return calls_collated_function(text, table, session);
          });
 }
 
@@ -159,7 +209,8 @@ std::vector<std::string> find_check_conflicts(const Table& table, SessionContext
     if (!check.is_validated || !depends_on_rules(table, check, session)) {
       continue;
     }
-    StandaloneExpression bound = bind_with_unicode_rules(check.expression, table, session);
+    StandaloneExpression bound =
+        bind_with_unicode_rules(*parse_expression(check.expression), table, session);
     // A check that reads or changes its writer's session says nothing about stored rows.
     if (!is_parallel_safe(bound.expression)) {
       continue;
@@ -175,30 +226,26 @@ std::vector<std::string> find_check_conflicts(const Table& table, SessionContext
   return conflicts;
 }
 
-std::vector<std::string> find_index_conflicts(const Table& table, SessionContext& session,
+std::vector<std::string> find_index_conflicts(const Table& table, const catalog::Index& index,
+                                              SessionContext& session,
                                               const QueryStarter& start_query) {
-  std::vector<std::string> conflicts;
-  for (const catalog::Index& index : table.indexes) {
-    if (!depends_on_rules(table, index, session)) {
-      continue;
-    }
-    catalog::Index replacement = index;
-    replacement.replaced_oid = index.oid;
-    // Each evaluator caches one form of an index.
-    const auto old_evaluator = make_index_evaluator(session);
-    const auto new_evaluator = make_index_evaluator(session);
-    bool has_changed_key = false;
-    ConflictList list(table, index.expression_columns, session);
-    list.add_invalid_rows([&](const types::Row& row) {
-      has_changed_key |= new_evaluator->evaluate_key(table, replacement, row) !=
-                         old_evaluator->evaluate_key(table, index, row);
-      return true;
-    });
-    if (index.is_unique && has_changed_key && list.is_empty()) {
-      add_duplicate_rows(list, table, index, session, start_query);
-    }
-    list.append_description(conflicts, "index", index.name);
+  catalog::Index replacement = index;
+  replacement.replaced_oid = index.oid;
+  // Each evaluator caches one form of an index.
+  const auto old_evaluator = make_index_evaluator(session);
+  const auto new_evaluator = make_index_evaluator(session);
+  bool has_changed_key = may_have_outdated_keys(table, index, session);
+  ConflictList list(table, index.expression_columns, session);
+  list.add_invalid_rows([&](const types::Row& row) {
+    has_changed_key |= new_evaluator->evaluate_key(table, replacement, row) !=
+                       old_evaluator->evaluate_key(table, index, row);
+    return true;
+  });
+  if (index.is_unique && has_changed_key && list.is_empty()) {
+    add_duplicate_rows(list, table, index, session, start_query);
   }
+  std::vector<std::string> conflicts;
+  list.append_description(conflicts, "index", index.name);
   return conflicts;
 }
 

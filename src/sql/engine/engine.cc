@@ -316,8 +316,12 @@ std::unique_ptr<Cursor> Engine::open_cursor(PlanPtr& plan, std::vector<types::Va
     return std::make_unique<MaterializedCursor>(
         execute_ddl(plan->get_statement(), session, start_query));
   }
+  transaction::KeyUpdateRetention retention =
+      static_cast<const StatementPlan&>(*plan).locks_scanned_rows()
+          ? session.get_transaction().retain_key_updates()
+          : nullptr;
   return begin_execution(plan, session, is_described)
-      .open_cursor(plan, std::move(parameters), session);
+      .open_cursor(plan, std::move(parameters), session, std::move(retention));
 }
 
 uint64_t Engine::insert_rows(PlanPtr& plan, const ParameterReader& read_parameters,

@@ -31,8 +31,10 @@ class QueryCursor final : public Cursor {
     const Query& query;
   };
 
-  QueryCursor(Source source, types::Row parameters, SessionContext& session)
+  QueryCursor(Source source, types::Row parameters, SessionContext& session,
+              transaction::KeyUpdateRetention retention)
       : source_(std::move(source)),
+        retention_(std::move(retention)),
         transaction_(session.get_transaction()),
         view_(source_.reads_tables ? transaction_.prepare_read() : transaction_.get_view()),
         execution_(session, source_.subplans, source_.variable_count, std::move(parameters)) {
@@ -50,6 +52,9 @@ class QueryCursor final : public Cursor {
     const bool has_row = rows_.advance();
     if (source_.locks_rows) {
       transaction_.wait_for_dependencies();
+      if (!has_row) {
+        retention_ = nullptr;
+      }
     }
     row_count_ += has_row ? 1 : 0;
     return has_row;
@@ -68,6 +73,7 @@ class QueryCursor final : public Cursor {
 
  private:
   const Source source_;
+  transaction::KeyUpdateRetention retention_;
   transaction::Transaction& transaction_;
   transaction::StatementView view_;
   Execution execution_;
@@ -145,6 +151,9 @@ StatementPlan::StatementPlan(Statement statement, std::span<const Oid> parameter
                                               : LockMode::kAccessShare});
     }
   }
+  has_source_tables_ = target_ != nullptr
+                           ? table_locks_.size() > 1 || planner.get_usage().reads_virtual_table
+                           : !table_locks_.empty();
   if (explain_) {
     result_columns_ = {{"QUERY PLAN", explain_->is_json ? types::kJson : types::kText}};
   }
@@ -227,20 +236,22 @@ void StatementPlan::check_privileges(SessionContext& session) const {
   }
 }
 
-std::unique_ptr<Cursor> StatementPlan::open_cursor(const PlanPtr& self, types::Row parameters,
-                                                   SessionContext& session) const {
+std::unique_ptr<Cursor> StatementPlan::open_cursor(
+    const PlanPtr& self, types::Row parameters, SessionContext& session,
+    transaction::KeyUpdateRetention retention) const {
   check_privileges(session);
   if (lacks_replica_identity_) {
     // The publication can have been dropped since the snapshot.
     check_replica_identity(*session.get_transaction().get_newest_catalog());
   }
-  return explain_ ? explain_body(self, std::move(parameters), session)
-                  : execute_body(self, std::move(parameters), session, nullptr);
+  return explain_
+             ? explain_body(self, std::move(parameters), session)
+             : execute_body(self, std::move(parameters), session, nullptr, std::move(retention));
 }
 
-std::unique_ptr<Cursor> StatementPlan::execute_body(const PlanPtr& self, types::Row parameters,
-                                                    SessionContext& session,
-                                                    PlanStatistics* statistics) const {
+std::unique_ptr<Cursor> StatementPlan::execute_body(
+    const PlanPtr& self, types::Row parameters, SessionContext& session, PlanStatistics* statistics,
+    transaction::KeyUpdateRetention retention) const {
   if (target_ != nullptr) {
     // The first read of the target can advance the snapshot past a REVOKE.
     transaction::Transaction& transaction = session.get_transaction();
@@ -269,7 +280,7 @@ std::unique_ptr<Cursor> StatementPlan::execute_body(const PlanPtr& self, types::
   return std::make_unique<QueryCursor>(
       QueryCursor::Source{self, root_, subplans_, variable_count_, outputs_, locks_rows_,
                           !table_locks_.empty(), statistics, std::get<Query>(bound_.body)},
-      std::move(parameters), session);
+      std::move(parameters), session, std::move(retention));
 }
 
 std::unique_ptr<Cursor> StatementPlan::modify_table(Execution& execution) const {

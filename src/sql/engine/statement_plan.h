@@ -9,7 +9,7 @@
 #include "sql/engine/statement_privileges.h"
 #include "sql/executor/subquery.h"
 #include "sql/explain/plan_node.h"
-#include "transaction/lock_mode.h"
+#include "transaction/transaction.h"
 
 namespace walshift::transaction {
 class Transaction;
@@ -51,7 +51,10 @@ class StatementPlan final : public Plan {
   std::string_view get_command_name() const;
 
   // False if the statement has no table but its target, which it may access by key alone.
-  bool has_source_tables() const { return table_locks_.size() > (target_ != nullptr ? 1U : 0U); }
+  bool has_source_tables() const { return has_source_tables_; }
+
+  // True for UPDATE, DELETE and a locking clause.
+  bool locks_scanned_rows() const { return locks_rows_ || target_item_.locks_rows; }
 
   // Can change the transaction's catalog, so check is_current afterward.
   void lock_tables(transaction::Transaction& transaction) const;
@@ -59,7 +62,8 @@ class StatementPlan final : public Plan {
   // These require a current plan whose tables are locked. `self` owns this plan. They throw 42501
   // if the session's role lacks a privilege.
   std::unique_ptr<Cursor> open_cursor(const PlanPtr& self, types::Row parameters,
-                                      SessionContext& session) const;
+                                      SessionContext& session,
+                                      transaction::KeyUpdateRetention retention) const;
   uint64_t insert_rows(const Engine::ParameterReader& read_parameters,
                        SessionContext& session) const;
 
@@ -76,7 +80,8 @@ class StatementPlan final : public Plan {
   void check_privileges(SessionContext& session) const;
   void check_replica_identity(const catalog::Catalog& catalog) const;
   std::unique_ptr<Cursor> execute_body(const PlanPtr& self, types::Row parameters,
-                                       SessionContext& session, PlanStatistics* statistics) const;
+                                       SessionContext& session, PlanStatistics* statistics,
+                                       transaction::KeyUpdateRetention retention = nullptr) const;
   std::unique_ptr<Cursor> modify_table(Execution& execution) const;
   std::unique_ptr<Cursor> explain_body(const PlanPtr& self, types::Row parameters,
                                        SessionContext& session) const;
@@ -95,6 +100,7 @@ class StatementPlan final : public Plan {
   VariableRange outputs_;                 // The result row of SELECT.
   Subplans subplans_;
   size_t variable_count_ = 0;
+  bool has_source_tables_ = false;
   bool lacks_replica_identity_ = false;
   bool locks_rows_ = false;  // The statement has a locking clause.
   std::vector<TableLock> table_locks_;

@@ -6,7 +6,6 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
-#include <deque>
 #include <map>
 
 #include "runtime/task.h"
@@ -209,9 +208,6 @@ bool defer_violation(const Reference& reference, const Row& child_row, SessionCo
   return true;
 }
 
-// The key changes of one table.
-using Batch = std::pair<catalog::TablePtr, SpillQueue>;
-
 // Writes child rows for CASCADE, SET NULL or SET DEFAULT, with the child's other constraints.
 class ActionWriter {
  public:
@@ -224,7 +220,15 @@ class ActionWriter {
         writer_(update_ != nullptr ? update_->target : std::get<Delete>(statement_.body).target,
                 execution_) {}
 
-  Batch take_batch() { return {child_, writer_.take_key_changes()}; }
+  // Moves the key changes so far to `queue`, each after a row with the table's OID.
+  void move_key_changes(SpillQueue& queue) {
+    const types::Value table_oid = types::Value::from_integer(child_->oid);
+    for (SpillQueue changes = writer_.take_key_changes(); changes.has_rows();) {
+      queue.add_values({&table_oid, 1}, execution_);
+      queue.add_row(changes.read_row(), execution_);
+      queue.add_row(changes.read_row(), execution_);
+    }
+  }
 
   void write_row(const transaction::LockedRow& row, const ForeignKey& key,
                  const Row& new_parent_row) {
@@ -261,10 +265,15 @@ class Enforcer {
       : session_(session), transaction_(session.get_transaction()) {}
 
   void process_changes(const catalog::TablePtr& table, SpillQueue changes) {
-    batches_.emplace_back(table, std::move(changes));
-    for (; !batches_.empty(); batches_.pop_front()) {
-      process_batch(batches_.front().first, batches_.front().second);
-      queue_action_changes();
+    for (ChangedTable target{table}; changes.has_rows();) {
+      process_change(target, changes);
+    }
+    while (action_changes_.has_rows()) {
+      changes = std::exchange(action_changes_, {});
+      for (Row header; changes.has_rows();) {
+        changes.read_row().unpack_values(header);
+        process_change(action_tables_.at(static_cast<Oid>(header[0].get_integer())), changes);
+      }
     }
   }
 
@@ -291,38 +300,33 @@ class Enforcer {
   }
 
  private:
-  // Consecutive actions of one writer share a batch, which can spill.
-  void queue_action_changes() {
-    if (last_writer_ == nullptr) {
-      return;
-    }
-    if (Batch batch = last_writer_->take_batch(); batch.second.has_rows()) {
-      batches_.push_back(std::move(batch));
-    }
-  }
-
-  void process_batch(const catalog::TablePtr& table, SpillQueue& changes) {
+  struct ChangedTable {
+    catalog::TablePtr table;
     std::optional<std::vector<Reference>> incoming_references;
-    for (KeyChange change; changes.has_rows();) {
-      runtime::yield_if_due();
-      auto& [old_row, new_row] = change;
-      changes.read_row().unpack_values(old_row);
-      changes.read_row().unpack_values(new_row);
-      if (!old_row.empty()) {
-        if (!incoming_references) {
-          incoming_references = open_incoming_references(table);
-        }
-        for (const Reference& reference : *incoming_references) {
-          const Columns& columns = reference.key->parent_columns;
-          if (count_nulls(old_row, columns) == 0 && is_key_changed(old_row, new_row, columns)) {
-            run_action(reference, change);
-          }
+  };
+
+  // Processes the next KeyChange of `changes`.
+  void process_change(ChangedTable& changed_table, SpillQueue& changes) {
+    runtime::yield_if_due();
+    auto& [table, incoming_references] = changed_table;
+    KeyChange change;
+    auto& [old_row, new_row] = change;
+    changes.read_row().unpack_values(old_row);
+    changes.read_row().unpack_values(new_row);
+    if (!old_row.empty()) {
+      if (!incoming_references) {
+        incoming_references = open_incoming_references(table);
+      }
+      for (const Reference& reference : *incoming_references) {
+        const Columns& columns = reference.key->parent_columns;
+        if (count_nulls(old_row, columns) == 0 && is_key_changed(old_row, new_row, columns)) {
+          run_action(reference, change);
         }
       }
-      for (const ForeignKey& key : table->foreign_keys) {
-        if (!new_row.empty() && is_key_changed(old_row, new_row, key.columns)) {
-          check_child({table, &key, open_table(key.parent_oid)}, new_row);
-        }
+    }
+    for (const ForeignKey& key : table->foreign_keys) {
+      if (!new_row.empty() && is_key_changed(old_row, new_row, key.columns)) {
+        check_child({table, &key, open_table(key.parent_oid)}, new_row);
       }
     }
   }
@@ -392,6 +396,7 @@ class Enforcer {
   }
 
   // As in PostgreSQL, a key reads and locks or writes `table` with the privileges of its owner.
+  // It names no table, so it needs no USAGE on the schema, which 0.1.0 did not demand either.
   void check_owner_privileges(const Table& table, Privileges write_privilege) {
     const std::pair access(table.oid, write_privilege);
     if (absl::c_linear_search(permitted_accesses_, access)) {
@@ -400,7 +405,7 @@ class Enforcer {
     if (const catalog::ObjectAccess* grants = transaction_.get_catalog()->find_access(table.oid);
         grants != nullptr && grants->owner_oid != kInitialRoleOid) {
       const Authorizer owner(session_, grants->owner_oid);
-      owner.check_relation_access(table.oid, privilege::kSelect);
+      owner.check_privilege(table.oid, privilege::kSelect);
       owner.check_privilege(table.oid, write_privilege);
     }
     permitted_accesses_.push_back(access);
@@ -444,12 +449,10 @@ class Enforcer {
       ActionWriter& writer =
           writers_.try_emplace({key.oid, is_delete}, reference, is_delete, session_).first->second;
       const RowLockMode mode = deletes_children ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate;
-      if (last_writer_ != &writer) {
-        queue_action_changes();
-        last_writer_ = &writer;
-      }
+      action_tables_.try_emplace(reference.child->oid, ChangedTable{reference.child});
       lock_children(reference, child_row, mode, [&](const transaction::LockedRow& row) {
         writer.write_row(row, key, change.new_row);
+        writer.move_key_changes(action_changes_);
         return true;
       });
       // Only a default can equal the removed key.
@@ -467,9 +470,9 @@ class Enforcer {
 
   SessionContext& session_;
   transaction::Transaction& transaction_;
-  std::deque<Batch> batches_;
+  SpillQueue action_changes_;  // From ActionWriter::move_key_changes.
+  std::map<Oid, ChangedTable> action_tables_;
   absl::InlinedVector<std::pair<Oid, Privileges>, 8> permitted_accesses_;
-  ActionWriter* last_writer_ = nullptr;
   std::map<std::pair<Oid, bool>, ActionWriter> writers_;  // By foreign key and is_delete.
 };
 

@@ -31,8 +31,8 @@ RowStream open_key_stream(const LockByKey& step, Execution& execution) {
   if (!key) {
     co_return;
   }
-  std::optional<LockedRow> row =
-      execution.get_transaction().lock_row(*item->table, *key, item->wait_policy, item->lock_mode);
+  std::optional<LockedRow> row = execution.get_transaction().lock_scanned_row(
+      *item->table, *key, item->wait_policy, item->lock_mode);
   if (!row || row->is_written_by_statement) {
     co_return;
   }
@@ -41,7 +41,8 @@ RowStream open_key_stream(const LockByKey& step, Execution& execution) {
   if (!step.conditions.empty()) {
     execution.get_transaction().reveal_row(*row);
   }
-  if (keep_row_if(evaluate_conditions(step.conditions, execution), row, execution)) {
+  if (keep_row_if(row->key == *key && evaluate_conditions(step.conditions, execution), row,
+                  execution)) {
     co_yield RowReady{};
   }
 }
@@ -53,23 +54,67 @@ void clear_item(const FromItem& item, Execution& execution) {
   }
 }
 
-// Returns whether the joins of `item` still produce a row. An outer join whose condition has become
-// false produces one with NULL on its nullable side, which never has a locked table.
-bool recheck_joins(const FromItem& item, Execution& execution) {
+bool recheck_condition(const LockRows& step, const Expression& condition, Execution& execution) {
+  if (condition.kind == ExpressionKind::kAnd) {
+    return std::ranges::all_of(condition.arguments, [&](const Expression& argument) {
+      return recheck_condition(step, argument, execution);
+    });
+  }
+  return step.anti_joins.contains(&condition) ||
+         evaluate_expression(condition, execution).is_true();
+}
+
+bool recheck_condition(const LockRows& step, const std::optional<Expression>& condition,
+                       Execution& execution) {
+  return !condition || recheck_condition(step, *condition, execution);
+}
+
+bool recheck_item(const LockRows& step, const FromItem& item, Execution& execution);
+
+// Computes the row of a lateral `item` again, from the same rows of its FROM list.
+bool recheck_lateral_item(const LockRows& step, const FromItem& item, Execution& execution) {
+  const Query* query = item.query.get();
+  if (query != nullptr && !((!query->from || recheck_item(step, *query->from, execution)) &&
+                            recheck_condition(step, query->where, execution) &&
+                            evaluate_condition(query->late_filter, execution))) {
+    return false;
+  }
+  for (uint32_t i = 0; i < item.variables.count; ++i) {
+    execution.get_variable(item.variables.first + i) = evaluate_expression(
+        query != nullptr ? query->outputs[i].expression : item.rows[0][i], execution);
+  }
+  return true;
+}
+
+// Returns whether `item` still produces a row. An outer join whose condition has become false
+// produces one with NULL on its nullable side, which never has a locked table.
+bool recheck_item(const LockRows& step, const FromItem& item, Execution& execution) {
+  execution.check_stack_depth();
+  if (const auto entry = step.presence_variables.find(&item);
+      entry != step.presence_variables.end()) {
+    return !execution.get_variable(entry->second).is_null() &&
+           recheck_lateral_item(step, item, execution);
+  }
   if (item.kind != FromKind::kJoin || item.join_kind == JoinKind::kFull) {
     return true;
   }
   if (item.join_kind == JoinKind::kInner) {
-    return recheck_joins(item.children[0], execution) &&
-           recheck_joins(item.children[1], execution) &&
-           evaluate_condition(item.condition, execution);
+    return recheck_item(step, item.children[0], execution) &&
+           recheck_item(step, item.children[1], execution) &&
+           recheck_condition(step, item.condition, execution);
   }
-  const size_t nullable_side = item.join_kind == JoinKind::kLeft ? 1 : 0;
-  if (!recheck_joins(item.children[1 - nullable_side], execution)) {
+  const size_t nullable_index = item.join_kind == JoinKind::kLeft ? 1 : 0;
+  if (!recheck_item(step, item.children[1 - nullable_index], execution)) {
     return false;
   }
-  if (!evaluate_condition(item.condition, execution)) {
-    clear_item(item.children[nullable_side], execution);
+  // An item that reads no rows can start to match.
+  const FromItem& nullable = item.children[nullable_index];
+  const bool has_row =
+      step.presence_variables.contains(&nullable) && !(nullable.query && nullable.query->from)
+          ? recheck_lateral_item(step, nullable, execution)
+          : recheck_item(step, nullable, execution);
+  if (!has_row || !evaluate_condition(item.condition, execution)) {
+    clear_item(nullable, execution);
   }
   return true;
 }
@@ -115,9 +160,10 @@ bool recheck_semi_joins(const LockRows& step, const std::vector<std::string>& sn
 bool recheck_conditions(const LockRows& step, const std::vector<std::string>& snapshot_probe_keys,
                         Execution& execution) {
   return std::ranges::all_of(
-             step.items, [&](const FromItem* item) { return recheck_joins(*item, execution); }) &&
+             step.items,
+             [&](const FromItem* item) { return recheck_item(step, *item, execution); }) &&
          recheck_semi_joins(step, snapshot_probe_keys, execution) &&
-         evaluate_condition(*step.where, execution);
+         recheck_condition(step, *step.where, execution);
 }
 
 // Returns whether the input row still qualifies. Sets `snapshot_values` if it changed the frame.

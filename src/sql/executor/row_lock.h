@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <vector>
 
 #include "sql/executor/table_scan.h"
@@ -8,7 +11,8 @@
 // newest version of a row in the table's variables, and its lock in Execution::get_locked_row.
 namespace walshift::sql {
 
-// Locks the row with the primary key of `path`, without reading the snapshot first.
+// Locks the row with the primary key of `path`, without reading the snapshot first. It can thus
+// find a later insert, so it is only for an UPDATE or DELETE that reads nothing else.
 //
 // PostgreSQL does not wait for a row whose snapshot version fails the other `conditions`. If there
 // are any, the equivalent `snapshot_plan` therefore runs instead, unless its read would have to
@@ -44,6 +48,11 @@ struct LockRows {
   std::vector<const FromItem*> items;
   const std::optional<Expression>* where;
   std::vector<SemiJoin> semi_joins;  // Each precedes those that are nested in it.
+  // The NOT EXISTS tests that PostgreSQL runs as joins. They matched no row, and so pass a recheck.
+  absl::flat_hash_set<const Expression*> anti_joins;
+  // The lateral items that a recheck evaluates again. The variable is NULL if an outer join has
+  // produced no row of the item.
+  absl::flat_hash_map<const FromItem*, VariableIndex> presence_variables;
   Variables input_variables;
 
   RowStream open_stream(Execution& execution) const;

@@ -17,10 +17,11 @@ class IndexMatcher {
     bound_ = bound != item.indexes.end() ? &*bound : nullptr;
   }
 
-  // False for a partial index that could lack a row that satisfies `conditions`.
+  // False if the index could lack a row that satisfies `conditions`, or the binder has omitted it.
   bool has_all_rows(const Expressions& conditions) const {
-    return index_.predicate.empty() ||
-           (bound_ != nullptr && is_implied(*bound_->predicate, conditions));
+    return !index_.has_expressions() ||
+           (bound_ != nullptr &&
+            (!bound_->predicate || is_implied(*bound_->predicate, conditions)));
   }
 
   AccessChoice match_index(const Expressions& conditions, const OrderRequest& order) const {

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "runtime/task.h"
+#include "sql/binder/expression_builder.h"
 #include "sql/executor/aggregate.h"
 #include "sql/executor/join.h"
 #include "sql/executor/relational.h"
@@ -155,12 +156,37 @@ std::optional<VariableIndex> Planner::get_row_key_variable(const FromItem& item)
   return entry->second;
 }
 
+std::optional<VariableIndex> Planner::get_presence_variable(const FromItem& item) {
+  if (usage_.row_locked_tables.empty()) {
+    return std::nullopt;
+  }
+  const auto [entry, is_new] = presence_variables_.try_emplace(&item);
+  if (is_new && is_merged_lateral_item(item)) {
+    entry->second = allocate_variables(1).first;
+  }
+  return entry->second;
+}
+
+Operator Planner::mark_presence(Operator input, const FromItem& item) {
+  static const Expression kTrue = make_boolean(true);
+  if (const auto variable = get_presence_variable(item)) {
+    return Project{std::move(input), {&kTrue}, {*variable}};
+  }
+  return input;
+}
+
 VariableSet Planner::collect_live_variables(const FromItem& item) {
   VariableSet variables = make_variable_set(item.variables);
   absl::erase_if(variables,
                  [&](VariableIndex variable) { return !usage_.read_variables.contains(variable); });
   if (const auto row_key_variable = get_row_key_variable(item)) {
     variables.insert(*row_key_variable);
+  }
+  if (const auto presence_variable = get_presence_variable(item)) {
+    variables.insert(*presence_variable);
+    if (item.query && item.query->from) {
+      variables.merge(collect_live_variables(*item.query->from));
+    }
   }
   for (const FromItem& child : item.children) {
     variables.merge(collect_live_variables(child));
@@ -276,9 +302,10 @@ Operator Planner::plan_source(const FromItem& item, Conjuncts conjuncts) {
     case FromKind::kFunction:
       return apply_conjuncts(add_stored_scan(make_function_scan(item), item));
     case FromKind::kValues:
-      return apply_conjuncts(ValuesScan{&item});
+      return apply_conjuncts(mark_presence(ValuesScan{&item}, item));
     case FromKind::kSubquery:
-      return apply_conjuncts(add_stored_scan(plan_query(*item.query, item.variables), item));
+      return apply_conjuncts(
+          mark_presence(add_stored_scan(plan_query(*item.query, item.variables), item), item));
     case FromKind::kCommonTable:
     case FromKind::kWorkingTable:
       return apply_conjuncts(CommonTableScan{&item});
@@ -481,14 +508,17 @@ Operator Planner::plan_locking_scan(const FromItems& items,
 
 Operator Planner::add_row_locks(Operator input, const FromItems& items,
                                 const std::optional<Expression>& where) {
-  LockRows step{.input = std::move(input),
-                .items = items,
-                .where = &where,
-                .semi_joins = list_semi_joins(items, where)};
+  LockRows step{.input = std::move(input), .items = items, .where = &where};
+  find_subquery_joins(step);
   for (const FromItem* item : items) {
     collect_lock_targets(*item, step.targets);
     const VariableSet variables = collect_live_variables(*item);
     step.input_variables.insert(step.input_variables.end(), variables.begin(), variables.end());
+    for (const auto& [lateral_item, variable] : presence_variables_) {
+      if (variable && variables.contains(*variable)) {
+        step.presence_variables.emplace(lateral_item, *variable);
+      }
+    }
   }
   return step;
 }

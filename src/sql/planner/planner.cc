@@ -170,10 +170,6 @@ Operator Planner::plan_outputs(const Query& query, const Variables& outputs,
                                std::optional<VariableIndex> row_count_variable) {
   const auto select_all = [](size_t) { return true; };
   const bool locks_rows = query.from && has_row_locks(*query.from);
-  if (locks_rows && query.order_by.empty() && query.row_functions.empty()) {
-    return add_projection(plan_locking_scan(list_from_items(query), query.where), query, outputs,
-                          select_all);
-  }
   const auto add_locks = [&](Operator input) {
     return locks_rows ? add_row_locks(std::move(input), list_from_items(query), query.where)
                       : std::move(input);

@@ -31,7 +31,8 @@ class Planner {
   // The operator stores each result row in `outputs`.
   Operator plan_query(const Query& query, VariableRange outputs);
 
-  // Joins `items`, applies `where`, and locks the rows of the tables that have locks_rows set.
+  // For UPDATE and DELETE. Joins `items`, applies `where`, and locks the rows of the tables that
+  // have locks_rows set.
   Operator plan_locking_scan(const FromItems& items, const std::optional<Expression>& where);
 
   Subplans plan_subplans();
@@ -63,6 +64,9 @@ class Planner {
 
   JoinInput describe_input(const FromItem& item);
   std::optional<VariableIndex> get_row_key_variable(const FromItem& item);
+  // See LockRows::presence_variables.
+  std::optional<VariableIndex> get_presence_variable(const FromItem& item);
+  Operator mark_presence(Operator input, const FromItem& item);
 
   // Returns the variables that `item` sets and something reads.
   VariableSet collect_live_variables(const FromItem& item);
@@ -73,6 +77,7 @@ class Planner {
   size_t variable_count_;
   const decltype(BoundStatement::body)& body_;
   absl::flat_hash_map<const FromItem*, VariableIndex> row_key_variables_;
+  absl::flat_hash_map<const FromItem*, std::optional<VariableIndex>> presence_variables_;
 };
 
 bool has_row_locks(const FromItem& item);

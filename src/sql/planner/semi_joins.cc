@@ -11,9 +11,23 @@ bool is_plain_selection(const Query& query) {
          query.row_functions.empty() && query.order_by.empty() && !query.offset;
 }
 
-// Adds the semi-joins of `condition` to `joins`, and returns its other conjuncts.
-Expressions extract_semi_joins(const std::optional<Expression>& condition,
-                               std::vector<SemiJoin>& joins) {
+bool is_join_subquery(const Expression& test) {
+  const Query& query = *test.query;
+  const Usage usage(query);
+  if (!usage.is_correlated()) {
+    // An IN list in the form of VALUES is still a list.
+    return test.kind == ExpressionKind::kAnyRow &&
+           !(query.from && query.from->kind == FromKind::kValues && query.visible_count == 1 &&
+             is_plain_selection(query) && !query.where && !query.limit);
+  }
+  return is_plain_selection(query) && usage.row_locked_tables.empty() &&
+         (test.kind == ExpressionKind::kAnyRow || !query.from ||
+          !Usage(*query.from).is_correlated());
+}
+
+// Adds the semi-joins and anti-joins of `condition` to `step`, and returns its other conjuncts.
+Expressions extract_semi_joins(const std::optional<Expression>& condition, LockRows& step) {
+  std::vector<SemiJoin>& joins = step.semi_joins;
   Expressions other_conjuncts;
   for (const Expression* conjunct : condition ? split_conjunction(*condition) : Expressions()) {
     Expressions bindings;
@@ -21,22 +35,26 @@ Expressions extract_semi_joins(const std::optional<Expression>& condition,
     for (; test->kind == ExpressionKind::kLet; test = &test->arguments[1]) {
       bindings.push_back(test);
     }
+    const bool is_negated =
+        test->kind == ExpressionKind::kNot && test->arguments[0].kind == ExpressionKind::kExists;
+    if (is_negated) {
+      test = test->arguments.data();
+    }
     const bool is_any_test = test->kind == ExpressionKind::kAnyRow;
-    if ((!is_any_test && test->kind != ExpressionKind::kExists) || Usage(*conjunct).is_volatile) {
+    if ((!is_any_test && test->kind != ExpressionKind::kExists) || Usage(*conjunct).is_volatile ||
+        !is_join_subquery(*test)) {
       other_conjuncts.push_back(conjunct);
       continue;
     }
-    const Usage usage(*test->query);
-    const bool is_correlated = usage.is_correlated();
-    if (is_correlated ? !is_plain_selection(*test->query) || !usage.row_locked_tables.empty()
-                      : !is_any_test) {
-      other_conjuncts.push_back(conjunct);
+    if (is_negated) {
+      step.anti_joins.insert(conjunct);
       continue;
     }
     const size_t index = joins.size();
     joins.push_back({std::move(bindings), test});
-    Expressions conditions =
-        is_correlated ? extract_semi_joins(test->query->where, joins) : Expressions();
+    Expressions conditions = Usage(*test->query).is_correlated()
+                                 ? extract_semi_joins(test->query->where, step)
+                                 : Expressions();
     if (is_any_test) {
       conditions.push_back(&test->arguments.back());
     }
@@ -45,25 +63,34 @@ Expressions extract_semi_joins(const std::optional<Expression>& condition,
   return other_conjuncts;
 }
 
-void extract_from_joins(const FromItem& item, std::vector<SemiJoin>& joins) {
+void extract_from_joins(const FromItem& item, LockRows& step) {
   if (item.kind == FromKind::kJoin && item.join_kind == JoinKind::kInner) {
-    extract_semi_joins(item.condition, joins);
+    extract_semi_joins(item.condition, step);
     for (const FromItem& child : item.children) {
-      extract_from_joins(child, joins);
+      extract_from_joins(child, step);
     }
   }
 }
 
 }  // namespace
 
-std::vector<SemiJoin> list_semi_joins(std::span<const FromItem* const> items,
-                                      const std::optional<Expression>& where) {
-  std::vector<SemiJoin> joins;
-  for (const FromItem* item : items) {
-    extract_from_joins(*item, joins);
+void find_subquery_joins(LockRows& step) {
+  for (const FromItem* item : step.items) {
+    extract_from_joins(*item, step);
   }
-  extract_semi_joins(where, joins);
-  return joins;
+  extract_semi_joins(*step.where, step);
+}
+
+bool is_merged_lateral_item(const FromItem& item) {
+  const bool is_simple = item.kind == FromKind::kSubquery
+                             ? is_plain_selection(*item.query) && !item.query->limit &&
+                                   item.query->distinct_outputs.empty()
+                             : item.kind == FromKind::kValues && item.rows.size() == 1;
+  if (!is_simple) {
+    return false;
+  }
+  const Usage usage(item);
+  return usage.is_correlated() && !usage.is_volatile;
 }
 
 }  // namespace walshift::sql

@@ -6,8 +6,11 @@
 
 namespace walshift::sql {
 
-// Returns the tests in `where` and in the inner joins of `items` that PostgreSQL turns into joins.
-std::vector<SemiJoin> list_semi_joins(std::span<const FromItem* const> items,
-                                      const std::optional<Expression>& where);
+// Sets the semi_joins and anti_joins of `step`: the tests in its WHERE and in its inner joins that
+// PostgreSQL turns into joins.
+void find_subquery_joins(LockRows& step);
+
+// Returns whether `item` is a lateral item that PostgreSQL merges into the enclosing query.
+bool is_merged_lateral_item(const FromItem& item);
 
 }  // namespace walshift::sql

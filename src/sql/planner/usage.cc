@@ -121,6 +121,8 @@ void Usage::add_part(const FromItem& item) {
   if (item.kind == FromKind::kTable && item.locks_rows) {
     row_locked_tables.insert(item.table->oid);
     ++side_effect_count_;
+  } else if (item.kind == FromKind::kVirtualTable) {
+    reads_virtual_table = true;
   } else if (item.kind == FromKind::kWorkingTable) {
     working_tables_.push_back(item.common_table);
   } else if (item.kind == FromKind::kCommonTable) {

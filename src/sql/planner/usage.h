@@ -46,6 +46,7 @@ class Usage {
   // Those of EXISTS and ANY tests that are a whole conjunct of WHERE or ON.
   absl::flat_hash_set<const Query*> tested_subqueries;
   bool is_volatile = false;
+  bool reads_virtual_table = false;
   size_t expression_size = 0;  // The memory of the expressions and their constants.
 
  private:

@@ -14,19 +14,18 @@ namespace {
 
 // Omits the copies of indexes and checks that the migration to Unicode rules is building.
 catalog::CatalogPtr hide_replacements(const catalog::CatalogPtr& catalog) {
-  if (catalog->has_unicode_rules()) {
-    return catalog;
-  }
   const auto is_replacement = [](const auto& object) { return object.replaced_oid != kInvalidOid; };
   std::vector<catalog::Change> changes;
   for (const auto& [oid, original] : catalog->list_tables()) {
-    catalog::Table table = *original;
-    if (std::erase_if(table.indexes, is_replacement) + std::erase_if(table.checks, is_replacement) >
-        0) {
+    if (std::ranges::any_of(original->indexes, is_replacement) ||
+        std::ranges::any_of(original->checks, is_replacement)) {
+      catalog::Table table = *original;
+      std::erase_if(table.indexes, is_replacement);
+      std::erase_if(table.checks, is_replacement);
       changes.push_back(catalog::make_put_change(std::move(table)));
     }
   }
-  return catalog->apply_changes(changes);
+  return changes.empty() ? catalog : catalog->apply_changes(changes);
 }
 
 }  // namespace

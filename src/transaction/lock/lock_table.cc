@@ -56,6 +56,12 @@ std::shared_ptr<runtime::Task> end_wait(LockOwner& owner) {
   return std::move(owner.waiting_task);
 }
 
+void check_lock_deadline(TimePoint deadline) {
+  if (get_monotonic_time() >= deadline) {
+    throw Error(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
+  }
+}
+
 struct KeyHash {
   size_t operator()(std::string_view key) const { return compute_checksum(key); }
 };
@@ -70,6 +76,12 @@ struct LockEntry {
     return (granted_mask & get_conflict_mask(request)) != 0 &&
            std::ranges::any_of(granted,
                                [&](auto* holder) { return is_conflict(request, *holder); });
+  }
+
+  bool is_blocked_only_internally(const LockRequest& request) const {
+    return is_blocked_by_holder(request) && std::ranges::all_of(granted, [&](auto* holder) {
+             return holder->is_internal || !is_conflict(request, *holder);
+           });
   }
 
   // Returns whether a request that conflicts with no holder may pass the waiters. That ends when
@@ -88,7 +100,18 @@ struct LockEntry {
     granted.push_back(&request);
     ++granted_counts[get_mode_index(request)];
     granted_mask |= get_mode_bit(request);
+    if (!waiting.empty()) {
+      request.owner->session_task->set_blocking_others(true);
+    }
     request.is_granted.store(true, std::memory_order_release);
+  }
+
+  void mark_blocking_holders(const LockRequest& request) const {
+    for (const LockRequest* holder : granted) {
+      if (is_conflict(request, *holder)) {
+        holder->owner->session_task->set_blocking_others(true);
+      }
+    }
   }
 
   void remove_holder(LockRequest& request) {
@@ -107,6 +130,7 @@ struct LockEntry {
   }
 
   void add_waiter(LockRequest& request, bool is_first) {
+    mark_blocking_holders(request);
     request.grant_number = grant_count;
     waiting_mask = (waiting.empty() ? 0 : waiting_mask) | get_mode_bit(request);
     waiting.insert(is_first ? waiting.begin() : waiting.end(), &request);
@@ -190,6 +214,7 @@ namespace {
 bool is_blocked_by_running_holders(const LockRequest& request) {
   const LockEntry& entry = *request.entry;
   const std::lock_guard guard(entry.shard.mutex);
+  entry.mark_blocking_holders(request);  // A session's advisory lock outlasts its transactions.
   return entry.is_blocked_by_holder(request) &&
          std::ranges::none_of(entry.granted, [](const LockRequest* holder) {
            return holder->owner->waiting_request != nullptr;
@@ -237,6 +262,20 @@ std::string_view LockTable::get_key(const LockRequest& request) { return request
 
 LockTable::AcquireResult LockTable::acquire_lock(std::string_view key, LockRequest& request,
                                                  const AcquireOptions& options) {
+  // In the queue, the request could end up behind another client's.
+  while (true) {
+    if (const auto result = try_acquire_lock(key, request, options)) [[likely]] {
+      return *result;
+    }
+    check_lock_deadline(options.deadline);
+    runtime::sleep_for(1ms);
+  }
+}
+
+// Returns nullopt if `request` may not be queued and only internal locks block it.
+std::optional<LockTable::AcquireResult> LockTable::try_acquire_lock(std::string_view key,
+                                                                    LockRequest& request,
+                                                                    const AcquireOptions& options) {
   LockShard& shard = get_shard(key);
   std::unique_lock guard(shard.mutex);
   LockEntry& entry = shard.find_or_add_entry(key);
@@ -248,7 +287,8 @@ LockTable::AcquireResult LockTable::acquire_lock(std::string_view key, LockReque
       entry.is_row_lock) {
     for (const LockRequest* holder : entry.granted) {
       if (holder->owner == request.owner && holder->mode == request.mode) {
-        return {Outcome::kAlreadyHeld, entry.copy_pending_version(options.value_buffer)};
+        return AcquireResult{Outcome::kAlreadyHeld,
+                             entry.copy_pending_version(options.value_buffer)};
       }
       is_upgrade |= holder->owner == request.owner;
     }
@@ -260,13 +300,15 @@ LockTable::AcquireResult LockTable::acquire_lock(std::string_view key, LockReque
                   !entry.can_pass_waiters());
   }
   if (is_blocked && !options.should_wait) {
-    return {Outcome::kUnavailable};
+    return entry.is_blocked_only_internally(request)
+               ? std::nullopt
+               : std::optional(AcquireResult{Outcome::kUnavailable});
   }
   request.entry = &entry;
   ++entry.reference_count;
   if (!is_blocked) {
     entry.add_holder(request);
-    return {Outcome::kAcquired, entry.copy_pending_version(options.value_buffer)};
+    return AcquireResult{Outcome::kAcquired, entry.copy_pending_version(options.value_buffer)};
   }
   begin_wait(request, options.is_waiting);
   entry.add_waiter(request, is_upgrade);
@@ -283,16 +325,15 @@ LockTable::AcquireResult LockTable::acquire_lock(std::string_view key, LockReque
     throw;
   }
   guard.lock();
-  return {Outcome::kAcquiredAfterWait, entry.copy_pending_version(options.value_buffer)};
+  return AcquireResult{Outcome::kAcquiredAfterWait,
+                       entry.copy_pending_version(options.value_buffer)};
 }
 
 void LockTable::wait_for_grant(LockRequest& request, TimePoint deadline) {
   const auto is_granted = [&] { return request.is_granted.load(std::memory_order_acquire); };
   while (!runtime::Task::get_current().wait_until(
       is_granted, std::min(deadline, make_deadline(deadlock_timeout_)))) {
-    if (get_monotonic_time() >= deadline) {
-      throw Error(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
-    }
+    check_lock_deadline(deadline);
     resolve_deadlock(request);
   }
 }
@@ -357,13 +398,19 @@ void LockTable::resolve_deadlock(LockRequest& request) {
   entry.add_holder(request);
 }
 
-void LockTable::release_lock_early(LockRequest& request, const PendingVersion& version) {
+void LockTable::release_lock_early(LockRequest& request, const PendingVersion& version,
+                                   bool follows_write) {
   LockEntry& entry = *request.entry;
   WakeupList wakeups;
   const std::lock_guard guard(entry.shard.mutex);
   entry.pending_version = {version.lsn, version.value,
                            std::max(version.existence_lsn, entry.pending_version.existence_lsn)};
   entry.pending_writer = &request;
+  if (follows_write) {
+    for (LockRequest* waiter : entry.waiting) {
+      waiter->has_awaited_later_lock = true;
+    }
+  }
   entry.remove_holder(request);
   entry.grant_waiters(wakeups);
 }

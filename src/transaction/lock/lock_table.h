@@ -27,6 +27,8 @@ struct PendingVersion {
 struct LockOwner {
   std::atomic<const LockRequest*> waiting_request = nullptr;
   std::shared_ptr<runtime::Task> waiting_task;
+  const std::shared_ptr<runtime::Task> session_task =
+      runtime::Task::get_current().shared_from_this();
   std::atomic<bool>* is_waiting = nullptr;
 };
 
@@ -34,7 +36,14 @@ struct LockOwner {
 struct LockRequest {
   LockOwner* owner = nullptr;
   LockMode mode = LockMode::kExclusive;
+  // The owner waits for no other lock while it holds this one, and no client has asked for it. A
+  // request that must not wait for other clients therefore outlasts it.
+  bool is_internal = false;
   std::atomic<bool> is_granted = false;
+  // Set by the table if the request has waited for a lock that was taken after the row's last
+  // write.
+  bool has_awaited_later_lock = false;
+  size_t write_count = 0;  // Of the owner's transaction, at the time of the request.
   uint32_t granted_index = 0;
   uint64_t grant_number = 0;  // The grant count of the key when the request was queued or granted.
   LockEntry* entry = nullptr;
@@ -73,7 +82,8 @@ class LockTable {
                              const AcquireOptions& options);
 
   // Passes the lock on, with `version`, whose bytes must stay valid until release_lock.
-  void release_lock_early(LockRequest& request, const PendingVersion& version);
+  void release_lock_early(LockRequest& request, const PendingVersion& version,
+                          bool follows_write = false);
 
   // After release_lock_early, the version must be visible in the store by now.
   void release_lock(LockRequest& request);
@@ -89,6 +99,8 @@ class LockTable {
 
  private:
   LockShard& get_shard(std::string_view key);
+  std::optional<AcquireResult> try_acquire_lock(std::string_view key, LockRequest& request,
+                                                const AcquireOptions& options);
   void wait_for_grant(LockRequest& request, TimePoint deadline);
   void wait_intermittently(LockRequest& request, TimePoint deadline);
   void resolve_deadlock(LockRequest& request);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "tests/unit/common/test_support.h"
 #include "transaction/spill_directory.h"
 
@@ -60,6 +62,21 @@ TEST_F(OutputQueueTest, FullDiskLosesNoBlock) {
   EXPECT_TRUE(queue.is_over_limit());
   expect_blocks(queue, "abcdef");
   EXPECT_FALSE(queue.is_over_limit());
+}
+
+TEST_F(OutputQueueTest, DamagedBlockIsNotReturned) {
+  OutputQueue queue(&directory);
+  add_blocks(queue, "abcde");
+  // The file has no name.
+  for (const auto& descriptor : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code ignored_error;
+    if (std::filesystem::read_symlink(descriptor, ignored_error).parent_path() ==
+        std::filesystem::canonical(root.get_path() / "spill")) {
+      std::fstream(descriptor.path(), std::ios::in | std::ios::out).put('E');
+    }
+  }
+  expect_blocks(queue, "abcd");
+  EXPECT_EQ(capture_sql_state([&] { expect_blocks(queue, "e"); }), "XX001");
 }
 
 }  // namespace

@@ -69,6 +69,20 @@ TEST_F(ConcurrencyTest, TermChangeFailsOnlyTruncatedCommitsAndTheirDependents) {
   EXPECT_EQ(scan_committed_items(), (Items{{1, 1, 10}, {2, 2, 0}}));
 }
 
+TEST_F(ConcurrencyTest, LaterTermDoesNotSatisfyADependencyOnALostCommit) {
+  is_apply_paused = true;
+  const Lsn truncation_lsn = wal.get_insert_watermark().get_lsn();
+  add_amount(*first, 1, 10);
+  auto lost_commit = start_commit(*first);
+  add_amount(*second, 1, 1);
+  wal.end_term();
+  wal.truncate(truncation_lsn);
+  start_next_term();
+  EXPECT_EQ(lost_commit.get(), "40001");
+  commit_items({{3, 3, 0}, {4, 4, 0}, {5, 5, 0}});
+  EXPECT_EQ(capture_sql_state([&] { scan_items(*second); }), "40001");
+}
+
 TEST_F(ConcurrencyTest, PendingVersionOutlivesTerminatedSession) {
   is_apply_paused = true;
   add_amount(*first, 1, 10);
@@ -116,6 +130,7 @@ TEST_F(ConcurrencyTest, WaitPoliciesAndLockTimeout) {
 }
 
 TEST_F(ConcurrencyTest, ScannedRowIsFollowedAcrossKeyUpdates) {
+  const KeyUpdateRetention retention = second->retain_key_updates();
   for (const int64_t id : {1, 11}) {
     auto transaction = begin_transaction();
     transaction->update_row(table, *transaction->lock_row(table, make_key(id)),

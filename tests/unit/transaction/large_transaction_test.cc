@@ -190,6 +190,7 @@ TEST_F(LargeTransactionTest, DetectsDeadlockOnSpilledLock) {
 
 TEST_F(LargeTransactionTest, WriterFollowsSpilledKeyUpdates) {
   auto follower = begin_transaction();
+  const KeyUpdateRetention retention = follower->retain_key_updates();
   auto large = begin_transaction();
   update_even_rows(*large, 10'000);
   update_even_rows(*large, 10'000);
