@@ -234,6 +234,17 @@ def test_name_of_a_sequence_needs_usage_on_its_schema(servers):
         "REVOKE USAGE ON SCHEMA billing FROM reader", *uses])
 
 
+def test_author_of_a_check_needs_usage_on_the_schema_of_its_sequence(servers):
+    uses = ["SET ROLE reader", *(
+        f"CREATE TABLE own.checked{index} (v int CHECK (setval({name}, v) > 0))"
+        for index, name in enumerate(["'hidden.counter'", "'hidden.counter'::regclass"])),
+        "RESET ROLE"]
+    check_outcomes_match(servers, [
+        """CREATE SCHEMA hidden; CREATE SEQUENCE hidden.counter; CREATE SCHEMA own;
+           GRANT ALL ON hidden.counter TO reader; GRANT ALL ON SCHEMA own TO reader""", *uses,
+        "GRANT USAGE ON SCHEMA hidden TO reader", *uses])
+
+
 def test_table_that_a_view_also_reads_needs_no_select_for_an_insert(servers):
     check_outcomes_match(servers, [
         """CREATE TABLE entries (id int); CREATE VIEW entry_ids AS TABLE entries;

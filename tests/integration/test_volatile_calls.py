@@ -66,6 +66,10 @@ OTHER_QUERIES = [
     f"SELECT unnest(ARRAY(SELECT {CALL} FROM orders)), unnest(ARRAY(SELECT {CALL} FROM orders))",
     f"SELECT (SELECT {CALL} FROM orders a LEFT JOIN orders b ON b.id = o.id + 1 WHERE a.id = 1)"
     " FROM orders o",
+    f"SELECT count(n), count(*) FROM orders o LEFT JOIN abs({CALL} * o.step) n ON o.id > 2"
+    " JOIN orders p ON p.id = o.id WHERE p.id > 0",
+    f"SELECT count(n) FROM orders o CROSS JOIN abs({CALL} * o.step) n"
+    " LEFT JOIN lines l ON l.id = o.id + 10 WHERE coalesce(l.id, n) <> 11",
     "WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL"
     f" SELECT i + 1 FROM r, abs({CALL}) n WHERE i < 4) SELECT count(*) FROM r",
 ]
@@ -146,6 +150,10 @@ def test_every_consumed_change_is_returned(backlog, query):
      ["feed", "other"]),
     ("LEFT JOIN {call} ON true WHERE s.slot_name = 'feed' OR random() > 1", ["other"]),
     ("JOIN routes r ON r.slot = s.slot_name, {call}", ["other"]),
+    ("CROSS JOIN {call} LEFT JOIN routes r ON r.slot = s.slot_name WHERE r.team = 'search'",
+     ["other"]),
+    ("LEFT JOIN {call} ON true"
+     " JOIN routes r ON r.team = 'search' AND r.name = 'e1' AND r.slot = s.slot_name", ["other"]),
 ])
 def test_lateral_call_drops_only_the_selected_slots(backlog, clauses, expected_names):
     backlog.execute("SELECT FROM pg_replication_slots s "

@@ -8,12 +8,36 @@
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/ddl/view.h"
+#include "sql/functions/object_names.h"
 #include "sql/parser/statement_name.h"
 
 namespace walshift::sql::ddl {
 namespace {
 
 constexpr size_t kMaxIndexColumnCount = 32;
+
+// A stored check uses the sequences that it names without USAGE on their schemas, so its author
+// needs that privilege.
+void check_named_sequences(const Expression& check, SessionContext& session) {
+  visit_nodes(check, [&](const Expression& node) {
+    if (node.kind != ExpressionKind::kCast || node.type.oid != types::kRegclass) {
+      return;
+    }
+    const Expression& name = node.arguments[0];
+    if (name.kind != ExpressionKind::kConstant || name.value.is_null() ||
+        (name.type.oid != types::kUnknown && !types::is_string_type(name.type.oid))) {
+      return;
+    }
+    try {
+      CatalogNameResolver(session).resolve_object_name(types::kRegclass, name.value.get_text());
+    } catch (const Error& error) {
+      // The statement may be about to create the relation.
+      if (error.get_state() == sql_state::kInsufficientPrivilege) {
+        throw;
+      }
+    }
+  });
+}
 
 }  // namespace
 
@@ -62,6 +86,7 @@ void TableEditor::add_constraint(const Node& constraint, const std::string& colu
 void TableEditor::add_check(const Node& constraint) {
   const Node& expression = constraint["raw_expr"];
   const StandaloneExpression bound = bind_check(expression);
+  check_named_sequences(bound.expression, context_.get_session());
   catalog::CheckConstraint check{
       context_.allocate_oid(), constraint["conname"].get_string(),
       resolve_time_literals(deparse_expression(expression, context_.make_bind_environment()),

@@ -233,16 +233,22 @@ void remove_unused_columns(FromItem& item, const ReadCounts& read_counts) {
   }
 }
 
+// True if the right side of `join` is a table in which its condition matches at most one row.
+bool has_unique_match(const FromItem& join) {
+  if (join.children[1].kind != FromKind::kTable) {
+    return false;
+  }
+  const AccessChoice choice =
+      choose_access_path(join.children[1], split_conjunction(*join.condition));
+  return choice.selectivity == Selectivity::kUniqueKey &&
+         std::ranges::all_of(choice.path.equalities, &KeyEquality::has_single_value);
+}
+
 // True if `join` adds neither rows nor values that `level` reads to those of its left side.
 bool is_unused_join(const FromItem& join, const QueryLevel& level) {
   const FromItem& right = join.children[1];
-  if (right.kind != FromKind::kTable || right.locks_rows || !join.condition ||
-      has_side_effects(Usage(*join.condition))) {
-    return false;
-  }
-  const AccessChoice choice = choose_access_path(right, split_conjunction(*join.condition));
-  if (choice.selectivity != Selectivity::kUniqueKey ||
-      !std::ranges::all_of(choice.path.equalities, &KeyEquality::has_single_value)) {
+  if (right.locks_rows || !join.condition || has_side_effects(Usage(*join.condition)) ||
+      !has_unique_match(join)) {
     return false;
   }
   int64_t read_count = 0;
@@ -265,6 +271,55 @@ void remove_unused_joins(FromItem& item, const QueryLevel& level, bool is_volati
   }
   for (FromItem& child : item.children) {
     remove_unused_joins(child, level, is_volatile_statement);
+  }
+}
+
+bool is_join(const FromItem& item, JoinKind kind) {
+  return item.kind == FromKind::kJoin && item.join_kind == kind;
+}
+
+// True if `where` compares a column of `item`, and so rejects a row of NULLs in its place.
+bool compares_column(const Expression& where, const FromItem& item) {
+  const Usage usage(item);
+  const auto is_column = [&](const Expression& operand) {
+    const Expression& source = remove_key_preserving_casts(operand);
+    return source.kind == ExpressionKind::kVariable && usage.defines_variable(source.index);
+  };
+  return std::ranges::any_of(split_conjunction(where), [&](const Expression* condition) {
+    return is_comparison(*condition) && std::ranges::any_of(condition->arguments, is_column);
+  });
+}
+
+// True if `join` has the form (a LEFT JOIN volatile) JOIN table, and only filters the rows of `a`.
+bool can_precede_left_join(const FromItem& join) {
+  if (!is_join(join, JoinKind::kInner) || !is_join(join.children[0], JoinKind::kLeft) ||
+      !join.condition) {
+    return false;
+  }
+  const Usage nullable_usage(join.children[0].children[1]);
+  const Usage condition_usage(*join.condition);
+  return nullable_usage.is_volatile && !condition_usage.is_volatile &&
+         std::none_of(
+             condition_usage.read_variables.begin(), condition_usage.read_variables.end(),
+             [&](VariableIndex variable) { return nullable_usage.defines_variable(variable); }) &&
+         has_unique_match(join);
+}
+
+// Lets the joins that remove rows run before a volatile item, which a LEFT JOIN would prevent.
+void reorder_volatile_joins(FromItem& item, const Expression* where) {
+  if (!is_join(item, JoinKind::kInner) && !is_join(item, JoinKind::kLeft)) {
+    return;
+  }
+  reorder_volatile_joins(item.children[0], where);
+  if (item.join_kind == JoinKind::kLeft && where != nullptr &&
+      compares_column(*where, item.children[1]) && Usage(item.children[0]).is_volatile) {
+    item.join_kind = JoinKind::kInner;
+  }
+  if (can_precede_left_join(item)) {
+    FromItem left_join = std::move(item.children[0]);
+    item.children[0] = std::move(left_join.children[0]);
+    left_join.children[0] = std::move(item);
+    item = std::move(left_join);
   }
 }
 
@@ -311,6 +366,9 @@ BoundStatement rewrite_statement(BoundStatement statement) {
   if (is_volatile_statement) {
     visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
       record_lateral_references(level, statement.variable_types);
+      if (level.from != nullptr) {
+        reorder_volatile_joins(*level.from, level.where);
+      }
     });
   }
   inline_common_tables(statement);
