@@ -90,9 +90,14 @@ def test_paused_primary_answers_no_stale_read(cluster):
         connection.execute("SELECT count(*) FROM events")
         primary.pause()
         wait_for_commits()
+        current_count = max(node.fetch_value("SELECT count(*) FROM events")
+                            for node in cluster.nodes if node is not primary)
         connection.pgconn.send_query(b"SELECT count(*) FROM events")
         primary.resume()
-        assert connection.pgconn.get_result().status == psycopg.pq.ExecStatus.FATAL_ERROR
+        # The node can also relay the session before it reads the query. The answer is then current.
+        result = connection.pgconn.get_result()
+        assert (result.status == psycopg.pq.ExecStatus.FATAL_ERROR
+                or int(result.get_value(0, 0)) >= current_count)
         wait_until(lambda: primary in cluster.get_standbys(), "the former primary to rejoin")
 
 
