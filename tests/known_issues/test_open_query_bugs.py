@@ -6,8 +6,22 @@ import pytest
 from tests.integration.slot_support import hold_injection_point
 from tests.known_issues.support import list_open_bugs, mark_open_bug, poll_response
 
+ITEMS = ["CREATE TABLE items AS SELECT generate_series(1, 3) AS id", "CREATE SEQUENCE numbers"]
+SLOTS = ["CREATE TABLE consumers (slot_name name)",
+         "SELECT pg_create_logical_replication_slot(name, 'test_decoding')"
+         " FROM (VALUES ('audit'), ('search')) v (name)", "INSERT INTO consumers VALUES ('audit')"]
+
 # Maps a bug to its setup statements, a query, and the query's correct value.
 CASES = {
+    "outer-join-consumes-excluded-slots": (
+        [*SLOTS, "SELECT x.data FROM pg_replication_slots s LEFT JOIN LATERAL"
+         " pg_logical_slot_get_changes(s.slot_name, NULL, NULL) x ON true"
+         " JOIN consumers c USING (slot_name) WHERE c.slot_name = 'audit'"],
+        "SELECT count(*) FROM pg_logical_slot_peek_changes('search', NULL, NULL)", 3),
+    "uncorrelated-subquery-runs-repeatedly": (
+        [*ITEMS, "SELECT id FROM items a WHERE id IN (SELECT id FROM items b WHERE id IN"
+         " (SELECT n FROM (SELECT nextval('numbers') AS n) s WHERE b.id = a.id))"],
+        "SELECT nextval('numbers')", 4),
     "valid-queries-fail/late-date": (
         [], "SELECT date '300000-01-01' > timestamp '2000-01-01'", True),
 }
