@@ -19,20 +19,14 @@ def format_list(template, count, separator=", "):
 
 # Maps a bug to its setup statements, and the statements that are measured after a restart.
 CASES = {
-    "cascading-delete-memory": (
-        ["CREATE TABLE parents (id text PRIMARY KEY)",
-         "INSERT INTO parents SELECT lpad(i::text, 2000) FROM generate_series(1, 1600) i",
-         format_list("CREATE TABLE children{0} (id text PRIMARY KEY REFERENCES parents"
-                     " ON DELETE CASCADE); INSERT INTO children{0} TABLE parents", 8, ";")],
-        ["DELETE FROM parents"]),
-    "long-index-key-memory": (
-        ["CREATE TABLE notes (body text)", "CREATE INDEX ON notes (body)"],
-        ["INSERT INTO notes SELECT repeat('x', 8000) FROM generate_series(1, 100)"] * 35
-        + ["CHECKPOINT", "SELECT count(*) FROM notes WHERE body > 'a'"]),
     "wal2json-escaping-memory": (
         ["CREATE TABLE notes (id int, body text)", "ALTER TABLE notes REPLICA IDENTITY FULL",
          "INSERT INTO notes VALUES (1, repeat(chr(1), 9000000))", CREATE_SLOT,
          "UPDATE notes SET id = 2"], [COUNT_CHANGES]),
+    "stored-function-scan-memory": (
+        [], ["SELECT " + format_list("(SELECT length(body) FROM repeat('x', 3000000 +"
+                                     " (random() * 0)::int) body WHERE i > -{})", 80, "+")
+             + " FROM generate_series(1, 2) i"]),
     "regexp-cache-and-cursor-memory": (
         ["CREATE TABLE notes AS SELECT repeat('x', 4000000) AS body FROM generate_series(1, 3) i"],
         ["BEGIN", format_list("DECLARE rows{0} CURSOR FOR SELECT length(body) FROM notes;"

@@ -37,7 +37,8 @@ def test_forced_primary_behind_a_partition_does_not_commit(cluster):
 def test_blocked_migration_refuses_a_new_conflict(node, tmp_path):
     restore_archive("ascii_rules.tar.xz", node, tmp_path)
     wait_until(lambda: get_problem(node), "migration_blocked")
-    assert capture_sql_state(node, "INSERT INTO names VALUES (7, 'łódź')") == "23505"
+    node.execute("DELETE FROM names WHERE id = 1")  # Trigger.
+    assert capture_sql_state(node, "INSERT INTO names VALUES (7, 'MÜLLER')") == "23505"
 
 
 @mark_open_bug("new-configuration-starts-empty-cluster")

@@ -1,11 +1,17 @@
 """Open bugs in the results of statements."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 
-from tests.integration.slot_support import hold_injection_point
+from bench.system import wait_until
+from tests.integration.slot_support import capture_sql_state, hold_injection_point
 from tests.known_issues.support import list_open_bugs, mark_open_bug, poll_response
 
+CREATE_ORDERS = ("CREATE TABLE orders (id int PRIMARY KEY, state text);"
+                 " INSERT INTO orders VALUES (1, 'open')")
+CLOSE_ORDER = "SELECT 1 FROM orders FOR UPDATE; UPDATE orders SET state = 'closed'"
 ITEMS = ["CREATE TABLE items AS SELECT generate_series(1, 3) AS id", "CREATE SEQUENCE numbers"]
 SLOTS = ["CREATE TABLE consumers (slot_name name)",
          "SELECT pg_create_logical_replication_slot(name, 'test_decoding')"
@@ -22,6 +28,13 @@ CASES = {
         [*ITEMS, "SELECT id FROM items a WHERE id IN (SELECT id FROM items b WHERE id IN"
          " (SELECT n FROM (SELECT nextval('numbers') AS n) s WHERE b.id = a.id))"],
         "SELECT nextval('numbers')", 4),
+    "condition-runs-before-guard": (
+        ITEMS, "SELECT count(*) FROM items a JOIN items b ON b.id = a.id AND a.id = 2"
+        " WHERE 1 / (b.id - 1) > 0", 1),
+    "input-values-stored-wrongly": (
+        ["SET TimeZone = 'CST-8'",
+         "CREATE TABLE events AS SELECT timestamptz '2020-07-01 12:00 CST' AS event_time"],
+        "SELECT event_time = '2020-07-01 04:00 UTC' FROM events", True),
     "valid-queries-fail/late-date": (
         [], "SELECT date '300000-01-01' > timestamp '2000-01-01'", True),
 }
@@ -50,3 +63,26 @@ def test_update_does_not_reveal_an_unconfirmed_divisor(node, connect):
         wait_for_hits()
         observer.pgconn.send_query(b"UPDATE stock SET amount = 1 / amount WHERE id = 1")
         assert not poll_response(observer, 2) or not observer.pgconn.get_result().command_tuples
+
+
+@mark_open_bug("key-share-returns-old-row")
+def test_key_share_notices_a_committed_exclusive_lock(node, connect):
+    node.execute(CREATE_ORDERS)
+    reader = connect(node)
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE orders")
+    node.execute(CLOSE_ORDER)
+    assert capture_sql_state(reader, "SELECT * FROM orders FOR KEY SHARE") == "40001"
+
+
+@mark_open_bug("for-update-stale-lateral-values")
+def test_lock_wait_rechecks_a_lateral_union(node, connect):
+    node.execute(CREATE_ORDERS)
+    writer = connect(node)
+    with ThreadPoolExecutor(1) as executor, writer.transaction():
+        writer.execute(CLOSE_ORDER)
+        rows = executor.submit(
+            node.execute, "SELECT o.state FROM orders o, LATERAL (SELECT o.state UNION ALL"
+            " SELECT 'other') s WHERE s.state = 'open' FOR UPDATE OF o")
+        wait_until(lambda: node.execute(
+            "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'"), "the lock wait")
+    assert rows.result() == []
