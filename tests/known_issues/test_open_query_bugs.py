@@ -19,10 +19,10 @@ SLOTS = ["CREATE TABLE consumers (slot_name name)",
 
 # Maps a bug to its setup statements, a query, and the query's correct value.
 CASES = {
-    "outer-join-consumes-excluded-slots": (
-        [*SLOTS, "SELECT x.data FROM pg_replication_slots s LEFT JOIN LATERAL"
-         " pg_logical_slot_get_changes(s.slot_name, NULL, NULL) x ON true"
-         " JOIN consumers c USING (slot_name) WHERE c.slot_name = 'audit'"],
+    "lateral-call-beside-left-join": (
+        [*SLOTS, "SELECT x.data FROM pg_replication_slots s CROSS JOIN LATERAL"
+         " pg_logical_slot_get_changes(s.slot_name, NULL, NULL) x"
+         " LEFT JOIN consumers c ON c.slot_name <> s.slot_name WHERE c.slot_name IS NULL"],
         "SELECT count(*) FROM pg_logical_slot_peek_changes('search', NULL, NULL)", 3),
     "uncorrelated-subquery-runs-repeatedly": (
         [*ITEMS, "SELECT id FROM items a WHERE id IN (SELECT id FROM items b WHERE id IN"

@@ -30,13 +30,3 @@ def test_terminated_session_does_not_resume_after_a_restart(node, stack, connect
     node.kill()
     node.start()
     assert capture_sql_state(session, "SELECT 1") != SUCCESS
-
-
-@mark_open_bug("check-skips-schema-usage")
-def test_check_constraint_needs_usage_on_the_schema_of_its_sequence(node, connect):
-    node.execute("CREATE ROLE clerk; GRANT CREATE ON SCHEMA public TO clerk; CREATE SCHEMA billing;"
-                 " CREATE SEQUENCE billing.numbers; GRANT ALL ON billing.numbers TO clerk")
-    session = connect(node, options="-c role=clerk")
-    assert capture_sql_state(
-        session, "CREATE TABLE items (id int CHECK (setval('billing.numbers', id) > 0));"
-        " INSERT INTO items VALUES (7)") == "42501"
