@@ -1,0 +1,119 @@
+"""Open bugs of first starts, seeds and rolling restarts."""
+
+import os
+import re
+import resource
+import shutil
+import time
+from pathlib import Path
+
+from bench.system import run_command, wait_until
+from tests.integration.node_support import flip_bit
+from tests.integration.slot_support import (CREATE_TABLE, PEEK_CHANGES, capture_sql_state,
+                                            create_slot, insert_items)
+from tests.known_issues.support import (CREATE_FILLER, MIB, capture_abort, fill_disk, launch_node,
+                                        mark_open_bug, poll_condition, restart_on_small_disk)
+
+STACK_SIZE = 1024 * MIB
+
+
+def restart_with_large_stacks(node):
+    node.stop()
+    launch_node(node, "prlimit", f"--stack={STACK_SIZE}")
+    node.cluster.wait_for_recovery()
+
+
+def prevent_new_threads(node):
+    """RLIMIT_NPROC does not apply to root, so the address space has no room for a stack instead."""
+    [size_kib] = re.findall(r"VmSize:\s*(\d+)", Path(f"/proc/{node.pid}/status").read_text())
+    limit = (int(size_kib) << 10) + STACK_SIZE // 2
+    resource.prlimit(node.pid, resource.RLIMIT_AS, (limit, limit))
+
+
+@mark_open_bug("first-client-aborts-node-at-thread-limit", is_race=True)
+def test_first_client_at_the_limit_on_threads_aborts_no_node(node):
+    restart_with_large_stacks(node)
+    prevent_new_threads(node)  # Trigger.
+    capture_sql_state(node, "SELECT 1")
+    assert not capture_abort(node, 10)
+
+
+@mark_open_bug("seed-aborts-source-at-thread-limit", is_race=True)
+def test_backup_at_the_limit_on_threads_reports_it(node, tmp_path):
+    restart_with_large_stacks(node)
+    node.execute(CREATE_TABLE)
+    node.execute("CHECKPOINT")
+    prevent_new_threads(node)  # Trigger.
+    result = run_command(node.cluster.binary, "backup", "create", "--dsn", node.dsn,
+                         "--output-directory", tmp_path / "backup", check=False)
+    assert "Resource temporarily unavailable" not in result.stderr
+
+
+@mark_open_bug("create-cluster-has-no-effect")
+def test_old_configuration_starts_with_the_flag_after_a_start_without_it(start_cluster):
+    cluster = start_cluster(3)
+    cluster.kill()
+    for node in cluster.nodes:
+        node.remove_witness()
+        shutil.rmtree(node.directory)
+        node.directory.with_suffix(".initialized").unlink()
+    creation_time = int(time.time()) - 25 * 3600
+    (cluster.directory / "cluster1/created_at").write_text(f"{creation_time}\n")
+    for path in cluster.directory.glob("cluster1/*"):
+        os.utime(path, (creation_time, creation_time))
+    for node in cluster.nodes:
+        launch_node(node)  # Trigger.
+        wait_until(lambda: node.get_status()["role"] == "recovering", "the start")  # Trigger.
+    cluster.kill()
+    for node in cluster.nodes:
+        launch_node(node, "sh", "-c", 'exec "$@" --create-cluster', "sh")
+    assert poll_condition(lambda: any(
+        status["role"] == "primary" for status in cluster.get_status().values()), 4)
+
+
+def reseed_from_corrupt_wal(cluster, takes_checkpoint):
+    """Corrupts the primary's WAL before the slot "orders", and returns the emptied standby."""
+    primary, [standby] = cluster.get_primary(), cluster.get_standbys()
+    primary.execute(CREATE_TABLE)
+    primary.execute("CREATE TABLE notes AS SELECT 'marker' || repeat('x', 999999)")
+    create_slot(primary, "orders")
+    insert_items(primary, 1)
+    primary.execute(CREATE_FILLER)
+    primary.execute("INSERT INTO filler TABLE filler")  # Evicts the marker from the WAL's cache.
+    if takes_checkpoint:
+        primary.execute("CHECKPOINT")
+    segment = min(primary.directory.glob("wal/*.wal"))
+    flip_bit(segment, segment.read_bytes().index(b"markerx"))  # Trigger.
+    standby.kill()
+    shutil.rmtree(standby.directory)
+    launch_node(standby)
+    return standby
+
+
+@mark_open_bug("corrupt-recent-wal-blocks-seeds", is_race=True)
+def test_primary_with_corrupt_wal_after_its_redo_lsn_seeds_its_quorum(start_cluster):
+    standby = reseed_from_corrupt_wal(start_cluster(2), takes_checkpoint=False)
+    assert poll_condition(lambda: standby.get_status()["role"] in ("primary", "standby"), 6)
+
+
+@mark_open_bug("seed-omits-wal-of-slots", is_race=True)
+def test_slot_survives_corruption_before_its_position(start_cluster):
+    standby = reseed_from_corrupt_wal(start_cluster(2), takes_checkpoint=True)
+    standby.cluster.wait_for_recovery()
+
+    def is_slot_lost():
+        return capture_sql_state(standby, f"{PEEK_CHANGES} LIMIT 1", ["orders"]) == "55000"
+
+    assert not poll_condition(is_slot_lost, 10)
+
+
+@mark_open_bug("equally-full-disks-block-switchover")
+def test_switchover_succeeds_between_equally_full_disks(start_cluster):
+    cluster = start_cluster(2)
+    for directory in [restart_on_small_disk(node, 200) for node in cluster.nodes]:
+        filler_path = directory / "filler"
+        fill_disk(directory)  # Trigger.
+        os.truncate(filler_path, filler_path.stat().st_size - 3 * MIB)  # Trigger.
+    [standby] = cluster.get_standbys()
+    poll_condition(lambda: standby.get_status()["problems"], 10)
+    assert cluster.run_command("switchover", "--to", standby.name, check=False).returncode == 0
