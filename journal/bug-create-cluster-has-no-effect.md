@@ -1,10 +1,9 @@
-# Bug: create cluster has no effect
+# Bug: --create-cluster has no effect after a start without it
 
-A new cluster whose configuration is over a day old never starts once it has run without `--create-cluster`,
-even with that option. Release 0.2.0 does not have this bug.
+Found by an independent tester of the recovery fixes (a model). No release had it. A new cluster whose
+configuration was a day old stayed in recovery, also after a restart with that option.
 
-Found by an independent tester of the recovery fixes (a model). By reading, `prevent_cluster_creation` stores a
-recovering vote, which nothing resets.
+Cause: the first start wrote a vote that prevents a cluster's creation. Fix: a node that may create a cluster
+and has no WAL resets that vote. No cost.
 
-The bug is open. `test_old_configuration_starts_with_the_flag_after_a_start_without_it` in `tests/known_issues`
-shows it.
+Test: `test_create_cluster_works_after_a_start_without_it` in `tests/integration/test_recovery_procedures.py`.

@@ -1,10 +1,11 @@
-# Bug: repeated parse changes types
+# Bug: a repeated Parse infers other parameter types
 
-If the primary crashes during a request that has prepared a statement under `SET LOCAL search_path`, the
-statement can get other parameter types, and binary parameters are stored wrongly. Release 0.2.0 does not have
-this bug.
+Found by an independent tester of the relay's fixes (a model). No release had it. A statement that was
+prepared and described in a lost transaction was parsed again without that transaction's `search_path`, and a
+binary 1.5 was stored as 1.0695475e+09.
 
-Found by an independent tester of the session fixes (a model). By reading, `repeat_statement_change` parses the
-text again outside the lost transaction.
+Cause: the fix for needless 08007 errors treated a parameter description as a partial result. Fix: after a
+Parse of the same request, it is irrevocable again. Cost: such a request gets 08007 in a crash, as in 0.2.0.
 
-The bug is open. `test_statement_keeps_its_parameter_type_after_a_move` in `tests/known_issues` shows it.
+Test: `test_statement_is_not_parsed_again_once_its_types_are_known` in
+`tests/integration/test_link_failures.py`.

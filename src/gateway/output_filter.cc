@@ -33,6 +33,10 @@ OutputFilter::Progress OutputFilter::record_message(protocol::BackendType type,
     ++completed_work_.statement_change_count;
     return Progress::kPartialResult;
   }
+  // A repeated Parse could infer other types than the client now knows.
+  if (type == kParameterDescription && completed_work_.statement_change_count > 0) {
+    return Progress::kIrrevocable;
+  }
   if (type != kCommandComplete) {
     return is_partial_result(type) ? Progress::kPartialResult : Progress::kIrrevocable;
   }

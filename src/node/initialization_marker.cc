@@ -22,4 +22,11 @@ void prevent_cluster_creation(const Path& directory) {
   }
 }
 
+void permit_cluster_creation(const Path& directory) {
+  if (const auto vote = replication::load_vote_file(directory);
+      vote.term == 1 && vote.is_recovering) {
+    replication::save_vote_file(directory, {});
+  }
+}
+
 }  // namespace walshift::node

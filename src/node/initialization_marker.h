@@ -20,4 +20,7 @@ void write_initialization_marker(const Path& marker_path);
 // caller has locked `directory`.
 void prevent_cluster_creation(const Path& directory);
 
+// Undoes that for a node whose WAL is empty, which is then like a new one.
+void permit_cluster_creation(const Path& directory);
+
 }  // namespace walshift::node

@@ -149,6 +149,8 @@ replication::Options Node::make_replication_options() {
   options.get_read_wait_start = storage::get_oldest_read_start;
   if (!options_.can_create_cluster) {
     prevent_cluster_creation(options_.directory);
+  } else if (wal_.get_flush_position().term == 0) {
+    permit_cluster_creation(options_.directory);
   }
   return options;
 }

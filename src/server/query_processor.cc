@@ -102,7 +102,11 @@ class QueryProcessor {
                !is_skipping_until_sync_) {
       request_error_ = make_cancellation_error();
     }
-    unrepeatable_end_offset_ = resumption.may_crash_primary ? resumption.input_end_offset : 0;
+    // The failed request can be the BEGIN of later ones, which would then commit by themselves.
+    if (resumption.may_crash_primary ||
+        (request_error_ && request_error_->get_state() == sql_state::kQueryCanceled)) {
+      unrepeatable_end_offset_ = resumption.input_end_offset;
+    }
   }
 
   SessionEnd process_messages() {
@@ -142,7 +146,8 @@ class QueryProcessor {
         if (std::exchange(unrepeatable_end_offset_, 0) > connection_.get_input_offset())
             [[unlikely]] {
           throw Error(sql_state::kConnectionFailure,
-                      "terminating connection because its pipeline may have crashed the primary")
+                      "terminating connection because its pipeline was canceled or may have "
+                      "crashed the primary")
               .mark_fatal();
         }
         session_.send_ready_for_query();

@@ -206,6 +206,7 @@ rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
 rocksdb::Options make_read_only_options() {
   rocksdb::Options options = make_common_options(size_t{1} << 20, size_t{1} << 20);
   options.create_if_missing = false;
+  options.max_file_opening_threads = 1;  // RocksDB aborts if it cannot start a thread.
   return options;
 }
 

@@ -136,8 +136,7 @@ std::optional<LockedRow> Transaction::lock_row(const catalog::Table& table, std:
   check_writable("a command that locks rows");
   get_workspace().spill_if_due();
   std::optional<LockedKey> locked = try_lock_key(key, /*should_wait=*/false, mode);
-  const bool has_conflict = !locked;
-  if (has_conflict) {
+  if (!locked) {
     if (is_uncommitted_insert(key) || has_row_left_key(key)) {
       return std::nullopt;
     }
@@ -149,7 +148,7 @@ std::optional<LockedRow> Transaction::lock_row(const catalog::Table& table, std:
   // An update that keeps the keys does not conflict with kKeyShare, so the snapshot's row stands.
   // As in PostgreSQL, one that was made under a kUpdate lock counts as a change of the keys.
   const bool has_awaited_key_change =
-      has_conflict && !(locked->new_lock != nullptr && locked->new_lock->has_awaited_later_lock);
+      locked->new_lock != nullptr && locked->new_lock->has_awaited_key_change;
   if (mode == RowLockMode::kKeyShare && !has_awaited_key_change && locked->value &&
       locked->lsn > view_.snapshot->lsn) {
     LockedRow row{.key = locked->key,

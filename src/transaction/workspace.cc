@@ -68,7 +68,7 @@ LockTable::AcquireResult Workspace::acquire_key_lock(std::string_view key, LockM
       unused_request_ = create_request(write_set_->get_arena(), *owner_, mode);
     }
     unused_request_->mode = mode;
-    unused_request_->has_awaited_later_lock = false;
+    unused_request_->has_awaited_key_change = false;
     unused_request_->write_count = write_set_->get_write_count();
     unused_request_->is_internal =
         is_backfill_ && mode == static_cast<LockMode>(RowLockMode::kShare);
@@ -261,7 +261,8 @@ void Workspace::release_written_keys(Lsn commit_lsn) {
           write->value.has_value() != write_set_->get_original_value(*write).has_value();
       lock_table_.release_lock_early(
           *lock, {commit_lsn, write->value, changes_existence ? commit_lsn : kInvalidLsn},
-          /*follows_write=*/write->index < lock->write_count);
+          /*is_key_change=*/lock->mode == static_cast<LockMode>(RowLockMode::kUpdate) &&
+              write->index >= lock->write_count);
       runtime::yield_if_due(runtime::Interrupts::kNone);
     }
   }

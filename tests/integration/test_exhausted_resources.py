@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 from bench.system import run_command, wait_until
+from tests.integration.test_backup import format_create_command
 
 
 def list_problems(node):
@@ -78,7 +79,7 @@ def test_backup_commands_fail_on_a_full_volume(node, tmp_path, base_port, proces
                        "--data-directory", tmp_path / "data", "--base-port", base_port)
 
 
-def test_node_survives_the_limit_on_threads(node, restart_with_faults):
+def test_node_survives_the_limit_on_threads(node, restart_with_faults, tmp_path):
     faults = restart_with_faults(node)
     node.execute("CREATE TABLE items AS SELECT md5(i::text) FROM generate_series(1, 1000) AS i")
     faults.thread_errno = errno.EAGAIN
@@ -90,3 +91,5 @@ def test_node_survives_the_limit_on_threads(node, restart_with_faults):
     node.execute("TRUNCATE items")
     node.execute("INSERT INTO items SELECT repeat('x', 1000) FROM generate_series(1, 100000)")
     assert node.fetch_value("SELECT count(*) FROM items") == 100000
+    node.execute("CHECKPOINT")
+    run_command(*format_create_command(node, tmp_path / "backup"))

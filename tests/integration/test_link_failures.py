@@ -1,7 +1,9 @@
 """Requests and session state that a gateway's link to its node loses at a bad moment."""
 
 import contextlib
+import re
 import struct
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -10,7 +12,7 @@ from psycopg.pq import DiagnosticField
 from relay_support import LinkProxy, RawSession, find_last_token, read_sql_states
 from test_tls import create_certificate
 from test_wire_protocol import (SYNC, encode_bind, encode_copy, encode_execute, encode_message,
-                                encode_parse, encode_statement, join_message_types)
+                                encode_parse, encode_query, encode_statement, join_message_types)
 
 from bench.gateway import start_gateway
 from bench.server import parse_lsn
@@ -51,6 +53,11 @@ def block_requests(stack, node):
     blocker = stack.enter_context(node.connect())
     blocker.execute("BEGIN; SELECT pg_advisory_xact_lock(1)")
     return blocker
+
+
+def read_final_sql_states(session):
+    """Reads until the session ends."""
+    return re.findall(rb"\0C(\w{5})\0", session.stream.read())
 
 
 def wait_for_lock_wait(node):
@@ -244,6 +251,38 @@ def test_cancel_request_applies_to_the_repeated_statement(shared_node, proxy, ga
     blocker.execute("COMMIT")
     assert read_sql_states(session.read_response()) == ["57014"]
     assert join_message_types(session.exchange_messages("TABLE items")) == b"TCZ"
+
+
+def test_canceled_begin_does_not_commit_its_pipeline(shared_node, proxy, gateway, stack):
+    session = RawSession(stack, gateway)
+
+    def lose_requests(data):
+        if struct.pack("!i", 80877102) in data:
+            proxy.rewrite_input = lambda later_data: later_data
+            raise OSError("the link fails")
+        if b"BEGIN" in data:
+            is_lost.set()
+            return b""
+        return data
+
+    is_lost = threading.Event()
+    proxy.rewrite_input = lose_requests
+    session.send_request(encode_query("BEGIN") + encode_query(INSERT))
+    assert is_lost.wait(30)
+    session.connection.cancel()
+    assert read_final_sql_states(session) == [b"57014", b"08006"]
+    assert shared_node.execute("TABLE items") == []
+
+
+def test_statement_is_not_parsed_again_once_its_types_are_known(shared_node, proxy, gateway, stack):
+    block_requests(stack, shared_node)
+    session = RawSession(stack, gateway)
+    session.send_request(encode_parse("SELECT $1::real", "typed")
+                         + encode_message("D", b"S", "typed")
+                         + encode_statement(BLOCKED_ROWS) + SYNC)
+    session.stream.peek()
+    proxy.cut_link()
+    assert read_final_sql_states(session) == [b"08007"]
 
 
 def test_cancel_request_ends_when_the_node_has_handled_it(shared_node, gateway, stack):

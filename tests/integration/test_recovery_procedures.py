@@ -225,6 +225,27 @@ def test_old_configuration_without_data_starts_no_cluster(node, is_generated):
             process.terminate()
 
 
+def test_create_cluster_works_after_a_start_without_it(start_cluster):
+    cluster = start_cluster(2)
+    cluster.stop()
+    for node in cluster.nodes:
+        shutil.rmtree(node.directory)
+        node.remove_witness()
+        node.directory.with_suffix(".initialized").unlink()
+        node.directory.with_name("created_at").write_text(f"{int(time.time()) - 90000}\n")
+    for arguments, is_ready in [
+            ([], lambda: all((node.directory / "vote").exists() for node in cluster.nodes)),
+            (["--create-cluster"], lambda: any(status.get("role") == "primary"
+                                               for status in cluster.get_status().values()))]:
+        with contextlib.ExitStack() as stack:
+            for node in cluster.nodes:
+                process = stack.enter_context(subprocess.Popen(
+                    [cluster.binary, "serve", "--config", node.directory.with_suffix(".toml"),
+                     *arguments]))
+                stack.callback(process.terminate)
+            wait_until(is_ready, timeout=20)
+
+
 def test_force_stays_in_effect_after_a_failed_start(node):
     node.execute("SELECT pg_create_logical_replication_slot('search', 'test_decoding')")
     node.execute("CREATE TABLE items (label text)")

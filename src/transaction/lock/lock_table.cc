@@ -399,16 +399,16 @@ void LockTable::resolve_deadlock(LockRequest& request) {
 }
 
 void LockTable::release_lock_early(LockRequest& request, const PendingVersion& version,
-                                   bool follows_write) {
+                                   bool is_key_change) {
   LockEntry& entry = *request.entry;
   WakeupList wakeups;
   const std::lock_guard guard(entry.shard.mutex);
   entry.pending_version = {version.lsn, version.value,
                            std::max(version.existence_lsn, entry.pending_version.existence_lsn)};
   entry.pending_writer = &request;
-  if (follows_write) {
+  if (is_key_change) {
     for (LockRequest* waiter : entry.waiting) {
-      waiter->has_awaited_later_lock = true;
+      waiter->has_awaited_key_change = true;
     }
   }
   entry.remove_holder(request);

@@ -40,9 +40,9 @@ struct LockRequest {
   // request that must not wait for other clients therefore outlasts it.
   bool is_internal = false;
   std::atomic<bool> is_granted = false;
-  // Set by the table if the request has waited for a lock that was taken after the row's last
-  // write.
-  bool has_awaited_later_lock = false;
+  // Set by the table if the request has waited for a lock that its holder released early as a
+  // change of the row's keys.
+  bool has_awaited_key_change = false;
   size_t write_count = 0;  // Of the owner's transaction, at the time of the request.
   uint32_t granted_index = 0;
   uint64_t grant_number = 0;  // The grant count of the key when the request was queued or granted.
@@ -83,7 +83,7 @@ class LockTable {
 
   // Passes the lock on, with `version`, whose bytes must stay valid until release_lock.
   void release_lock_early(LockRequest& request, const PendingVersion& version,
-                          bool follows_write = false);
+                          bool is_key_change = false);
 
   // After release_lock_early, the version must be visible in the store by now.
   void release_lock(LockRequest& request);
