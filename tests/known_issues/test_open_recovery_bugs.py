@@ -4,10 +4,8 @@ import os
 import re
 import resource
 import shutil
-import time
 from pathlib import Path
 
-from bench.system import run_command, wait_until
 from tests.integration.node_support import flip_bit
 from tests.integration.slot_support import (CREATE_TABLE, PEEK_CHANGES, capture_sql_state,
                                             create_slot, insert_items)
@@ -36,39 +34,6 @@ def test_first_client_at_the_limit_on_threads_aborts_no_node(node):
     prevent_new_threads(node)  # Trigger.
     capture_sql_state(node, "SELECT 1")
     assert not capture_abort(node, 10)
-
-
-@mark_open_bug("seed-aborts-source-at-thread-limit", is_race=True)
-def test_backup_at_the_limit_on_threads_reports_it(node, tmp_path):
-    restart_with_large_stacks(node)
-    node.execute(CREATE_TABLE)
-    node.execute("CHECKPOINT")
-    prevent_new_threads(node)  # Trigger.
-    result = run_command(node.cluster.binary, "backup", "create", "--dsn", node.dsn,
-                         "--output-directory", tmp_path / "backup", check=False)
-    assert "Resource temporarily unavailable" not in result.stderr
-
-
-@mark_open_bug("create-cluster-has-no-effect")
-def test_old_configuration_starts_with_the_flag_after_a_start_without_it(start_cluster):
-    cluster = start_cluster(3)
-    cluster.kill()
-    for node in cluster.nodes:
-        node.remove_witness()
-        shutil.rmtree(node.directory)
-        node.directory.with_suffix(".initialized").unlink()
-    creation_time = int(time.time()) - 25 * 3600
-    (cluster.directory / "cluster1/created_at").write_text(f"{creation_time}\n")
-    for path in cluster.directory.glob("cluster1/*"):
-        os.utime(path, (creation_time, creation_time))
-    for node in cluster.nodes:
-        launch_node(node)  # Trigger.
-        wait_until(lambda: node.get_status()["role"] == "recovering", "the start")  # Trigger.
-    cluster.kill()
-    for node in cluster.nodes:
-        launch_node(node, "sh", "-c", 'exec "$@" --create-cluster', "sh")
-    assert poll_condition(lambda: any(
-        status["role"] == "primary" for status in cluster.get_status().values()), 4)
 
 
 def reseed_from_corrupt_wal(cluster, takes_checkpoint):

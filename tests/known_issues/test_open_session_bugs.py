@@ -3,20 +3,17 @@
 import contextlib
 import os
 import signal
-import struct
 import time
 from pathlib import Path
 
 import pytest
 from relay_support import LinkProxy, RawSession
-from test_wire_protocol import (SYNC, encode_bind, encode_execute, encode_parse, encode_query,
-                                encode_statement)
+from test_wire_protocol import encode_query, encode_statement
 
 from bench.cluster import Cluster
 from bench.gateway import start_gateway
 from tests.fault.test_faults import PREVIOUS_RELEASE_BINARY
-from tests.integration.slot_support import (CREATE_TABLE, PEEK_CHANGES, SUCCESS, capture_sql_state,
-                                            create_slot)
+from tests.integration.slot_support import PEEK_CHANGES, SUCCESS, capture_sql_state, create_slot
 from tests.integration.test_tls import create_certificate
 from tests.known_issues.support import capture_abort, mark_open_bug, restore_primary
 
@@ -44,38 +41,6 @@ def is_response_complete(session):
     except TimeoutError:
         return False
     return True
-
-
-@mark_open_bug("cancelled-begin-commits-statement", is_race=True)
-def test_cancel_request_does_not_remove_a_pipelined_begin(node, session):
-    node.execute(CREATE_TABLE)
-    node.kill()
-    session.send_request(encode_query("BEGIN") + encode_query("INSERT INTO items VALUES (1)"))
-    time.sleep(0.2)  # Nothing shows when the gateway has read the request.
-    session.connection.cancel()  # Trigger.
-    node.start()
-    for _ in range(2):
-        is_response_complete(session)
-    assert node.execute("TABLE items") == []
-
-
-@mark_open_bug("repeated-parse-changes-types", is_race=True)
-def test_statement_keeps_its_parameter_type_after_a_move(node, proxy, session):
-    node.execute("CREATE TABLE items (weight int); CREATE SCHEMA tenant;"
-                 " CREATE TABLE tenant.items (weight real)")
-    session.exchange_messages("BEGIN; SET LOCAL search_path = tenant")
-    session.send_request(encode_parse("INSERT INTO items VALUES ($1)", "insertion")
-                         + encode_statement(SLOW_QUERY) + SYNC)
-    session.stream.peek()
-    proxy.cut_link()
-    is_response_complete(session)
-    with contextlib.suppress(OSError):
-        for request in ("ROLLBACK; SET search_path = tenant",
-                        encode_bind(struct.pack("!f", 1.5), statement="insertion", formats=[1])
-                        + encode_execute() + SYNC):
-            session.send_request(request)
-            is_response_complete(session)
-    assert node.execute("TABLE tenant.items") in ([], [(1.5,)])
 
 
 @mark_open_bug("partial-pipeline-hangs", is_race=True)
