@@ -5,4 +5,4 @@ primaries have never been run.
 
 Listed by a review (a model) of the project's manual, journal and earlier work.
 
-The bug is open. It has no expected-failure test yet.
+The bug is open. It concerns the checks themselves, so no test shows it.

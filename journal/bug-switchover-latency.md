@@ -4,4 +4,4 @@ Switchovers with direct sessions have taken 585 ms, 2 s under CPU steal, and onc
 
 Listed by a review (a model) of the project's manual, journal and earlier work.
 
-The bug is open. It has no expected-failure test yet.
+The bug is open. It depends on the machine and its load, so only the long test runs show it.
