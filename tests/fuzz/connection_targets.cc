@@ -70,6 +70,9 @@ class Server {
     user_oid_ = sql::find_role(*node_.get_database().get_catalog(), "client")->oid;
   }
 
+  // As in run_server, the loop's coroutines must end before the service that they use.
+  ~Server() { relay_loop_.stop(); }
+
   // `input` has messages without their lengths, which mutation would break, separated by "`".
   void run_session(std::string_view input, const gateway::SessionState& state = {}) {
     std::string messages;
