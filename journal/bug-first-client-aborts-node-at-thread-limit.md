@@ -1,8 +1,13 @@
 # Bug: first client aborts node at thread limit
 
-At the limit on threads, a node's first client aborts it. A switchover can abort all standbys in this way.
+**Found by** an independent tester of the recovery fixes (a model).
 
-Found by an independent tester of the recovery fixes (a model). By reading, the session loop starts its first
-thread only in `ClientListener::start_client`.
+**Symptom.** At the limit on threads, a node's first client aborted it. A switchover could abort all standbys in
+this way.
 
-The bug is open. `test_first_client_at_the_limit_on_threads_aborts_no_node` in `tests/known_issues` shows it.
+**Cause.** The session loop started its first thread at the first client, and a loop without any thread throws if
+that fails.
+
+**Fix.** The listener starts that thread when the node starts. The gateway's loop already did.
+
+**Test.** `test_first_client_needs_no_new_thread` in `tests/integration/test_exhausted_resources.py`.

@@ -8,9 +8,8 @@ session's token.
 
 **Cause.** A resumption checked the role's attributes, but not its password.
 
-**Fix.** From cluster version 3, a token has a keyed digest of the verifier that the login used, and each
-resumption compares it with the current one. That includes the password of `postgres`.
+**Fix.** From cluster version 3, a token has a keyed digest of the verifier that the login used, and a resumption
+compares it with the current one, until a primary has [confirmed the login](bug-same-password-ends-session.md).
+That includes the password of `postgres`.
 
-**Test.** `test_resumption_needs_what_a_login_needs` in `tests/integration/test_link_failures.py`.
-
-**Cost.** After a password change, the role's older sessions end at their next move.
+**Test.** `test_login_on_a_standby_needs_the_current_password` in `tests/integration/test_session_tokens.py`.

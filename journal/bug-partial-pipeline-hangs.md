@@ -1,9 +1,15 @@
 # Bug: partial pipeline hangs
 
-A gateway session hangs if the primary crashes during a simple query that follows extended messages without
-Sync. Release 0.2.0 gave 08007.
+**Found by** an independent tester of the session fixes (a model).
 
-Found by an independent tester of the session fixes (a model). By reading, the error is raised at an answered
-Bind, so the query is skipped until a Sync.
+**Symptom.** A gateway session hung if the primary crashed during a simple query that followed extended messages
+without Sync. Release 0.2.0 gave 08007.
 
-The bug is open. `test_partly_answered_query_after_extended_messages_ends` in `tests/known_issues` shows it.
+**Cause.** The next primary skipped only up to the last answered Parse or Close. It raised 40001 at an answered
+Bind, and so ignored the query while it waited for a Sync.
+
+**Fix.** The relay counts the responses that complete any extended message. The next primary skips that many
+messages, but never a Query, and fails the following one.
+
+**Test.** `test_partly_answered_query_after_extended_messages_ends` in
+`tests/integration/test_interrupted_requests.py`.

@@ -10,7 +10,6 @@ model) reproduced it.
 **Fix.** A resumption makes the same check: of the link for a gateway's session, and of the client's own
 connection, which the token records, for a session that a node relays.
 
-**Test.** `test_resumption_needs_what_a_login_needs` in `tests/integration/test_link_failures.py`.
+**Test.** `test_resumption_needs_the_encryption_that_a_login_needs` in `tests/integration/test_link_failures.py`.
 
-**Cost.** Before cluster version 3 the link is checked in both cases, so a cluster on one host that has
-`require_ssl` and no member certificate ends its direct sessions at a switchover.
+**Cost.** The check [needs cluster version 3](bug-upgrade-ends-tls-sessions.md).

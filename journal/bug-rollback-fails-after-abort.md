@@ -1,9 +1,18 @@
 # Bug: rollback fails after abort
 
-If the primary aborts during a gateway session's `ROLLBACK` or `COMMIT`, the session stays in a failed block.
-With two pipelined requests, it ends with 08006. Release 0.2.0 does not have this bug.
+**Found by** an independent tester of the session fixes (a model).
 
-Found by an independent tester of the session fixes (a model). By reading, `resume_session` fails a request that
-may have crashed the primary, even one that only ends its block.
+**Symptom.** If the primary aborted during a gateway session's `ROLLBACK` or `COMMIT`, the session stayed in a
+failed block. With two pipelined requests, it ended with 08006. Release 0.2.0 did not have this bug.
 
-The bug is open. `test_rollback_succeeds_after_an_abort_of_the_primary` in `tests/known_issues` shows it.
+**Cause.** The next primary failed the first message of input that may have crashed a primary, whatever it was.
+Since that could be a `BEGIN`, it had to end a session with more input.
+
+**Fix.** That input is now processed, and each statement in it gets 40001 before it is planned or bound, except
+for transaction control. A cancel request during a move likewise fails the first statement that is not transaction
+control, so it no longer ends a pipeline's session.
+
+**Test.** `test_abort_of_the_primary_fails_statements_but_not_transaction_control` in
+`tests/integration/test_interrupted_requests.py`.
+
+**Cost.** Such input is parsed again. A crash there comes in the session's task, so its notice ends the session.

@@ -1,8 +1,16 @@
 # Bug: upgrade ends tls sessions
 
-On a loopback cluster with `require_ssl`, the switchover of an upgrade from 0.2.0 ends direct sessions.
+**Found by** an independent tester of the session fixes (a model).
 
-Found by an independent tester of the session fixes (a model). By reading, a token of cluster version 2 does not
-say that its session is direct, so the resumption checks the members' unencrypted link.
+**Symptom.** On a loopback cluster with `require_ssl`, the switchover of an upgrade from 0.2.0 ended direct
+sessions.
 
-The bug is open. `test_tls_session_survives_the_switchover_of_an_upgrade` in `tests/known_issues` shows it.
+**Cause.** A token of cluster version 2 does not say that its session is direct, so the resumption checked the
+members' unencrypted link.
+
+**Fix.** A token of version 3 also says that its session has a gateway. A token that says neither is not checked,
+as in release 0.2.0.
+
+**Test.** `test_tls_session_survives_the_switchover_of_an_upgrade` in `tests/integration/test_session_tokens.py`.
+
+**Cost.** A session that has moved before cluster version 3 meets `require_ssl` only as it was at its login.

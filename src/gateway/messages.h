@@ -63,13 +63,14 @@ struct ResumePoint {
 
 // What the client has seen complete after a resume point, apart from work that a rollback undoes.
 struct CompletedWork {
-  uint64_t statement_change_count = 0;  // Parse and Close messages.
+  // Each Parse, Bind, Describe, Execute and Close adds 1. A Query adds any number.
+  uint64_t completion_count = 0;
   bool has_begun_block = false;
   bool may_have_set_modes = false;  // The transaction modes of the resume point can be outdated.
+  std::string sequence_values;      // Empty if those of the resume point are current.
 
-  bool operator==(const CompletedWork&) const = default;
   auto get_fields() {
-    return std::tie(statement_change_count, has_begun_block, may_have_set_modes);
+    return std::tie(completion_count, has_begun_block, may_have_set_modes, sequence_values);
   }
 };
 
@@ -79,7 +80,7 @@ struct Resumption {
   bool has_output = false;  // The client has a partial result of later input.
   CompletedWork completed_work;
   uint64_t input_end_offset = 0;  // How much input the client has sent.
-  // These describe the request that follows the point.
+  // These describe the input between the point and `input_end_offset`.
   bool is_canceled = false;
   bool may_crash_primary = false;  // Primaries have failed while they ran it.
 

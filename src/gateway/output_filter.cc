@@ -14,27 +14,47 @@ constexpr size_t kMaxBufferedMessageSize = size_t{16} << 10;
 
 bool is_for_relay(protocol::BackendType type) {
   return type == kResumePoint || type == kResumeToken || type == kResumeRetry ||
-         type == kSideEffect;
+         type == kSideEffect || type == kSequenceValues;
+}
+
+// Each message of an extended query has one such response.
+bool is_completion(protocol::BackendType type) {
+  return type == kParseComplete || type == kBindComplete || type == kRowDescription ||
+         type == kNoData || type == kCommandComplete || type == kPortalSuspended ||
+         type == kEmptyQueryResponse || type == kCloseComplete;
 }
 
 bool is_partial_result(protocol::BackendType type) {
-  return type == kDataRow || type == kRowDescription || type == kBindComplete || type == kNoData ||
-         type == kParameterDescription || type == kNoticeResponse || type == kCopyOutResponse ||
-         type == kCopyData || type == kCopyDone || type == kPortalSuspended ||
-         type == kEmptyQueryResponse;
+  return type == kDataRow || is_completion(type) || type == kParameterDescription ||
+         type == kNoticeResponse || type == kCopyOutResponse || type == kCopyData ||
+         type == kCopyDone;
 }
 
 }  // namespace
 
+void OutputFilter::reset_progress() {
+  progress_ = Progress::kNothing;
+  completed_work_ = {};
+  needs_completed_work_ = has_changed_statement_ = has_bound_portal_ = false;
+}
+
+void OutputFilter::discard_input() {
+  input_.clear();
+  if (progress_ == Progress::kNothing) {
+    reset_progress();  // A repetition starts with the sequence values of the resume point.
+  }
+}
+
 // `body` is empty for a large message.
 OutputFilter::Progress OutputFilter::record_message(protocol::BackendType type,
                                                     std::string_view body) {
+  completed_work_.completion_count += is_completion(type) ? 1 : 0;
+  has_bound_portal_ |= type == kBindComplete;
   if (type == kParseComplete || type == kCloseComplete) {
-    ++completed_work_.statement_change_count;
-    return Progress::kPartialResult;
+    needs_completed_work_ = has_changed_statement_ = true;
   }
   // A repeated Parse could infer other types than the client now knows.
-  if (type == kParameterDescription && completed_work_.statement_change_count > 0) {
+  if (type == kParameterDescription && has_changed_statement_) {
     return Progress::kIrrevocable;
   }
   if (type != kCommandComplete) {
@@ -44,6 +64,7 @@ OutputFilter::Progress OutputFilter::record_message(protocol::BackendType type,
   const bool is_begin = command == "BEGIN" || command == "START";
   completed_work_.has_begun_block |= is_begin;
   completed_work_.may_have_set_modes |= is_begin || command == "SET";
+  needs_completed_work_ |= completed_work_.may_have_set_modes || has_bound_portal_;
   return command == "COMMIT" || command == "ROLLBACK" || command == "DISCARD"
              ? Progress::kIrrevocable
              : Progress::kPartialResult;
@@ -82,8 +103,10 @@ void OutputFilter::filter_input(std::string& output, Handler handle_message) {
       continue;
     }
     if (type == kResumePoint) {
-      progress_ = Progress::kNothing;
-      completed_work_ = {};
+      reset_progress();
+    } else if (type == kSequenceValues) {
+      completed_work_.sequence_values = body;
+      needs_completed_work_ = true;
     } else if (type == kSideEffect) {
       progress_ = Progress::kIrrevocable;
     }

@@ -33,14 +33,23 @@ class OutputFilter {
   Progress get_progress() const { return is_inside_message() ? Progress::kIrrevocable : progress_; }
   bool is_inside_message() const { return remaining_size_ > 0; }
   const CompletedWork& get_completed_work() const { return completed_work_; }
+  // Whether only a node that reads CompletedWork can continue the response.
+  bool needs_completed_work() const { return needs_completed_work_; }
+
+  // Forgets what a node has sent beyond the client's output.
+  void discard_input();
 
  private:
+  void reset_progress();
   Progress record_message(protocol::BackendType type, std::string_view body);
 
   std::string input_;
   size_t remaining_size_ = 0;  // The missing part of the client's current message.
   Progress progress_ = Progress::kNothing;
   CompletedWork completed_work_;
+  bool needs_completed_work_ = false;
+  bool has_changed_statement_ = false;
+  bool has_bound_portal_ = false;
 };
 
 }  // namespace walshift::gateway

@@ -290,7 +290,7 @@ void Relay::detach() {
     std::string().swap(first_request_);
     first_request_memory_ = nullptr;
   }
-  filter_.get_input().clear();
+  filter_.discard_input();
   sent_offset_ = point_.input_offset;
 }
 
@@ -330,7 +330,7 @@ TimePoint Relay::attach() {
     return primary_deadline_;
   }
   const FormatVersion version = route_->link->get_version();
-  if (version < kFormatVersion3 && filter_.get_completed_work() != CompletedWork()) {
+  if (version < kFormatVersion3 && filter_.needs_completed_work()) {
     end_session(Error(sql_state::kFeatureNotSupported,
                       "the primary's release cannot continue a partly answered request"));
   }

@@ -255,11 +255,18 @@ void Connection::end_output() {
   try_flush();
 }
 
+void Connection::begin_flush() {
+  ++flush_count_;
+  if (flush_callback_) {
+    flush_callback_();
+  }
+}
+
 void Connection::flush(TimePoint deadline) {
   if (get_unsent_size() == 0) {
     return;
   }
-  ++flush_count_;
+  begin_flush();
   const auto wait = record_wait();
   try {
     transport_->write_all(std::string_view(prepare_output()).substr(sent_size_), deadline);
@@ -289,7 +296,7 @@ void Connection::flush_pooled_output(const runtime::MemoryPool& pool) {
 bool Connection::try_flush() {
   std::string& output = prepare_output();
   if (get_unsent_size() != 0) {
-    ++flush_count_;
+    begin_flush();
     sent_size_ += transport_->try_write(std::string_view(output).substr(sent_size_));
   }
   if (get_unsent_size() == 0) {

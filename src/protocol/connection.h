@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -97,6 +98,9 @@ class Connection {
   // The number of calls of flush and try_flush that had output.
   uint64_t get_flush_count() const { return flush_count_; }
 
+  // Those calls run `callback` first, which may change the output buffer. It may be null.
+  void set_flush_callback(std::function<void()> callback) { flush_callback_ = std::move(callback); }
+
   // Sends what the socket accepts without waiting. Returns true if nothing remains.
   bool try_flush();
 
@@ -132,6 +136,7 @@ class Connection {
   void add_input(size_t size);
   void decrypt_input();
   std::string& prepare_output();  // Returns the buffer that `sent_size_` refers to.
+  void begin_flush();
   void clear_output();
 
   const std::shared_ptr<runtime::Transport> transport_;
@@ -148,6 +153,7 @@ class Connection {
   size_t sent_size_ = 0;
   uint64_t input_offset_ = 0;
   uint64_t flush_count_ = 0;
+  std::function<void()> flush_callback_;
   std::unique_ptr<runtime::TlsSession> tls_;
   std::string encrypted_output_;
 };

@@ -53,8 +53,9 @@ enum class BackendType : char {
   // Only between a node and a relay (gateway/messages.h).
   kResumePoint = '!',
   kResumeToken = '#',
-  kResumeRetry = '$',  // This node is not the primary.
-  kSideEffect = '%',   // The current request must be neither repeated nor reported as failed.
+  kResumeRetry = '$',     // This node is not the primary.
+  kSideEffect = '%',      // The current request must be neither repeated nor reported as failed.
+  kSequenceValues = '&',  // From version 3. Precedes the output that can reveal them.
 };
 
 struct Message {

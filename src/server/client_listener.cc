@@ -21,6 +21,8 @@ ClientListener::ClientListener(const ServerContext& server)
     : server_(server),
       listener_(std::in_place, accept_loop_,
                 runtime::parse_address(server.configuration.listen_address)) {
+  // This starts the loop's first thread, which the first client may be unable to do.
+  session_loop_.set_max_thread_count(get_max_worker_count(server.settings.get_snapshot()->values));
   accept_loop_.spawn([this] { accept_clients(); });
 }
 

@@ -81,31 +81,31 @@ class QueryProcessor {
 
   void resume_session(const ResumedSession& resumed) {
     using enum gateway::TransactionState;
+    const gateway::Resumption& resumption = resumed.resumption;
+    if (resumption.may_crash_primary) {
+      unrepeatable_end_offset_ = resumption.input_end_offset;
+    }
     if (resumed.commit) {
       return recover_response(*resumed.commit);
     }
-    const gateway::Resumption& resumption = resumed.resumption;
     const gateway::ResumePoint& point = resumption.point;
     const gateway::CompletedWork& work = resumption.completed_work;
-    for (uint64_t count = 0; count < work.statement_change_count;) {
-      count += repeat_statement_change(read_message()) ? 1 : 0;
+    // The error belongs to the first message that the client has not seen complete.
+    for (uint64_t count = 0; count < work.completion_count &&
+                             connection_.peek_message_type() != FrontendType::kQuery;) {
+      const protocol::Message message = read_message();
+      repeat_statement_change(message);
+      count += is_copy_message(message.type) ? 0 : 1;
     }
     if (point.transaction_state >= kInBlock || work.has_begun_block) {
       block_.restore_lost_block(/*is_reported=*/point.transaction_state == kInFailedBlock,
                                 work.may_have_set_modes ? std::nullopt : resumed.transaction_modes);
     }
     is_skipping_until_sync_ = point.is_skipping_until_sync;
-    if (resumption.has_output || point.transaction_state == kImplicit ||
-        resumption.may_crash_primary) {
+    if (resumption.has_output || point.transaction_state == kImplicit) {
       request_error_ = make_lost_transaction_error();
-    } else if (resumption.is_canceled && point.transaction_state == kIdle &&
-               !is_skipping_until_sync_) {
-      request_error_ = make_cancellation_error();
-    }
-    // The failed request can be the BEGIN of later ones, which would then commit by themselves.
-    if (resumption.may_crash_primary ||
-        (request_error_ && request_error_->get_state() == sql_state::kQueryCanceled)) {
-      unrepeatable_end_offset_ = resumption.input_end_offset;
+    } else if (resumption.is_canceled && !is_skipping_until_sync_) {
+      canceled_end_offset_ = resumption.input_end_offset;
     }
   }
 
@@ -115,6 +115,7 @@ class QueryProcessor {
           !request_error_ && !admit_transaction()) {
         return SessionEnd::kHandover;
       }
+      message_offset_ = connection_.get_input_offset();
       const protocol::Message message = read_message();
       if (message.type == FrontendType::kTerminate) {
         return SessionEnd::kTerminated;
@@ -143,13 +144,6 @@ class QueryProcessor {
       if (message.type == FrontendType::kSync || message.type == FrontendType::kQuery ||
           message.type == FrontendType::kFunctionCall) {
         is_skipping_until_sync_ = false;
-        if (std::exchange(unrepeatable_end_offset_, 0) > connection_.get_input_offset())
-            [[unlikely]] {
-          throw Error(sql_state::kConnectionFailure,
-                      "terminating connection because its pipeline was canceled or may have "
-                      "crashed the primary")
-              .mark_fatal();
-        }
         session_.send_ready_for_query();
         if (block_.get_state() == TransactionBlock::State::kFailed && should_move_failed_block()) {
           return SessionEnd::kHandover;
@@ -199,8 +193,8 @@ class QueryProcessor {
   }
 
   // Applies what `message`, which has succeeded on another node, did to the prepared statements,
-  // and sends nothing. Returns true for Parse and Close.
-  bool repeat_statement_change(const protocol::Message& message) {
+  // and sends nothing.
+  void repeat_statement_change(const protocol::Message& message) {
     const size_t output_size = connection_.get_output().size();
     MessageReader reader(message.body);
     if (message.type == FrontendType::kQuery) {
@@ -223,7 +217,6 @@ class QueryProcessor {
     block_.rollback();
     session_.end_statement();
     connection_.get_output().resize(output_size);
-    return message.type == FrontendType::kParse || message.type == FrontendType::kClose;
   }
 
   // Answers input that has committed on another node.
@@ -351,8 +344,25 @@ class QueryProcessor {
     }
   }
 
+  // Fails a statement that was canceled before the resumption, or may have crashed a primary.
+  // Transaction control is exempt: the statements after a failed BEGIN would commit by themselves,
+  // and a failed ROLLBACK would leave its block open.
+  void check_repeated_statement() {
+    if (message_offset_ < unrepeatable_end_offset_) [[unlikely]] {
+      block_.check_not_failed();
+      throw make_lost_transaction_error();
+    }
+    if (message_offset_ < std::exchange(canceled_end_offset_, 0)) [[unlikely]] {
+      block_.check_not_failed();
+      throw make_cancellation_error();
+    }
+  }
+
   PreparedStatementPtr prepare_statement(sql::Statement statement,
                                          std::span<const Oid> parameter_oids = {}) {
+    if (!statement.root->has_type("TransactionStmt")) {
+      check_repeated_statement();
+    }
     const Utility* utility = find_utility(*statement.root);
     return std::make_shared<PreparedStatement>(session_, std::move(statement), parameter_oids,
                                                utility);
@@ -368,6 +378,7 @@ class QueryProcessor {
     statements_.close_portal("");
     session_.release_request_memory();
     if (session_.get_status().is_replication && is_replication_command(text)) {
+      check_repeated_statement();
       if (is_repeatable) {
         session_.announce_side_effect();
       }
@@ -400,7 +411,8 @@ class QueryProcessor {
 
   // Avoids parsing and planning if `text` differs from an earlier query only in its literals.
   bool execute_from_template(std::string_view text) {
-    if (block_.get_state() == TransactionBlock::State::kFailed) {
+    if (block_.get_state() == TransactionBlock::State::kFailed ||
+        message_offset_ < std::max(unrepeatable_end_offset_, canceled_end_offset_)) {
       return false;
     }
     auto prepared = session_.get_engine().prepare_template(text, session_);
@@ -450,6 +462,9 @@ class QueryProcessor {
     const std::string_view portal_name = reader.read_c_string();
     session_.begin_statement();
     PreparedStatementPtr statement = statements_.load_statement(reader.read_c_string());
+    if (!statement->is_transaction_control()) {
+      check_repeated_statement();
+    }
     statement->check_transaction_state(session_);
     has_bound_portal_ = true;
     block_.get_transaction();  // Its end closes the portal.
@@ -596,9 +611,12 @@ class QueryProcessor {
   Formats parameter_formats_;  // A member so that Bind reuses its capacity.
   bool is_skipping_until_sync_ = false;
   bool is_paused_by_flush_ = false;
-  bool has_bound_portal_ = false;         // In the current transaction.
-  std::optional<Error> request_error_;    // For the next message.
-  uint64_t unrepeatable_end_offset_ = 0;  // The input before it must not run.
+  bool has_bound_portal_ = false;       // In the current transaction.
+  std::optional<Error> request_error_;  // For the next message.
+  // Where the current message starts, once the answered input has been skipped.
+  uint64_t message_offset_ = UINT64_MAX;
+  uint64_t unrepeatable_end_offset_ = 0;  // Each statement before it gets 40001.
+  uint64_t canceled_end_offset_ = 0;      // The first statement before it gets 57014.
 };
 
 }  // namespace

@@ -24,7 +24,8 @@ Attachment attach_new_session(Session& session, bool is_direct) {
            .cancel_key = status.cancel_key,
            .password_digest = session.get_password_digest(),
            .is_direct = is_direct,
-           .is_direct_encrypted = is_direct && session.get_connection().is_encrypted()},
+           .is_direct_encrypted = is_direct && session.get_connection().is_encrypted(),
+           .has_gateway = !is_direct},
           *status.transport};
 }
 
@@ -37,13 +38,15 @@ SessionOptions make_resumed_options(const ServerContext& server, const SessionId
       .settings = server.settings.get_snapshot()->values,
       .user_oid = identity.user_oid,
       .cancel_key = identity.cancel_key,
+      .password_digest = identity.password_digest,
       .cancel_process_id = identity.cancel_process_id,
       .client_address = identity.client_address};
   options.database_name = options.settings.get_text(Setting::kDatabaseName);
   authorize_connection(*catalog, options);
   // The node of the login can have been a lagging standby or a deposed primary.
-  options.password_digest = compute_password_digest(server, *server.settings.get_snapshot(), *role);
-  if (!identity.password_digest.empty() && identity.password_digest != options.password_digest) {
+  if (!identity.password_digest.empty() &&
+      identity.password_digest !=
+          compute_password_digest(server, *server.settings.get_snapshot(), *role)) {
     throw Error(sql_state::kInvalidPassword,
                 "cannot resume the session: the password of role \"{}\" has changed", role->name);
   }
@@ -60,6 +63,10 @@ std::unique_ptr<Session> restore_session(const ServerContext& server,
     auto session = std::make_unique<Session>(server, connection, std::move(options));
     resumed.transaction_modes =
         import_state(*session, std::exchange(resumed.resumption.point.state, {}));
+    if (const std::string& values = resumed.resumption.completed_work.sequence_values;
+        !values.empty()) {
+      import_sequences(*session, values);
+    }
     connection.set_input_offset(resumed.resumption.point.input_offset);
     return session;
   } catch (const Error& error) {
@@ -103,9 +110,12 @@ std::unique_ptr<gateway::Relay> process_direct_queries(Session& session,
 
 void process_relayed_queries(Session& session, Attachment& attachment,
                              const ResumedSession* resumed) {
+  session.confirm_login();
+  attachment.set_password_digest(session.get_password_digest());
   ResumeReporter reporter(session, attachment,
                           resumed != nullptr ? &resumed->resumption.point : nullptr);
   session.set_relay(&reporter);
+  reporter.report_sequence_changes();
   session.get_server().relay.start_relaying();  // Its links carry the revocations of tokens.
   session.get_status().relay_session_id = attachment.get_identity().session_id;
   reporter.answer_probes(resumed != nullptr && resumed->commit ? resumed->commit->input_offset : 0);
@@ -199,8 +209,10 @@ void resume_relayed_session(const ServerContext& server, protocol::Connection& c
                             const SessionIdentity& identity, bool is_link_encrypted,
                             TimePoint deadline) {
   // Members encrypt every link that leaves their host.
-  check_encryption(server, identity.is_direct ? identity.is_direct_encrypted : is_link_encrypted,
-                   !identity.is_direct);
+  if (identity.is_direct || identity.has_gateway) {
+    check_encryption(server, identity.is_direct ? identity.is_direct_encrypted : is_link_encrypted,
+                     identity.has_gateway);
+  }
   connection.set_max_message_size(protocol::kMaxMessageSize);
   const std::optional<protocol::Message> message = connection.read_message(deadline);
   if (!message) {
@@ -214,7 +226,6 @@ void resume_relayed_session(const ServerContext& server, protocol::Connection& c
   }
   connection.shrink_buffers();
   const auto session = restore_session(server, connection, identity, *resumed, /*is_relayed=*/true);
-  resumed->attachment->set_password_digest(session->get_password_digest());
   process_relayed_queries(*session, *resumed->attachment, &*resumed);
 }
 

@@ -79,6 +79,11 @@ def test_backup_commands_fail_on_a_full_volume(node, tmp_path, base_port, proces
                        "--data-directory", tmp_path / "data", "--base-port", base_port)
 
 
+def test_first_client_needs_no_new_thread(node, restart_with_faults):
+    restart_with_faults(node).thread_errno = errno.EAGAIN
+    assert node.fetch_value("SELECT 1") == 1
+
+
 def test_node_survives_the_limit_on_threads(node, restart_with_faults, tmp_path):
     faults = restart_with_faults(node)
     node.execute("CREATE TABLE items AS SELECT md5(i::text) FROM generate_series(1, 1000) AS i")

@@ -183,16 +183,30 @@ def test_idle_gateway_finds_a_primary_on_an_added_host(start_cluster, restarts_n
 
 
 def test_suspended_portal_fails_on_a_former_primary(primary, stack):
-    session = RawSession(stack, primary)
-    session.exchange_messages("BEGIN")
+    query = "SELECT pg_is_in_recovery() FROM generate_series(1, 3)"
+    sessions = {text: RawSession(stack, primary) for text in [query, "EXECUTE a", "FETCH ALL b"]}
     fetch_row = encode_execute("rows", 1) + SYNC
-    session.exchange_messages(encode_parse("SELECT pg_is_in_recovery() FROM generate_series(1, 3)")
-                              + encode_bind(portal="rows") + fetch_row)
+    for text, session in sessions.items():
+        session.exchange_messages(f"BEGIN; PREPARE a AS {query}; DECLARE b CURSOR FOR {query}")
+        session.exchange_messages(encode_parse(text) + encode_bind(portal="rows") + fetch_row)
     switch_primary(primary.cluster)
-    assert read_sql_states(session.exchange_messages(fetch_row)) == ["40001"]
+    for session in sessions.values():
+        assert read_sql_states(session.exchange_messages(fetch_row)) == ["40001"]
 
 
-def test_gateway_follows_a_cluster_that_returns_to_an_earlier_term(start_cluster, tmp_path):
+def test_sync_fails_after_the_loss_of_its_locks(primary, stack):
+    primary.execute("INSERT INTO items VALUES (1)")
+    sessions = {text: RawSession(stack, primary)
+                for text in ["SELECT pg_advisory_xact_lock(1)", "TABLE items FOR UPDATE"]}
+    for text, session in sessions.items():
+        session.send_request(encode_statement(text) + encode_message("H"))
+        session.stream.peek()
+    switch_primary(primary.cluster)
+    for session in sessions.values():
+        assert read_sql_states(session.exchange_messages(SYNC)) == ["40001"]
+
+
+def test_gateway_follows_a_cluster_that_returns_to_an_earlier_term(start_cluster, stack, tmp_path):
     cluster = start_cluster(3)
     cluster.stop()
     for node in cluster.nodes:
@@ -202,7 +216,8 @@ def test_gateway_follows_a_cluster_that_returns_to_an_earlier_term(start_cluster
         for _ in range(6):
             cluster.wait_for_recovery()
             switch_primary(cluster)
-        gateway.execute("SELECT 1")
+        session = RawSession(stack, gateway)
+        session.exchange_messages("SELECT 1")
         cluster.stop()
         for node in cluster.nodes:
             shutil.rmtree(node.directory)
@@ -211,6 +226,8 @@ def test_gateway_follows_a_cluster_that_returns_to_an_earlier_term(start_cluster
         cluster.start()
         wait_until(gateway.is_healthy, "the gateway's health", 10)
         assert gateway.fetch_value("SELECT 1") == 1
+        session.socket.settimeout(10)
+        assert re.search(b"C57P01.*lost its earlier commits", session.stream.read())
 
 
 def test_stopping_node_finishes_the_transaction_of_a_relayed_stream(node, stack):

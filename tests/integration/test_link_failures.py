@@ -270,7 +270,8 @@ def test_canceled_begin_does_not_commit_its_pipeline(shared_node, proxy, gateway
     session.send_request(encode_query("BEGIN") + encode_query(INSERT))
     assert is_lost.wait(30)
     session.connection.cancel()
-    assert read_final_sql_states(session) == [b"57014", b"08006"]
+    assert [read_sql_states(session.read_response()) for _ in range(2)] == [[], ["57014"]]
+    assert session.exchange_messages("COMMIT") == [(b"C", b"ROLLBACK\0"), (b"Z", b"I")]
     assert shared_node.execute("TABLE items") == []
 
 
@@ -327,23 +328,14 @@ def stop_idle_gateway(session, gateway):
     return output
 
 
-@pytest.mark.parametrize("change", ["password", "superuser_password", "require_ssl"])
-def test_resumption_needs_what_a_login_needs(start_cluster, stack, tmp_path, change):
+def test_resumption_needs_the_encryption_that_a_login_needs(start_cluster, stack, tmp_path):
     node = start_cluster(1, create_certificate(tmp_path)).nodes[0]
     administrator = stack.enter_context(node.connect())
-    administrator.execute("CREATE ROLE clerk LOGIN PASSWORD 'old'")
     proxy = stack.enter_context(contextlib.closing(LinkProxy(node)))
     gateway = stack.enter_context(start_gateway(node.cluster, [proxy.address]))
-    connection = stack.enter_context(contextlib.closing(
-        gateway.connect(user="clerk", password="old") if change == "password"
-        else gateway.connect()))
-    if change == "password":
-        administrator.execute("ALTER ROLE clerk PASSWORD 'new'")
-    elif change == "superuser_password":
-        (node.directory.parent / "password").write_text("new")
-    else:
-        administrator.execute("ALTER SYSTEM SET require_ssl = on")
+    connection = stack.enter_context(contextlib.closing(gateway.connect()))
+    administrator.execute("ALTER SYSTEM SET require_ssl = on")
     administrator.execute("SELECT pg_reload_conf()")
     proxy.cut_link()
-    with pytest.raises(psycopg.Error, match="requires TLS|password .* has changed"):
+    with pytest.raises(psycopg.Error, match="requires TLS"):
         connection.execute("SELECT 1")

@@ -1,39 +1,13 @@
 """Open bugs of first starts, seeds and rolling restarts."""
 
 import os
-import re
-import resource
 import shutil
-from pathlib import Path
 
 from tests.integration.node_support import flip_bit
 from tests.integration.slot_support import (CREATE_TABLE, PEEK_CHANGES, capture_sql_state,
                                             create_slot, insert_items)
-from tests.known_issues.support import (CREATE_FILLER, MIB, capture_abort, fill_disk, launch_node,
-                                        mark_open_bug, poll_condition, restart_on_small_disk)
-
-STACK_SIZE = 1024 * MIB
-
-
-def restart_with_large_stacks(node):
-    node.stop()
-    launch_node(node, "prlimit", f"--stack={STACK_SIZE}")
-    node.cluster.wait_for_recovery()
-
-
-def prevent_new_threads(node):
-    """RLIMIT_NPROC does not apply to root, so the address space has no room for a stack instead."""
-    [size_kib] = re.findall(r"VmSize:\s*(\d+)", Path(f"/proc/{node.pid}/status").read_text())
-    limit = (int(size_kib) << 10) + STACK_SIZE // 2
-    resource.prlimit(node.pid, resource.RLIMIT_AS, (limit, limit))
-
-
-@mark_open_bug("first-client-aborts-node-at-thread-limit", is_race=True)
-def test_first_client_at_the_limit_on_threads_aborts_no_node(node):
-    restart_with_large_stacks(node)
-    prevent_new_threads(node)  # Trigger.
-    capture_sql_state(node, "SELECT 1")
-    assert not capture_abort(node, 10)
+from tests.known_issues.support import (CREATE_FILLER, MIB, fill_disk, launch_node, mark_open_bug,
+                                        poll_condition, restart_on_small_disk)
 
 
 def reseed_from_corrupt_wal(cluster, takes_checkpoint):

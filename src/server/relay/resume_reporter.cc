@@ -39,6 +39,29 @@ ResumeReporter::ResumeReporter(Session& session, TokenAuthority::Attachment& att
   }
 }
 
+ResumeReporter::~ResumeReporter() { session_.get_connection().set_flush_callback(nullptr); }
+
+gateway::LinkStream& ResumeReporter::get_stream() {
+  return static_cast<gateway::LinkStream&>(session_.get_connection().get_transport());
+}
+
+void ResumeReporter::report_sequence_changes() {
+  if (get_stream().get_version() < kFormatVersion3) {
+    return;
+  }
+  session_.get_connection().set_flush_callback(
+      [this, reported_values = export_sequences(session_)]() mutable {
+        if (std::string values = export_sequences(session_); values != reported_values) {
+          reported_values = std::move(values);
+          std::string message;
+          protocol::MessageWriter(message, protocol::BackendType::kSequenceValues)
+              .write_bytes(reported_values);
+          // The buffer starts with a whole message, because no statement runs during a flush.
+          session_.get_connection().get_output().insert(0, message);
+        }
+      });
+}
+
 std::string ResumeReporter::issue_token() {
   renewal_time_ = make_deadline(gateway::kTokenRenewalInterval / 2);
   return attachment_.issue_token(session_.get_status().primary_term);
@@ -55,8 +78,8 @@ void ResumeReporter::answer_probes(uint64_t commit_offset) {
   commit_offsets_->last_offset = commit_offset;
   SessionIdentity identity = attachment_.get_identity();
   identity.term = std::max<Term>(identity.term, session_.get_status().primary_term);
-  static_cast<gateway::LinkStream&>(session_.get_connection().get_transport())
-      .set_probe_handler([&server = session_.get_server(), identity, offsets = commit_offsets_] {
+  get_stream().set_probe_handler(
+      [&server = session_.get_server(), identity, offsets = commit_offsets_] {
         TokenAuthority& authority = server.relay.get_token_authority();
         authority.revoke_earlier_tokens(identity);
         // The LSN comes first, because a commit sets its offset before it appends its record.

@@ -4,6 +4,10 @@
 #include "server/relay/token_authority.h"
 #include "server/session/session_relay.h"
 
+namespace walshift::gateway {
+class LinkStream;
+}
+
 namespace walshift::sql {
 class FunctionRegistry;
 }
@@ -18,6 +22,7 @@ class ResumeReporter final : public SessionRelay {
   // `known_point` is what the relay has, or null for a new relay. The other two must outlive it.
   ResumeReporter(Session& session, TokenAuthority::Attachment& attachment,
                  const gateway::ResumePoint* known_point = nullptr);
+  ~ResumeReporter() override;
 
   std::string issue_token();
 
@@ -26,6 +31,10 @@ class ResumeReporter final : public SessionRelay {
 
   // Call it before the first token. `commit_offset` is that of a commit that the resumption found.
   void answer_probes(uint64_t commit_offset);
+
+  // Makes each flush begin with the values of currval if they have changed, because they outlast
+  // the rollback of a partly answered request.
+  void report_sequence_changes();
 
   // Returns a point with the state that has changed since the last one, except for the prepared
   // statements.
@@ -47,6 +56,7 @@ class ResumeReporter final : public SessionRelay {
     std::atomic<uint64_t> unrecoverable_offset = 0;
   };
 
+  gateway::LinkStream& get_stream();
   void write_token();
   void write_point(gateway::ResumePoint& point);
   gateway::SessionState list_changed_variables(bool is_committing);

@@ -25,10 +25,14 @@ std::optional<ResumedSession> prepare_resumption(node::Node& node, RelayService&
                                                  gateway::Resumption resumption,
                                                  runtime::Transport& transport) {
   const Term term = node.get_writable_term();
-  if (term == 0 || term < identity.term) {
+  // A lease rules out a later primary, so the cluster has then returned to an earlier term.
+  const bool is_earlier_term = term < identity.term;
+  if (term == 0 || (is_earlier_term &&
+                    !(node.get_replicator().has_lease() && node.get_writable_term() == term))) {
     return std::nullopt;
   }
-  if (identity.term != 0 && get_history_epoch(identity.term) != get_history_epoch(term)) {
+  if (is_earlier_term ||
+      (identity.term != 0 && get_history_epoch(identity.term) != get_history_epoch(term))) {
     throw Error(sql_state::kAdminShutdown,
                 "terminating connection because the cluster may have lost its earlier commits")
         .mark_fatal();

@@ -15,27 +15,6 @@ constexpr char kModesKey = 't';  // From cluster version 3.
 
 constexpr std::string_view kUnknownModes = "?";
 
-std::string encode_sequences(const sql::SequenceValues& values) {
-  std::string bytes;
-  ByteWriter writer(bytes);
-  writer.write_varint(values.last_advanced_oid);
-  for (const auto& [oid, value] : values.current_values) {
-    writer.write_varint(oid);
-    writer.write_varint(value);
-  }
-  return bytes;
-}
-
-sql::SequenceValues decode_sequences(std::string_view bytes) {
-  protocol::MessageReader reader(bytes);
-  sql::SequenceValues values{.last_advanced_oid = static_cast<Oid>(reader.read_varint())};
-  while (!reader.is_at_end()) {
-    const auto oid = static_cast<Oid>(reader.read_varint());
-    values.current_values[oid] = static_cast<int64_t>(reader.read_varint());
-  }
-  return values;
-}
-
 std::string encode_modes(const TransactionModes& modes) {
   std::string bytes;
   ByteWriter writer(bytes);
@@ -53,13 +32,35 @@ TransactionModes decode_modes(std::string_view bytes) {
 
 }  // namespace
 
+std::string export_sequences(Session& session) {
+  const sql::SequenceValues& values = session.get_sequence_values();
+  std::string bytes;
+  ByteWriter writer(bytes);
+  writer.write_varint(values.last_advanced_oid);
+  for (const auto& [oid, value] : values.current_values) {
+    writer.write_varint(oid);
+    writer.write_varint(value);
+  }
+  return bytes;
+}
+
+void import_sequences(Session& session, std::string_view bytes) {
+  protocol::MessageReader reader(bytes);
+  sql::SequenceValues values{.last_advanced_oid = static_cast<Oid>(reader.read_varint())};
+  while (!reader.is_at_end()) {
+    const auto oid = static_cast<Oid>(reader.read_varint());
+    values.current_values[oid] = static_cast<int64_t>(reader.read_varint());
+  }
+  session.get_sequence_values() = std::move(values);
+}
+
 gateway::SessionState export_variables(Session& session, bool includes_settings,
                                        bool is_committing) {
   gateway::SessionState state;
   if (includes_settings) {
     state[{kSettingsKey}] = session.get_settings().export_values(is_committing);
   }
-  state[{kSequencesKey}] = encode_sequences(session.get_sequence_values());
+  state[{kSequencesKey}] = export_sequences(session);
   // The modes outlast their block, so that the next block with the same modes sends nothing.
   if (const TransactionBlock& block = session.get_transaction_block();
       block.is_explicit() && !is_committing &&
@@ -85,7 +86,7 @@ std::optional<TransactionModes> import_state(Session& session, const gateway::Se
     if (key.starts_with(kSettingsKey)) {
       session.import_settings(value);
     } else if (key.starts_with(kSequencesKey)) {
-      session.get_sequence_values() = decode_sequences(value);
+      import_sequences(session, value);
     } else if (key.starts_with(kStatementKey)) {
       session.get_statements().import_statement(key.substr(1), value, find_utility);
     } else if (key.starts_with(kModesKey)) {

@@ -15,6 +15,10 @@ class Session;
 gateway::SessionState export_variables(Session& session, bool includes_settings,
                                        bool is_committing);
 
+// The values of currval alone.
+std::string export_sequences(Session& session);
+void import_sequences(Session& session, std::string_view bytes);
+
 // Passes on the prepared statements that have changed since the last call, or all on the first
 // call.
 void export_statements(

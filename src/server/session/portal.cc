@@ -126,9 +126,13 @@ bool PreparedStatement::needs_own_transaction() const {
          (root.has_type("DiscardStmt") && root["target"].get_string() == "DISCARD_ALL");
 }
 
+bool PreparedStatement::is_transaction_control() const {
+  return utility_ != nullptr && root_->has_type("TransactionStmt");
+}
+
 bool PreparedStatement::is_unchained_commit() const {
-  return utility_ != nullptr && root_->has_type("TransactionStmt") &&
-         (*root_)["kind"].get_string() == "TRANS_STMT_COMMIT" && !(*root_)["chain"].get_boolean();
+  return is_transaction_control() && (*root_)["kind"].get_string() == "TRANS_STMT_COMMIT" &&
+         !(*root_)["chain"].get_boolean();
 }
 
 std::string_view PreparedStatement::get_public_text() const {
@@ -318,7 +322,7 @@ std::optional<std::string> Portal::execute(Session& session, uint64_t max_row_co
   if (is_resumed && statement_->find_result_columns() == nullptr) {
     throw Error(sql_state::kObjectNotInPrerequisiteState, "portal has already run to completion");
   }
-  if (is_resumed && statement_->get_plan()) {
+  if (is_resumed) {
     session.wait_for_lease();  // The rest of its query would run on a former primary.
   }
   session.publish_query(statement_->get_public_text());

@@ -52,6 +52,7 @@ class PreparedStatement {
   bool is_select() const { return is_select_; }
   // True if PostgreSQL refuses the statement inside a transaction block. Not for an empty query.
   bool needs_own_transaction() const;
+  bool is_transaction_control() const;
   bool is_unchained_commit() const;
   std::string_view get_text() const {
     return (plan_ ? plan_->get_statement() : utility_statement_).text;

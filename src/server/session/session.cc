@@ -35,6 +35,9 @@ Session::Session(const ServerContext& server, protocol::Connection& connection,
   settings_.set_default_value(Setting::kRole, resolve_role(*get_node().get_database().get_catalog(),
                                                            settings_.get_text(Setting::kRole)));
   refresh_primary_term();
+  if (get_node().get_replicator().has_lease()) {
+    confirm_login();
+  }
   refresh_settings();
   status_.can_move = has_movable_state();
   server_.sessions.add_session(status_, get_node().get_node_id(),
@@ -176,6 +179,15 @@ void Session::wait_for_lease() {
   refresh_primary_term();
   if (status_.primary_term != 0 && !get_node().get_replicator().wait_for_lease()) {
     set_primary_term(0);
+  }
+  confirm_login();
+}
+
+void Session::confirm_login() {
+  if (!password_digest_.empty() && status_.primary_term != 0 &&
+      get_node().get_replicator().wait_for_lease() &&
+      get_node().get_writable_term() == status_.primary_term) [[unlikely]] {
+    password_digest_.clear();
   }
 }
 
@@ -357,7 +369,10 @@ void Session::send_ready_for_query() {
   auto transaction_status = protocol::TransactionStatus::kIdle;
   auto state = SessionState::kIdle;
   if (transaction_block_.get_state() == TransactionBlock::State::kFailed) {
-    transaction_status = protocol::TransactionStatus::kFailed;
+    // For the client, a block fails with its first error.
+    transaction_status = transaction_block_.has_unreported_loss()
+                             ? protocol::TransactionStatus::kInBlock
+                             : protocol::TransactionStatus::kFailed;
     state = SessionState::kIdleInFailedTransaction;
   } else if (transaction_block_.is_explicit()) {
     transaction_status = protocol::TransactionStatus::kInBlock;

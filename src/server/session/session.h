@@ -89,7 +89,10 @@ class Session final : public sql::SessionContext {
     request_memory_.release_all();
   }
 
+  // Empty once the session has been on a primary with a lease, which confirms its login.
   const std::string& get_password_digest() const { return password_digest_; }
+  // Waits for that lease, if this node is the primary.
+  void confirm_login();
 
   node::SlotUser get_slot_user() const;
   DeferredAdvances& get_deferred_advances();

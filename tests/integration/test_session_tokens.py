@@ -1,0 +1,115 @@
+"""Which logins and tokens a node accepts when a session moves."""
+
+import contextlib
+import os
+from pathlib import Path
+
+import psycopg
+import pytest
+from relay_support import RawSession
+from test_link_failures import INSERT, read_final_sql_states
+from test_session_resumption import start_proxied_gateway
+from test_tls import create_certificate
+
+from bench.cluster import Cluster
+from bench.system import wait_until
+from tests.fault.test_faults import PREVIOUS_RELEASE_BINARY
+
+TOKEN_LIFETIME_SECONDS = 300
+
+
+@pytest.fixture
+def stack():
+    with contextlib.ExitStack() as exit_stack:
+        yield exit_stack
+
+
+def open_connection(stack, server, **options):
+    return stack.enter_context(contextlib.closing(server.connect(**options)))
+
+
+def create_login(node, user):
+    """Returns the connection options of `user`."""
+    if user == "postgres":
+        return {}
+    node.execute(f"CREATE ROLE {user} LOGIN PASSWORD 'old'")
+    return {"user": user, "password": "old"}
+
+
+def change_password(node, user):
+    with node.connect() as administrator:
+        if user == "postgres":
+            (node.directory.parent / "password").write_text("new")
+            administrator.execute("SELECT pg_reload_conf()")
+        else:
+            administrator.execute(f"ALTER ROLE {user} PASSWORD 'new'")
+
+
+@pytest.mark.parametrize("user", ["clerk", "postgres"])
+def test_confirmed_login_outlasts_a_password_change(start_cluster, stack, user):
+    cluster = start_cluster(2)
+    first_node, [second_node] = cluster.get_primary(), cluster.get_standbys()
+    options = create_login(first_node, user)
+    wait_until(lambda: second_node.execute("SELECT 1 FROM pg_roles WHERE rolname = %s", [user]))
+    connections = [open_connection(stack, second_node, **options)]
+    cluster.switch_primary(second_node)
+    for server in second_node, *(start_proxied_gateway(stack, node)[1] for node in cluster.nodes):
+        connections.append(open_connection(stack, server, **options))
+    for connection in connections:
+        connection.execute("SELECT 1")
+    administrator = open_connection(stack, first_node)
+    change_password(second_node, user)
+    administrator.execute("SELECT pg_reload_conf()")
+    assert administrator.execute("SELECT pg_promote()").fetchone() == (True,)
+    for connection in connections:
+        assert connection.execute("SELECT pg_is_in_recovery()").fetchone() == (False,)
+
+
+@pytest.mark.parametrize("user", ["clerk", "postgres"])
+def test_login_on_a_standby_needs_the_current_password(start_cluster, stack, user):
+    cluster = start_cluster(2)
+    primary, [standby] = cluster.get_primary(), cluster.get_standbys()
+    options = create_login(primary, user)
+    wait_until(lambda: standby.execute("SELECT 1 FROM pg_roles WHERE rolname = %s", [user]))
+    proxy, gateway = start_proxied_gateway(stack, standby)
+
+    def change_password_before_proof(data):
+        if b",p=" in data:
+            change_password(primary, user)
+        return data
+
+    proxy.rewrite_input = change_password_before_proof
+    with pytest.raises(psycopg.Error, match="password .* has changed"):
+        open_connection(stack, gateway, **options).execute("SELECT 1")
+
+
+def test_tls_session_survives_the_switchover_of_an_upgrade(walshift_binary, tmp_path, base_port,
+                                                           stack):
+    old_binary = Path(os.environ.get("WALSHIFT_OLD_BINARY", PREVIOUS_RELEASE_BINARY))
+    if not old_binary.exists():
+        pytest.skip(f"{old_binary} does not exist; `./run test` builds it")
+    settings = {**create_certificate(tmp_path), "require_ssl": "on"}
+    with Cluster(old_binary, tmp_path / "data", base_port, 2, settings) as cluster:
+        primary, [standby] = cluster.get_primary(), cluster.get_standbys()
+        cluster.binary = walshift_binary
+        standby.restart()
+        cluster.wait_for_recovery()
+        if cluster.get_primary() is not primary:
+            cluster.switch_primary(primary)
+        connection = open_connection(stack, primary)
+        cluster.switch_primary(standby)
+        assert connection.execute("SELECT pg_is_in_recovery()").fetchone() == (False,)
+
+
+def test_expired_token_ends_its_session_without_denying_a_commit(node, restart_with_faults, stack):
+    faults = restart_with_faults(node)
+    node.execute("CREATE TABLE items (id int)")
+    proxy, gateway = start_proxied_gateway(stack, node)
+    idle_session, writer = RawSession(stack, gateway), RawSession(stack, gateway)
+    proxy.drops_output = True
+    writer.send_request(INSERT)
+    wait_until(lambda: node.execute("TABLE items"), "the commit")
+    faults.clock_offset_seconds = TOKEN_LIFETIME_SECONDS + 1
+    proxy.cut_link()
+    assert read_final_sql_states(idle_session) == [b"28000"]
+    assert read_final_sql_states(writer) == [b"08007"]
