@@ -7,7 +7,9 @@
   parent, and so rechecks it too.
 - **Fix.** The recheck evaluates the conditions and outputs of such a subquery, or of a one-row VALUES list, on
   the same rows of its FROM list. The plan carries those rows through joins and sorts, with a variable that
-  tells whether an outer join produced any.
+  tells whether an outer join produced any. A one-row subquery that is not lateral is computed again too, so
+  that its `LEFT JOIN` can start to match. A lateral `UNION ALL` is scanned again, until a row qualifies.
 - **Cost and scope.** As in PostgreSQL, a function or a subquery with an aggregate, a sort or a limit keeps its
-  old row. So does a lateral UNION ALL, which PostgreSQL rechecks.
+  old row, and the first qualifying row of a `UNION ALL` replaces each of several. Unlike there, a `UNION ALL`
+  keeps its old row if it is not lateral, is volatile, locks rows or reads a correlated `WITH` query.
 - **Test.** `test_recheck_of_a_lateral_subquery_matches_postgres` in `tests/integration/test_isolation.py`.

@@ -306,6 +306,19 @@ SUBQUERY_SETUP = SETUP + """;
     "code = 0 OR NOT EXISTS (SELECT FROM tiers WHERE high = amount)",
     "NOT EXISTS (SELECT FROM unnest(ARRAY[10 + id]) value WHERE value = amount)",
     "amount NOT IN (SELECT high FROM tiers)",
+    "NOT EXISTS (SELECT WHERE amount = 11)",
+    *(f"NOT EXISTS (SELECT FROM {source} s (high) WHERE high = amount)" for source in [
+        "(VALUES (11))", "(VALUES (11), (13))", "(SELECT 11)", "(SELECT 11 OFFSET 0)", "abs(11)",
+        "(SELECT high FROM tiers UNION ALL SELECT 12)", "(SELECT 11 UNION SELECT 12)"]),
+    *(f"{test} (SELECT FROM tiers WHERE {column} = amount {clause})"
+      for test, column in [("EXISTS", "low"), ("NOT EXISTS", "high")]
+      for clause in ["LIMIT (SELECT 1)", "LIMIT id", "LIMIT 2", "ORDER BY low", "GROUP BY low"]),
+    *("EXISTS (SELECT FROM tiers a WHERE low = 10 * id AND NOT EXISTS"
+      f" (SELECT FROM tiers WHERE high = amount + 0 * {column}))" for column in ["id", "a.low"]),
+    "amount IN (SELECT low FROM tiers WHERE high > id UNION ALL SELECT 11)",
+    "10 IN (SELECT DISTINCT low FROM tiers WHERE high > amount)",
+    "20 IN (SELECT low + amount FROM tiers)",
+    "amount IN (SELECT low FROM tiers UNION ALL SELECT 11)",
 ])
 def test_recheck_of_a_subquery_matches_postgres(runners, condition):
     compare_schedules(runners, "READ COMMITTED", [
@@ -328,6 +341,18 @@ def test_recheck_of_a_subquery_matches_postgres(runners, condition):
     "LEFT JOIN LATERAL (SELECT 1, amount FROM tiers WHERE low = amount) s ON true",
     "LEFT JOIN LATERAL (SELECT 1 FROM tiers WHERE coalesce(high, 12) = amount) s ON true",
     "LEFT JOIN LATERAL (SELECT amount AS value) s ON value = 11",
+    "LEFT JOIN (SELECT 11 AS value) s ON value = amount",
+    "LEFT JOIN (VALUES (11)) s (value) ON value = amount",
+    "LEFT JOIN (tiers CROSS JOIN (SELECT 11 AS value) s) ON value = amount",
+    "JOIN tiers s ON s.low = 10 AND EXISTS (SELECT FROM tiers WHERE low = amount)",
+    ", LATERAL (SELECT amount UNION ALL SELECT 0) s (value) WHERE value = 10",
+    ", LATERAL (SELECT amount, 1 UNION ALL SELECT amount - 1, 2) s (value) WHERE value = 10",
+    ", LATERAL (SELECT high FROM tiers WHERE low = amount UNION ALL SELECT 0 WHERE amount = 11) s",
+    ", LATERAL (SELECT a + b FROM generate_series(1, 2) a, generate_series(a, 3) b"
+    " UNION ALL SELECT 1 WHERE amount = 0) s (value) WHERE value = 4",
+    ", LATERAL (SELECT amount UNION SELECT 0) s (value) WHERE value = 10",
+    "LEFT JOIN LATERAL (SELECT amount UNION ALL SELECT 0) s (value) ON value = 10",
+    "LEFT JOIN LATERAL (SELECT amount UNION ALL SELECT 0) s (value) ON value = 11",
 ])
 def test_recheck_of_a_lateral_subquery_matches_postgres(runners, join):
     compare_schedules(runners, "READ COMMITTED", [
@@ -337,11 +362,16 @@ def test_recheck_of_a_lateral_subquery_matches_postgres(runners, join):
     ], setup=SUBQUERY_SETUP)
 
 
-def test_values_list_is_rechecked_as_a_list(runners):
-    """As in PostgreSQL 18. Earlier versions run it as a join."""
-    steps = [f"a: {INCREMENT}", "b: DELETE FROM t WHERE amount IN (VALUES (10), (11))", "a: COMMIT"]
+@pytest.mark.parametrize("subquery, row_count", [
+    ("VALUES (10), (11)", 1),
+    ("SELECT n FROM generate_series(10, 11) n WHERE n > id ORDER BY n", 0),
+    ("SELECT DISTINCT amount WHERE id = 1", 0),
+])
+def test_in_is_rechecked_as_in_postgres_18(runners, subquery, row_count):
+    """Earlier versions run a VALUES list as a join, and no correlated subquery."""
+    steps = [f"a: {INCREMENT}", f"b: DELETE FROM t WHERE amount IN ({subquery})", "a: COMMIT"]
     results, _ = runners[0].run_schedule("READ COMMITTED", steps)
-    assert results[1][1] == ("DELETE 1", None)
+    assert results[1][1] == (f"DELETE {row_count}", None)
 
 
 FILLER = "CREATE TABLE filler AS SELECT repeat('x', 1000) FROM generate_series(1, 10000)"

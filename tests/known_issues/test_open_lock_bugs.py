@@ -18,17 +18,6 @@ def start_waiting(node, session, statement, waiter_count=1):
                                         " wait_event_type = 'Lock'") == waiter_count, "the wait")
 
 
-@mark_open_bug("not-exists-skips-recheck")
-def test_recheck_includes_a_subquery_without_a_table(node, connect):
-    node.execute(CREATE_ITEMS)
-    holder, waiter = connect(node), connect(node)
-    holder.execute("BEGIN; UPDATE items SET v = 5")
-    start_waiting(node, waiter, "UPDATE items SET v = 10 WHERE NOT EXISTS (SELECT WHERE v = 5)")
-    holder.execute("COMMIT")
-    waiter.pgconn.get_result()
-    assert node.fetch_value("SELECT v FROM items") == 5
-
-
 @mark_open_bug("waiter-of-deleted-row-waits-for-new-row", is_race=True)
 def test_waiter_of_a_deleted_row_does_not_wait_for_a_new_one(node, connect):
     node.execute(CREATE_ITEMS)

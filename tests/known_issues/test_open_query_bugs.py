@@ -1,11 +1,8 @@
 """Open bugs in the results of statements."""
 
-from concurrent.futures import ThreadPoolExecutor
-
 import psycopg
 import pytest
 
-from bench.system import wait_until
 from tests.integration.slot_support import capture_sql_state, hold_injection_point
 from tests.known_issues.support import list_open_bugs, mark_open_bug, poll_response
 
@@ -72,17 +69,3 @@ def test_key_share_notices_a_committed_exclusive_lock(node, connect):
     reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE orders")
     node.execute(CLOSE_ORDER)
     assert capture_sql_state(reader, "SELECT * FROM orders FOR KEY SHARE") == "40001"
-
-
-@mark_open_bug("for-update-stale-lateral-values")
-def test_lock_wait_rechecks_a_lateral_union(node, connect):
-    node.execute(CREATE_ORDERS)
-    writer = connect(node)
-    with ThreadPoolExecutor(1) as executor, writer.transaction():
-        writer.execute(CLOSE_ORDER)
-        rows = executor.submit(
-            node.execute, "SELECT o.state FROM orders o, LATERAL (SELECT o.state UNION ALL"
-            " SELECT 'other') s WHERE s.state = 'open' FOR UPDATE OF o")
-        wait_until(lambda: node.execute(
-            "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'"), "the lock wait")
-    assert rows.result() == []

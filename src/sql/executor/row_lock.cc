@@ -1,5 +1,7 @@
 #include "sql/executor/row_lock.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 
 #include "sql/executor/evaluator.h"
@@ -47,10 +49,10 @@ RowStream open_key_stream(const LockByKey& step, Execution& execution) {
   }
 }
 
-void clear_item(const FromItem& item, Execution& execution) {
-  execution.clear_variables(list_variables(item.variables));
+void append_variables(const FromItem& item, Variables& variables) {
+  std::ranges::copy(list_variables(item.variables), std::back_inserter(variables));
   for (const FromItem& child : item.children) {
-    clear_item(child, execution);
+    append_variables(child, variables);
   }
 }
 
@@ -60,7 +62,7 @@ bool recheck_condition(const LockRows& step, const Expression& condition, Execut
       return recheck_condition(step, argument, execution);
     });
   }
-  return step.anti_joins.contains(&condition) ||
+  return step.joined_tests.contains(&condition) ||
          evaluate_expression(condition, execution).is_true();
 }
 
@@ -69,55 +71,101 @@ bool recheck_condition(const LockRows& step, const std::optional<Expression>& co
   return !condition || recheck_condition(step, *condition, execution);
 }
 
-bool recheck_item(const LockRows& step, const FromItem& item, Execution& execution);
+// Produces the rows that FROM items have in a recheck. Each function calls `accept_row` with them,
+// and returns true as soon as that does.
+struct ItemRecheck {
+  using AcceptRow = absl::FunctionRef<bool()>;
 
-// Computes the row of a lateral `item` again, from the same rows of its FROM list.
-bool recheck_lateral_item(const LockRows& step, const FromItem& item, Execution& execution) {
-  const Query* query = item.query.get();
-  if (query != nullptr && !((!query->from || recheck_item(step, *query->from, execution)) &&
-                            recheck_condition(step, query->where, execution) &&
-                            evaluate_condition(query->late_filter, execution))) {
-    return false;
-  }
-  for (uint32_t i = 0; i < item.variables.count; ++i) {
-    execution.get_variable(item.variables.first + i) = evaluate_expression(
-        query != nullptr ? query->outputs[i].expression : item.rows[0][i], execution);
-  }
-  return true;
-}
+  const LockRows& step;
+  Execution& execution;
+  bool ignores_presence = false;
 
-// Returns whether `item` still produces a row. An outer join whose condition has become false
-// produces one with NULL on its nullable side, which never has a locked table.
-bool recheck_item(const LockRows& step, const FromItem& item, Execution& execution) {
-  execution.check_stack_depth();
-  if (const auto entry = step.presence_variables.find(&item);
-      entry != step.presence_variables.end()) {
-    return !execution.get_variable(entry->second).is_null() &&
-           recheck_lateral_item(step, item, execution);
+  bool recheck_items(std::span<const FromItem* const> items, AcceptRow accept_row) const {
+    return items.empty() ? accept_row() : recheck_item(*items[0], [&] {
+      return recheck_items(items.subspan(1), accept_row);
+    });
   }
-  if (item.kind != FromKind::kJoin || item.join_kind == JoinKind::kFull) {
+
+  bool recheck_item(const FromItem& item, AcceptRow accept_row) const {
+    execution.check_stack_depth();
+    if (const auto entry = step.rescans.find(&item); entry != step.rescans.end()) {
+      for (RowStream rows = entry->second.open_stream(execution); rows.advance();) {
+        if (accept_row()) {
+          return true;
+        }
+      }
+      return false;
+    }
+    if (const auto entry = step.presence_variables.find(&item);
+        entry != step.presence_variables.end()) {
+      if (!ignores_presence && execution.get_variable(entry->second).is_null()) {
+        return false;
+      }
+      const auto accept_input = [&] { return recompute_row(item) && accept_row(); };
+      return item.query && item.query->from ? recheck_item(*item.query->from, accept_input)
+                                            : accept_input();
+    }
+    if (item.kind != FromKind::kJoin || item.join_kind == JoinKind::kFull) {
+      return accept_row();
+    }
+    const size_t first_index = item.join_kind == JoinKind::kRight ? 1 : 0;
+    return recheck_item(item.children[first_index], [&] {
+      return recheck_join(item, item.children[1 - first_index], accept_row);
+    });
+  }
+
+  // Computes the row of `item` from the current rows of its FROM list, if they qualify.
+  bool recompute_row(const FromItem& item) const {
+    const Query* query = item.query.get();
+    if (query != nullptr && !(recheck_condition(step, query->where, execution) &&
+                              evaluate_condition(query->late_filter, execution))) {
+      return false;
+    }
+    for (uint32_t i = 0; i < item.variables.count; ++i) {
+      execution.get_variable(item.variables.first + i) = evaluate_expression(
+          query != nullptr ? query->outputs[i].expression : item.rows[0][i], execution);
+    }
     return true;
   }
-  if (item.join_kind == JoinKind::kInner) {
-    return recheck_item(step, item.children[0], execution) &&
-           recheck_item(step, item.children[1], execution) &&
-           recheck_condition(step, item.condition, execution);
-  }
-  const size_t nullable_index = item.join_kind == JoinKind::kLeft ? 1 : 0;
-  if (!recheck_item(step, item.children[1 - nullable_index], execution)) {
+
+  // An outer join whose condition has become false produces NULL for its `second` side, which
+  // never has a locked table.
+  bool recheck_join(const FromItem& join, const FromItem& second, AcceptRow accept_row) const {
+    const bool is_outer = join.join_kind != JoinKind::kInner;
+    const ItemRecheck recheck{step, execution,
+                              is_outer ? can_start_to_match(second) : ignores_presence};
+    bool has_match = false;
+    const bool is_accepted = recheck.recheck_item(second, [&] {
+      const bool is_match = recheck_condition(step, join.condition, execution);
+      has_match |= is_match;
+      return is_match && accept_row();
+    });
+    if (has_match || !is_outer) {
+      return is_accepted;
+    }
+    Variables variables;
+    append_variables(second, variables);
+    types::Row values;
+    execution.save_variables(variables, values);
+    execution.clear_variables(variables);
+    if (accept_row()) {
+      return true;
+    }
+    execution.restore_variables(variables, values);  // For the next row of a rescan.
     return false;
   }
-  // An item that reads no rows can start to match.
-  const FromItem& nullable = item.children[nullable_index];
-  const bool has_row =
-      step.presence_variables.contains(&nullable) && !(nullable.query && nullable.query->from)
-          ? recheck_lateral_item(step, nullable, execution)
-          : recheck_item(step, nullable, execution);
-  if (!has_row || !evaluate_condition(item.condition, execution)) {
-    clear_item(nullable, execution);
+
+  // True if `item` needs no row that the snapshot's version has matched.
+  bool can_start_to_match(const FromItem& item) const {
+    if (item.kind == FromKind::kJoin) {
+      return item.join_kind != JoinKind::kFull && can_start_to_match(item.children[0]) &&
+             can_start_to_match(item.children[1]);
+    }
+    return step.rescans.contains(&item) ||
+           (step.presence_variables.contains(&item) &&
+            (!item.query || !item.query->from || can_start_to_match(*item.query->from)));
   }
-  return true;
-}
+};
 
 // Evaluates the bindings of `join`. For a hashed test, also appends its probe key to `keys` and
 // returns true: such a test leaves no row in the frame, but equal keys match the same row.
@@ -159,11 +207,10 @@ bool recheck_semi_joins(const LockRows& step, const std::vector<std::string>& sn
 
 bool recheck_conditions(const LockRows& step, const std::vector<std::string>& snapshot_probe_keys,
                         Execution& execution) {
-  return std::ranges::all_of(
-             step.items,
-             [&](const FromItem* item) { return recheck_item(step, *item, execution); }) &&
-         recheck_semi_joins(step, snapshot_probe_keys, execution) &&
-         recheck_condition(step, *step.where, execution);
+  return ItemRecheck{step, execution}.recheck_items(step.items, [&] {
+    return recheck_condition(step, *step.where, execution) &&
+           recheck_semi_joins(step, snapshot_probe_keys, execution);
+  });
 }
 
 // Returns whether the input row still qualifies. Sets `snapshot_values` if it changed the frame.

@@ -48,11 +48,14 @@ struct LockRows {
   std::vector<const FromItem*> items;
   const std::optional<Expression>* where;
   std::vector<SemiJoin> semi_joins;  // Each precedes those that are nested in it.
-  // The NOT EXISTS tests that PostgreSQL runs as joins. They matched no row, and so pass a recheck.
-  absl::flat_hash_set<const Expression*> anti_joins;
-  // The lateral items that a recheck evaluates again. The variable is NULL if an outer join has
+  // The tests that a recheck does not run again: semi-joins, and the NOT EXISTS tests that
+  // PostgreSQL runs as joins. Those matched no row, and so pass.
+  absl::flat_hash_set<const Expression*> joined_tests;
+  // The items whose row a recheck computes again. The variable is NULL if an outer join has
   // produced no row of the item.
   absl::flat_hash_map<const FromItem*, VariableIndex> presence_variables;
+  // The items that a recheck scans again, until a row satisfies the conditions.
+  absl::flat_hash_map<const FromItem*, Operator> rescans;
   Variables input_variables;
 
   RowStream open_stream(Execution& execution) const;

@@ -67,13 +67,6 @@ bool can_guard(const Conjunct& conjunct) {
   return is_guard_operand(is_match ? condition.arguments[0] : condition);
 }
 
-// PostgreSQL folds such an expression into a constant.
-bool is_foldable(const Expression& expression) {
-  return !is_volatile(expression) && !contains_node(expression, [](const Expression& node) {
-    return node.kind == ExpressionKind::kVariable || node.query;
-  });
-}
-
 // Approximates PostgreSQL's cost, in which a correlated subquery outweighs any usual expression.
 size_t count_calls(const Expression& condition) {
   constexpr size_t kSubqueryCallCount = 100;
@@ -94,6 +87,12 @@ size_t count_calls(const Expression& condition) {
 }
 
 }  // namespace
+
+bool is_foldable(const Expression& expression) {
+  return !is_volatile(expression) && !contains_node(expression, [](const Expression& node) {
+    return node.kind == ExpressionKind::kVariable || node.query;
+  });
+}
 
 Expressions split_conjunction(const Expression& condition) {
   Expressions operands;

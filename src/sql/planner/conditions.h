@@ -22,6 +22,9 @@ struct Conjunct {
 };
 using Conjuncts = std::vector<Conjunct>;
 
+// PostgreSQL folds such an expression into a constant.
+bool is_foldable(const Expression& expression);
+
 Expressions split_conjunction(const Expression& condition);
 void append_conjuncts(Conjuncts& conjuncts, const std::optional<Expression>& condition);
 Expressions list_expressions(const Conjuncts& conjuncts);

@@ -161,7 +161,7 @@ std::optional<VariableIndex> Planner::get_presence_variable(const FromItem& item
     return std::nullopt;
   }
   const auto [entry, is_new] = presence_variables_.try_emplace(&item);
-  if (is_new && is_merged_lateral_item(item)) {
+  if (is_new && is_recomputed_item(item)) {
     entry->second = allocate_variables(1).first;
   }
   return entry->second;
@@ -512,6 +512,7 @@ Operator Planner::add_row_locks(Operator input, const FromItems& items,
   find_subquery_joins(step);
   for (const FromItem* item : items) {
     collect_lock_targets(*item, step.targets);
+    plan_rescans(*item, step);
     const VariableSet variables = collect_live_variables(*item);
     step.input_variables.insert(step.input_variables.end(), variables.begin(), variables.end());
     for (const auto& [lateral_item, variable] : presence_variables_) {
@@ -521,6 +522,22 @@ Operator Planner::add_row_locks(Operator input, const FromItems& items,
     }
   }
   return step;
+}
+
+void Planner::plan_rescans(const FromItem& item, LockRows& step) {
+  if (is_rescanned_item(item)) {
+    step.rescans.emplace(&item, plan_source(item, {}));
+    // The suspended first scan continues with its own values of the variables inside `item`.
+    const Usage usage(item);
+    step.input_variables.insert(step.input_variables.end(), usage.read_variables.begin(),
+                                usage.read_variables.end());
+  } else if (get_presence_variable(item) && item.query && item.query->from) {
+    plan_rescans(*item.query->from, step);
+  } else if (item.kind == FromKind::kJoin) {
+    for (const FromItem& child : item.children) {
+      plan_rescans(child, step);
+    }
+  }
 }
 
 void Planner::collect_lock_targets(const FromItem& item, std::vector<LockTarget>& targets) {

@@ -60,6 +60,7 @@ class Planner {
                     Conjuncts conjuncts, JoinKind kind);
   Operator add_row_locks(Operator input, const FromItems& items,
                          const std::optional<Expression>& where);
+  void plan_rescans(const FromItem& item, LockRows& step);
   void collect_lock_targets(const FromItem& item, std::vector<LockTarget>& targets);
 
   JoinInput describe_input(const FromItem& item);

@@ -1,5 +1,8 @@
 #include "sql/planner/semi_joins.h"
 
+#include <absl/algorithm/container.h>
+
+#include "sql/functions/function.h"
 #include "sql/planner/conditions.h"
 
 namespace walshift::sql {
@@ -11,22 +14,97 @@ bool is_plain_selection(const Query& query) {
          query.row_functions.empty() && query.order_by.empty() && !query.offset;
 }
 
+bool is_union_all(const FromItem& item) {
+  return item.kind == FromKind::kSetOperation && item.set_operator == SetOperator::kUnion &&
+         item.keeps_duplicates;
+}
+
+bool needs_saved_row(const FromItem& item);
+
+bool needs_saved_row(const Query& query) {
+  return !is_simple_query(query) || (query.from && needs_saved_row(*query.from));
+}
+
+// PostgreSQL's recheck replaces most scans with the row that the snapshot's version has matched.
+// Returns whether `item` is empty without such a row.
+bool needs_saved_row(const FromItem& item) {
+  switch (item.kind) {
+    case FromKind::kValues:
+      return item.rows.size() > 1;
+    case FromKind::kSubquery:
+      return needs_saved_row(*item.query);
+    case FromKind::kCommonTable: {
+      constexpr size_t kMaxChainLength = 2;  // Each further WITH query can multiply the work.
+      const CommonTable& table = *item.common_table;
+      return table.is_materialized || table.recursive_query ||
+             Usage(table).common_tables.size() > kMaxChainLength || needs_saved_row(*table.query);
+    }
+    case FromKind::kFunction: {
+      const Expression& call = item.functions[0].call;
+      return item.variables.count > 1 || !is_foldable(call) ||
+             (call.function != nullptr && call.function->is_set_returning());
+    }
+    case FromKind::kBarrier:
+      return needs_saved_row(item.children[0]);
+    case FromKind::kJoin: {
+      const bool is_left_empty = needs_saved_row(item.children[0]);
+      const bool is_right_empty = needs_saved_row(item.children[1]);
+      return (is_left_empty && (is_right_empty || !item.is_nullable_child(0))) ||
+             (is_right_empty && !item.is_nullable_child(1));
+    }
+    default:
+      return !is_union_all(item);
+  }
+}
+
+// Returns whether PostgreSQL runs `test` as a join whose recheck reads a saved row.
 bool is_join_subquery(const Expression& test) {
   const Query& query = *test.query;
   const Usage usage(query);
-  if (!usage.is_correlated()) {
-    // An IN list in the form of VALUES is still a list.
-    return test.kind == ExpressionKind::kAnyRow &&
-           !(query.from && query.from->kind == FromKind::kValues && query.visible_count == 1 &&
-             is_plain_selection(query) && !query.where && !query.limit);
+  if (usage.is_correlated() && !usage.row_locked_tables.empty()) {
+    return false;
   }
-  return is_plain_selection(query) && usage.row_locked_tables.empty() &&
-         (test.kind == ExpressionKind::kAnyRow || !query.from ||
-          !Usage(*query.from).is_correlated());
+  if (test.kind == ExpressionKind::kAnyRow) {
+    // An IN list in the form of VALUES is still a list.
+    const bool is_list = !usage.is_correlated() && query.from &&
+                         query.from->kind == FromKind::kValues && query.visible_count == 1 &&
+                         is_simple_query(query) && !query.where;
+    return !is_list && needs_saved_row(query);
+  }
+  return usage.is_correlated() && is_plain_selection(query) &&
+         (!query.limit || is_foldable(*query.limit)) && query.from &&
+         !Usage(*query.from).is_correlated() && needs_saved_row(*query.from);
+}
+
+// Returns whether the FROM list or the outputs of `query` read an outer row.
+bool is_correlated_outside_where(const Query& query) {
+  const Usage usage(query);
+  return Usage(query.from).is_correlated() ||
+         !absl::c_all_of(Usage(query.outputs).read_variables,
+                         [&](VariableIndex variable) { return usage.defines_variable(variable); });
+}
+
+// Returns whether `item` computes at most one row, without a scan.
+bool is_single_row(const FromItem& item) {
+  if (item.kind != FromKind::kSubquery) {
+    return item.rows.size() == 1;
+  }
+  return is_simple_query(*item.query) && (!item.query->from || is_single_row(*item.query->from));
+}
+
+// Returns whether a test in `parent` reads its row and an outer one. That test becomes no join.
+bool reads_both_sides(const Usage& test_usage, const Query& parent) {
+  const Usage from_usage(parent.from);
+  VariableSet columns = test_usage.read_variables;
+  absl::erase_if(columns,
+                 [&](VariableIndex variable) { return !from_usage.defines_variable(variable); });
+  return !columns.empty() && test_usage.is_correlated(columns);
 }
 
 // Adds the semi-joins and anti-joins of `condition` to `step`, and returns its other conjuncts.
-Expressions extract_semi_joins(const std::optional<Expression>& condition, LockRows& step) {
+// `parent` is the subquery of the semi-join that has `condition`, if any.
+Expressions extract_semi_joins(const std::optional<Expression>& condition, LockRows& step,
+                               const Query* parent = nullptr) {
   std::vector<SemiJoin>& joins = step.semi_joins;
   Expressions other_conjuncts;
   for (const Expression* conjunct : condition ? split_conjunction(*condition) : Expressions()) {
@@ -41,19 +119,29 @@ Expressions extract_semi_joins(const std::optional<Expression>& condition, LockR
       test = test->arguments.data();
     }
     const bool is_any_test = test->kind == ExpressionKind::kAnyRow;
-    if ((!is_any_test && test->kind != ExpressionKind::kExists) || Usage(*conjunct).is_volatile ||
-        !is_join_subquery(*test)) {
+    const Usage usage(*conjunct);
+    const auto is_outer_column = [&](const Expression& node) {
+      return node.kind == ExpressionKind::kVariable && !usage.defines_variable(node.index);
+    };
+    const bool is_candidate = is_any_test ? contains_node(*conjunct, is_outer_column)
+                                          : test->kind == ExpressionKind::kExists;
+    if (!is_candidate || usage.is_volatile || !is_join_subquery(*test) ||
+        (parent != nullptr && reads_both_sides(usage, *parent))) {
       other_conjuncts.push_back(conjunct);
       continue;
     }
+    // Any other subquery of IN keeps its result row, whatever outer values it has read.
+    const bool is_merged = !is_any_test || is_simple_query(*test->query);
+    if (!is_any_test || !is_merged || !is_correlated_outside_where(*test->query)) {
+      step.joined_tests.insert(conjunct);
+    }
     if (is_negated) {
-      step.anti_joins.insert(conjunct);
       continue;
     }
     const size_t index = joins.size();
     joins.push_back({std::move(bindings), test});
-    Expressions conditions = Usage(*test->query).is_correlated()
-                                 ? extract_semi_joins(test->query->where, step)
+    Expressions conditions = is_merged && Usage(*test->query).is_correlated()
+                                 ? extract_semi_joins(test->query->where, step, test->query.get())
                                  : Expressions();
     if (is_any_test) {
       conditions.push_back(&test->arguments.back());
@@ -81,16 +169,27 @@ void find_subquery_joins(LockRows& step) {
   extract_semi_joins(*step.where, step);
 }
 
-bool is_merged_lateral_item(const FromItem& item) {
-  const bool is_simple = item.kind == FromKind::kSubquery
-                             ? is_plain_selection(*item.query) && !item.query->limit &&
-                                   item.query->distinct_outputs.empty()
-                             : item.kind == FromKind::kValues && item.rows.size() == 1;
-  if (!is_simple) {
+bool is_simple_query(const Query& query) {
+  return is_plain_selection(query) && !query.limit && query.distinct_outputs.empty();
+}
+
+bool is_recomputed_item(const FromItem& item) {
+  if (item.kind == FromKind::kSubquery ? !is_simple_query(*item.query) : item.rows.size() != 1) {
     return false;
   }
   const Usage usage(item);
-  return usage.is_correlated() && !usage.is_volatile;
+  return (usage.is_correlated() || is_single_row(item)) && !usage.is_volatile;
+}
+
+bool is_rescanned_item(const FromItem& item) {
+  if (!is_union_all(item)) {
+    return false;
+  }
+  // A second scan would discard the rows of a correlated WITH query while the first reads them.
+  const Usage usage(item);
+  return usage.is_correlated() && !usage.is_volatile && usage.row_locked_tables.empty() &&
+         absl::c_none_of(usage.common_tables,
+                         [](const CommonTable* table) { return Usage(*table).is_correlated(); });
 }
 
 }  // namespace walshift::sql

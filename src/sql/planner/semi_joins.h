@@ -6,11 +6,18 @@
 
 namespace walshift::sql {
 
-// Sets the semi_joins and anti_joins of `step`: the tests in its WHERE and in its inner joins that
-// PostgreSQL turns into joins.
+// Sets the semi_joins and joined_tests of `step`: the tests in its WHERE and in its inner joins
+// that PostgreSQL turns into joins.
 void find_subquery_joins(LockRows& step);
 
-// Returns whether `item` is a lateral item that PostgreSQL merges into the enclosing query.
-bool is_merged_lateral_item(const FromItem& item);
+// Returns whether the clauses of `query` let PostgreSQL merge it into an enclosing query.
+bool is_simple_query(const Query& query);
+
+// Returns whether `item` is lateral or has one row, and PostgreSQL merges it into the enclosing
+// query, so that a recheck computes its row again.
+bool is_recomputed_item(const FromItem& item);
+
+// Returns whether `item` is a lateral UNION ALL that a recheck scans again.
+bool is_rescanned_item(const FromItem& item);
 
 }  // namespace walshift::sql
