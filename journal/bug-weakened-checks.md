@@ -36,6 +36,11 @@ the next 6 s. So the checker does not detect a needless election; the fleet test
 - **42P07 of an index build.** A former primary's builder moves to the successor, which has its own. If both drop
   the index and then both create it, 42P07 is right, so the checker was wrong. The withdrawn excuse accepted any
   overlapping build. This one needs a build from another node that did not itself get 42P07.
+  A second reader (a model), who did not write the change, confirmed by reading that the old check was wrong:
+  the drop and the creation are separate statements, and a builder's session stays "on the primary" after it
+  moves. The new check still rejects 42P07 from every other request and from a lone builder, and is stricter for
+  42704 and 55006, which were always accepted. It also excuses an overlap with a build that failed in its drop,
+  because the history does not record which statement failed.
 - **The suppression of `MemTable::Add`.** It is needed for RocksDB's uninstrumented range tombstones, and a
   suppression cannot exclude a callee. `MemtableTreeTest` runs the tree without RocksDB, but it scanned only
   forward. It now also seeks and scans backward during insertions. That addition has not yet run under

@@ -16,6 +16,10 @@ SLOTS = ["CREATE TABLE consumers (slot_name name)",
 
 # Maps a bug to its setup statements, a query, and the query's correct value.
 CASES = {
+    "oidvector-constructor-bound": ([], "SELECT ARRAY[25]::oidvector = '25'::oidvector", True),
+    "empty-operator-classes": (
+        [CREATE_ORDERS], "SELECT count(*) FROM pg_index JOIN pg_opclass c ON c.oid = indclass[0]"
+        " WHERE indrelid = 'orders'::regclass", 1),
     "lateral-call-beside-left-join": (
         [*SLOTS, "SELECT x.data FROM pg_replication_slots s CROSS JOIN LATERAL"
          " pg_logical_slot_get_changes(s.slot_name, NULL, NULL) x"

@@ -1,0 +1,11 @@
+# Bug: a backlog fills a standby's disk
+
+**Found by** a reader (a model) of the [withdrawn work](withdrawn-work.md).
+
+**Symptom.** A standby with a disk of 200 MB and 1 MB of rows was paused during 400 MB of updates. It then filled
+its disk with WAL and had not caught up after 45 s, in 3 of 3 runs, one of them on 0.2.0. With 250 MB it recovered.
+
+**Cause.** The receiver ignores the disk reserve. The disk monitor requests a checkpoint only below the reserve,
+and the receiver can take all of it before that checkpoint has written the row store. No WAL can then be removed.
+
+The bug is open. `test_standby_catches_up_with_a_backlog_larger_than_its_disk` shows it.

@@ -1,0 +1,69 @@
+"""Open bugs in which a fault costs more availability than the manual allows."""
+
+import os
+import signal
+
+import psycopg2
+
+from bench.server import parse_lsn
+from bench.system import wait_until
+from tests.integration.node_support import flip_bit
+from tests.integration.slot_support import (CREATE_TABLE, SUCCESS, capture_sql_state, create_slot,
+                                            get_slot_column, insert_items, open_stream)
+from tests.known_issues.support import (MIB, capture_abort, fill_disk, launch_node, mark_open_bug,
+                                        poll_condition, restart_on_small_disk)
+
+
+@mark_open_bug("backlog-fills-standby-disk", is_race=True)
+def test_standby_catches_up_with_a_backlog_larger_than_its_disk(start_cluster, connect):
+    cluster = start_cluster(3)
+    standby = cluster.get_standbys()[0]
+    restart_on_small_disk(standby, 100)
+    session = connect(cluster.get_primary())
+    session.execute("CREATE TABLE notes AS SELECT '' AS body")
+    os.kill(standby.pid, signal.SIGSTOP)  # Trigger.
+    for index in range(200):
+        session.execute(f"UPDATE notes SET body = repeat('{index % 10}', 1000000)")
+    os.kill(standby.pid, signal.SIGCONT)
+    end_lsn = cluster.get_wal_lsn()
+    assert poll_condition(lambda: parse_lsn(standby.get_status()["applied_lsn"]) >= end_lsn, 10)
+
+
+@mark_open_bug("short-outage-ends-stream", is_race=True)
+def test_stream_survives_a_short_outage_of_its_node(start_cluster):
+    cluster = start_cluster(3)
+    primary, standby = cluster.get_primary(), cluster.get_standbys()[0]
+    primary.execute(CREATE_TABLE)
+    create_slot(standby, "orders")
+    with open_stream(standby) as cursor:
+        os.kill(standby.pid, signal.SIGSTOP)  # Trigger.
+        poll_condition(lambda: not get_slot_column(primary, "orders", "active"), 5)
+        os.kill(standby.pid, signal.SIGCONT)
+        insert_items(primary, 1)
+        try:
+            result = wait_until(cursor.read_message, "the transaction's first message").payload
+        except psycopg2.Error as error:
+            result = str(error)
+    assert result.startswith("BEGIN")
+
+
+@mark_open_bug("corrupt-slot-files-prevent-start")
+def test_node_repairs_both_slot_files(start_cluster):
+    node = start_cluster(3).get_primary()
+    create_slot(node, "orders", "local")
+    node.kill()
+    for name in ("local_slots", "local_slot_names"):
+        flip_bit(node.directory / name, 0)  # Trigger.
+    launch_node(node)
+    assert not capture_abort(node, 30)
+
+
+@mark_open_bug("early-disk-full-error")
+def test_large_transaction_can_use_the_space_above_the_reserve(start_cluster):
+    [node] = start_cluster(1, {"transaction_spill_threshold": "1MB"}).nodes
+    directory = restart_on_small_disk(node, 400)  # The reserve is 40 MiB.
+    fill_disk(directory)
+    os.truncate(directory / "filler", (directory / "filler").stat().st_size - 58 * MIB)
+    wait_until(lambda: capture_sql_state(node, "CREATE TABLE notes (body text)") == SUCCESS)
+    assert capture_sql_state(
+        node, "INSERT INTO notes SELECT repeat('x', 1000) FROM generate_series(1, 2000)") == SUCCESS
