@@ -4,6 +4,7 @@
 
 **Symptom.** A standby with a disk of 200 MB and 1 MB of rows was paused during 400 MB of updates. It then filled
 its disk with WAL and had not caught up after 45 s, in 3 of 3 runs, one of them on 0.2.0. With 250 MB it recovered.
+On a disk of 100 MB, 200 MB of fast updates did the same without a pause.
 
 **Cause.** The receiver ignores the disk reserve. The disk monitor requests a checkpoint only below the reserve,
 and the receiver can take all of it before that checkpoint has written the row store. No WAL can then be removed.

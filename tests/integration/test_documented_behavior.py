@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import re
+import subprocess
 import shutil
 import socket
 
@@ -26,6 +27,17 @@ def test_readme_example_gives_the_results_in_its_comments(node):
         elif "get_changes" in line:
             assert "status[text]:'scanned'" in rows[1][0]
     node.cluster.wait_for_wal_level("replica")
+
+
+def test_tutorial_backup_has_the_needed_privilege(node, tmp_path):
+    text = (REPOSITORY / "docs/tutorial.md").read_text()
+    node.execute(re.search(r'"(CREATE ROLE .*)"', text)[1])
+    variable = re.search(r'backup create --dsn "\$(\w+)"', text)[1]
+    options = re.search(rf'^{variable}="\$NODES (.*)"', text, re.M)[1]
+    dsn = (f"host=127.0.0.1 port={node.port} dbname=postgres "
+           + options.replace("$D", str(node.directory.parents[1])))
+    subprocess.run([node.cluster.binary, "backup", "create", "--dsn", dsn, "--output-directory",
+                    tmp_path / "backup"], check=True)
 
 
 def test_each_check_in_the_list_of_promises_exists():
