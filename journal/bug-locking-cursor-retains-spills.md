@@ -1,10 +1,13 @@
-# Bug: an idle locking cursor retains spill files
+# An idle locking cursor retained spill files
 
-Found by an independent tester of the row lock fixes (a model). One idle `FOR UPDATE` cursor kept the spill
-file of each large DELETE, also of other tables, until writers got 53400. 0.2.0 keeps none.
-
-Suspected cause: deletions now enter the key update log, and `KeyUpdateLog::add_reader` retains them for all
-tables. Readers should name the tables that they lock. That was not tried.
-
-The bug is open. Its expected-failure test is `test_locking_cursor_retains_no_spill_of_another_table` in
-`tests/known_issues/test_open_lock_bugs.py`.
+- **Found by.** An independent tester of the row lock fixes (a model).
+- **Symptom.** One idle `FOR UPDATE` cursor kept the spill file of each large DELETE, until writers got 53400.
+  0.2.0 kept only those of large updates of a primary key.
+- **Cause.** The key update log retained a commit's whole spill for every older statement that locks rows.
+- **Fix.** If a statement still retains the spill once its commit is visible, the committer copies the keys to
+  the log's shared index and frees the file. Retention by table was rejected, because it leaves the bug for the
+  cursor's own table.
+- **Cost and scope.** Such a `COMMIT` returns after that copy, which holds no locks and ends when the older
+  statement does. The keys stay on disk until then. A cancellation or a full disk during the copy leaves that
+  one file, and the commit still succeeds.
+- **Test.** `test_locking_cursor_retains_no_spill_file` in `tests/integration/test_spill_retention.py`.

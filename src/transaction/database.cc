@@ -81,6 +81,7 @@ void Database::publish(Lsn lsn) {
   if (applier_->write_batch(lsn)) {
     replace_snapshot(lsn);
     primary_state_->get_key_update_log().discard_updates(lsn);
+    primary_state_->get_exclusive_update_log().discard_updates(lsn);
   }
   if (const Term term = wal_.get_term_at(lsn); term > primary_state_->get_term()) {
     change_term(term);

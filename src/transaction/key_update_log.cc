@@ -56,6 +56,11 @@ class KeyUpdateLog::Run {
                        ByteReader(key.substr(key.size() - sizeof(Lsn))).read_big_endian<Lsn>()};
   }
 
+  void add_commit(Lsn commit_lsn) {
+    first_lsn = std::min(first_lsn, commit_lsn);
+    last_lsn = std::max(last_lsn, commit_lsn);
+  }
+
   // The lowest and the highest commit LSN. Guarded by the log's mutex.
   Lsn first_lsn = kMaxLsn;
   Lsn last_lsn = kInvalidLsn;
@@ -89,17 +94,20 @@ void KeyUpdateLog::add_update(const KeyUpdate& update, Lsn commit_lsn) {
   }
 }
 
+// A run that is partly obsolete stops growing, so that overlapping snapshots cannot retain it.
+std::shared_ptr<KeyUpdateLog::Run> KeyUpdateLog::find_open_run() const {
+  return runs_.empty() || runs_.back()->has_failed || runs_.back()->first_lsn <= discard_lsn_
+             ? nullptr
+             : runs_.back();
+}
+
 // The updates stay in memory until the run has them, so a reader misses none.
 void KeyUpdateLog::move_oldest_updates_to_disk(std::unique_lock<std::mutex>& lock) {
   std::vector<UpdateMap::iterator> updates;
   for (size_t size = 0; size < kMoveSize;) {
     size += get_update_size(*updates.emplace_back(insertion_order_[updates.size()]));
   }
-  // A run that is partly obsolete stops growing, so that overlapping snapshots cannot retain it.
-  std::shared_ptr<Run> run =
-      runs_.empty() || runs_.back()->has_failed || runs_.back()->first_lsn <= discard_lsn_
-          ? nullptr
-          : runs_.back();
+  std::shared_ptr<Run> run = find_open_run();
   const bool is_new_run = run == nullptr;
   is_moving_ = true;
   lock.unlock();
@@ -125,8 +133,7 @@ void KeyUpdateLog::move_oldest_updates_to_disk(std::unique_lock<std::mutex>& loc
     runs_.push_back(run);
   }
   for (const auto& update : updates) {
-    run->first_lsn = std::min(run->first_lsn, update->first.lsn);
-    run->last_lsn = std::max(run->last_lsn, update->first.lsn);
+    run->add_commit(update->first.lsn);
     erase_oldest_update();
   }
   is_moving_ = false;
@@ -145,9 +152,66 @@ size_t KeyUpdateLog::get_memory_size() const {
 }
 
 void KeyUpdateLog::add_spill(std::shared_ptr<const Spill> spill, Lsn commit_lsn) {
+  if (!spill->may_have_key_updates(kind_)) {
+    return;
+  }
   const std::lock_guard guard(mutex_);
   spills_.emplace(commit_lsn, std::move(spill));
   discard_unneeded_updates();  // The commit can be visible already.
+}
+
+// The spill stays until the run has all its updates, so a reader misses none.
+void KeyUpdateLog::compact_spill(Lsn commit_lsn) {
+  std::unique_lock lock(mutex_);
+  if (!spills_.contains(commit_lsn)) {
+    return;
+  }
+  const std::shared_ptr<const Spill> spill = spills_.at(commit_lsn);
+  std::shared_ptr<Run> run = find_open_run();
+  try {
+    if (run == nullptr) {
+      lock.unlock();
+      runtime::run_blocking([&] { run = std::make_shared<Run>(directory_); });
+      lock.lock();
+      runs_.push_back(run);
+    }
+    run->add_commit(commit_lsn);
+    lock.unlock();
+    copy_spilled_updates(*spill, commit_lsn, *run);
+    lock.lock();
+    spills_.erase(commit_lsn);
+  } catch (const Error& error) {
+    log_warning("keeping the spill file of the commit at LSN {} for older snapshots: {}",
+                format_lsn(commit_lsn), error.what());
+    if (run != nullptr) {
+      lock.lock();
+      run->has_failed = true;
+    }
+  }
+}
+
+void KeyUpdateLog::copy_spilled_updates(const Spill& spill, Lsn commit_lsn, Run& run) {
+  const auto is_retained = [&] {
+    const std::lock_guard guard(mutex_);
+    return spills_.contains(commit_lsn);
+  };
+  Spill::Reader candidates(spill);
+  Spill::Reader lookups(spill);
+  for (auto key = candidates.read_next_candidate_key(kind_); key && is_retained();) {
+    UpdateMap batch;
+    std::vector<UpdateMap::iterator> updates;
+    for (size_t size = 0; key && size < kMoveSize;
+         key = candidates.read_next_candidate_key(kind_)) {
+      if (const std::optional<std::string> new_key = lookups.find_updated_key(*key, kind_)) {
+        updates.push_back(batch.emplace(RowLocation{*key, commit_lsn}, *new_key).first);
+        size += get_update_size(*updates.back());
+      }
+    }
+    runtime::run_blocking([&] {
+      directory_.check_disk_space(kMoveSize);
+      run.add_updates(updates);
+    });
+  }
 }
 
 std::optional<RowLocation> KeyUpdateLog::find_next_location(const RowLocation& location) const {
@@ -173,7 +237,8 @@ std::optional<RowLocation> KeyUpdateLog::find_next_location(const RowLocation& l
     if (commit_lsn >= get_end_lsn()) {
       break;
     }
-    if (std::optional<std::string> key = Spill::Reader(*spill).find_updated_key(location.key)) {
+    if (std::optional<std::string> key =
+            Spill::Reader(*spill).find_updated_key(location.key, kind_)) {
       return RowLocation{*std::move(key), commit_lsn};
     }
   }

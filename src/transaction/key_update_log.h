@@ -11,6 +11,7 @@
 
 #include "common/identifiers.h"
 #include "runtime/wait.h"
+#include "transaction/write.h"
 
 namespace walshift::transaction {
 
@@ -32,18 +33,23 @@ struct RowLocation {
 
 // The recent commits that changed a primary key or deleted a row. Rows are clustered by that key,
 // so without this log a READ COMMITTED writer would take a moved row for a deleted one, and a new
-// row with the same key for an updated one. Thread-safe.
+// row with the same key for an updated one. A second log has the updates of the kind
+// kExclusiveUpdate. Thread-safe.
 class KeyUpdateLog {
  public:
   // A long statement retains any number of updates. Those beyond this size move to disk.
   static constexpr size_t kMaxMemorySize = size_t{8} << 20;
 
-  explicit KeyUpdateLog(SpillDirectory& directory) : directory_(directory) {}
+  explicit KeyUpdateLog(SpillDirectory& directory, KeyUpdateKind kind = KeyUpdateKind::kRelocation)
+      : directory_(directory), kind_(kind) {}
 
   // May wait for the disk, without interruption.
   void add_update(const KeyUpdate& update, Lsn commit_lsn);
   // Adds all key updates of a chunked transaction, which stay on disk.
   void add_spill(std::shared_ptr<const Spill> spill, Lsn commit_lsn);
+  // If a reader retains the spill of the visible commit at `commit_lsn`, replaces it with its keys,
+  // which need no file of their own. Ends early, without an exception, after an error or interrupt.
+  void compact_spill(Lsn commit_lsn);
 
   // Returns the result of the first later commit that changed the row's key or deleted it, if there
   // is one.
@@ -65,11 +71,14 @@ class KeyUpdateLog {
   using UpdateMap = std::map<RowLocation, std::string>;  // (old key, commit LSN) to new key.
 
   void move_oldest_updates_to_disk(std::unique_lock<std::mutex>& lock);
+  void copy_spilled_updates(const Spill& spill, Lsn commit_lsn, Run& run);
   // These require mutex_.
+  std::shared_ptr<Run> find_open_run() const;
   void erase_oldest_update();
   void discard_unneeded_updates();
 
   SpillDirectory& directory_;
+  const KeyUpdateKind kind_;
   mutable std::mutex mutex_;
   UpdateMap updates_;
   std::deque<UpdateMap::iterator> insertion_order_;

@@ -36,6 +36,7 @@ class PrimaryState {
   LockTable& get_lock_table() { return lock_table_; }
   Counters& get_counters() { return counters_; }
   KeyUpdateLog& get_key_update_log() { return key_update_log_; }
+  KeyUpdateLog& get_exclusive_update_log() { return exclusive_update_log_; }
   PublicationEvents& get_publication_events() { return publication_events_; }
 
   // Returns the end LSN, or nullopt if the barrier or `condition` rejects it. Throws 40001 if the
@@ -84,6 +85,7 @@ class PrimaryState {
   SpilledLocks spilled_locks_{lock_table_};
   Counters counters_;
   KeyUpdateLog key_update_log_{spill_directory_};
+  KeyUpdateLog exclusive_update_log_{spill_directory_, KeyUpdateKind::kExclusiveUpdate};
   PublicationEvents publication_events_;
   runtime::Watermark resolved_watermark_;  // Records up to it are published or lost.
   std::atomic<Lsn> term_end_lsn_ = kMaxLsn;

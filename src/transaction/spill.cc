@@ -89,22 +89,28 @@ struct Spill::KeyState {
     return bytes;
   }
 
-  void add_lock(LockMode mode, size_t index) {
+  void add_lock(const SpilledLock& lock) {
     ByteWriter writer(locks);
-    writer.write_fixed(mode);
-    writer.write_varint(index);
+    writer.write_fixed(lock.mode);
+    writer.write_varint(lock.index);
+    writer.write_varint(lock.write_count);
+  }
+
+  // The result has no key.
+  static SpilledLock read_lock(ByteReader& reader) {
+    return {{}, reader.read_fixed<LockMode>(), reader.read_varint(), reader.read_varint()};
   }
 
   std::vector<LockMode> list_lock_modes() const {
     std::vector<LockMode> modes;
-    for (ByteReader reader(locks); !reader.is_at_end(); reader.read_varint()) {
-      modes.push_back(reader.read_fixed<LockMode>());
+    for (ByteReader reader(locks); !reader.is_at_end();) {
+      modes.push_back(read_lock(reader).mode);
     }
     return modes;
   }
 
   uint64_t last_offset = kNoOffset;
-  std::string locks;  // The mode and the index of each.
+  std::string locks;  // From add_lock.
 };
 
 // The result has no cancelled locks.
@@ -117,9 +123,9 @@ Spill::KeyState Spill::read_key_state(std::string_view key) const {
   const std::string locks = std::exchange(state.locks, {});
   const std::lock_guard guard(mutex_);
   for (ByteReader reader(locks); !reader.is_at_end();) {
-    const auto mode = reader.read_fixed<LockMode>();
-    if (const size_t index = reader.read_varint(); !contains_index(cancelled_locks_, index)) {
-      state.add_lock(mode, index);
+    if (const SpilledLock lock = KeyState::read_lock(reader);
+        !contains_index(cancelled_locks_, lock.index)) {
+      state.add_lock(lock);
     }
   }
   return state;
@@ -150,7 +156,8 @@ uint64_t Spill::add_batch(std::span<const Write* const> writes, std::vector<Spil
       state_indexes[position] = states.size() - 1;
     } else if (const SpilledLock& lock = locks[position - writes.size()];
                std::ranges::count(states.back().list_lock_modes(), lock.mode) == 0) {
-      states.back().add_lock(lock.mode, lock.index);
+      states.back().add_lock(lock);
+      has_update_locks_ |= lock.mode == static_cast<LockMode>(RowLockMode::kUpdate);
     }
   }
   std::string record;
@@ -262,7 +269,38 @@ const Write* Spill::Reader::read_next_write() {
   return nullptr;
 }
 
-std::optional<std::string> Spill::Reader::find_updated_key(std::string_view key) {
+std::optional<std::string> Spill::Reader::read_next_candidate_key(KeyUpdateKind kind) {
+  std::string previous_key;  // A kKeyUpdate follows the removal of the old key.
+  while (const Write* write = read_next_write()) {
+    if (kind == KeyUpdateKind::kRelocation && write->type == EntryType::kKeyUpdate) {
+      return previous_key;
+    }
+    if (kind == KeyUpdateKind::kRelocation ? write->type == EntryType::kDelete
+                                           : write->table_oid != kInvalidOid && write->value) {
+      return std::string(write->key);
+    }
+    previous_key = write->key;
+  }
+  return std::nullopt;
+}
+
+bool Spill::Reader::has_exclusive_update(std::string_view key) {
+  const KeyState state = spill_.read_key_state(key);
+  const Write* write = find_linked_write(state.last_offset, SIZE_MAX);
+  for (ByteReader reader(state.locks); write != nullptr && !reader.is_at_end();) {
+    if (const SpilledLock lock = KeyState::read_lock(reader);
+        write->is_exclusive_update(lock.mode, lock.write_count)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+std::optional<std::string> Spill::Reader::find_updated_key(std::string_view key,
+                                                           KeyUpdateKind kind) {
+  if (kind == KeyUpdateKind::kExclusiveUpdate) {
+    return has_exclusive_update(key) ? std::optional<std::string>(key) : std::nullopt;
+  }
   std::optional<std::string> new_key;
   for (size_t first_index = 0;; first_index = write_.index + 1) {
     // The row leaves its key with the first write that is not a kUpdate.

@@ -15,7 +15,8 @@ namespace walshift::transaction {
 struct SpilledLock {
   std::string_view key;
   LockMode mode;
-  size_t index;  // The number of key locks that the transaction took earlier.
+  size_t index;            // The number of key locks that the transaction took earlier.
+  size_t write_count = 0;  // The number of earlier writes.
 };
 
 // The writes and key locks that one transaction has moved to disk. A file has the writes in order,
@@ -48,7 +49,9 @@ class Spill {
   bool remove_appended_locks(size_t begin_index);
 
   std::vector<LockMode> get_lock_modes(std::string_view key) const;
-  bool may_have_key_updates() const { return has_key_updates_; }
+  bool may_have_key_updates(KeyUpdateKind kind) const {
+    return kind == KeyUpdateKind::kRelocation ? has_key_updates_ : has_update_locks_;
+  }
 
  private:
   static constexpr uint64_t kNoOffset = UINT64_MAX;
@@ -69,6 +72,7 @@ class Spill {
   SpillFile file_;
   SpillIndex index_;
   bool has_key_updates_ = false;
+  bool has_update_locks_ = false;
   IndexRanges cancelled_writes_;
 
   mutable std::mutex mutex_;
@@ -90,9 +94,12 @@ class Spill::Reader {
   // Returns false if the last result is the first write to its key.
   bool may_have_previous_write() const { return previous_offset_ != kNoOffset; }
 
-  // Returns the final key of the row that had `key` before the transaction, if that has changed.
-  // It is empty if the row was deleted.
-  std::optional<std::string> find_updated_key(std::string_view key);
+  // Returns the final key of the row that had `key` before the transaction, if it has an update of
+  // `kind`. That key is empty if the row was deleted.
+  std::optional<std::string> find_updated_key(std::string_view key, KeyUpdateKind kind);
+
+  // Like read_next_write, but returns the next key for which find_updated_key can have a result.
+  std::optional<std::string> read_next_candidate_key(KeyUpdateKind kind);
 
  private:
   friend class Cursor;
@@ -100,6 +107,7 @@ class Spill::Reader {
   // Returns false if the write is cancelled.
   bool load_write(uint64_t offset);
   const Write* find_linked_write(uint64_t offset, size_t write_count);
+  bool has_exclusive_update(std::string_view key);
 
   const Spill& spill_;
   SpillFile::Reader records_;

@@ -19,6 +19,12 @@ constexpr uint32_t kFirstNormalXid = 3;
               "could not serialize access due to concurrent schema change");
 }
 
+KeyUpdateRetention retain_updates(std::shared_ptr<PrimaryState> state, KeyUpdateLog& log) {
+  return {&log, [state = std::move(state), lsn = log.add_reader()](KeyUpdateLog* retained_log) {
+            retained_log->remove_reader(lsn);
+          }};
+}
+
 }  // namespace
 
 Transaction::Transaction(Database& database, const TransactionOptions& options)
@@ -78,6 +84,7 @@ void Transaction::import_snapshot(SnapshotPtr snapshot) {
                 "a snapshot-importing transaction must have isolation level SERIALIZABLE or "
                 "REPEATABLE READ");
   }
+  snapshot_retention_ = nullptr;
   set_snapshot(std::move(snapshot));
   has_run_query_ = true;
   is_snapshot_fixed_ = true;
@@ -98,14 +105,18 @@ void Transaction::set_snapshot(SnapshotPtr snapshot) {
   view_.snapshot = std::move(snapshot);
 }
 
-KeyUpdateRetention Transaction::retain_key_updates() {
+KeyUpdateRetention Transaction::retain_key_updates(bool may_use_key_share) {
   if (options_.term == 0 || is_repeatable_read()) {
     return nullptr;
   }
   KeyUpdateLog& log = get_primary_state().get_key_update_log();
-  return {&log, [state = primary_state_, lsn = log.add_reader()](KeyUpdateLog* retained_log) {
-            retained_log->remove_reader(lsn);
-          }};
+  KeyUpdateRetention retention = retain_updates(primary_state_, log);
+  if (!may_use_key_share) {
+    return retention;
+  }
+  return std::make_shared<std::pair<KeyUpdateRetention, KeyUpdateRetention>>(
+      std::move(retention),
+      retain_updates(primary_state_, primary_state_->get_exclusive_update_log()));
 }
 
 void Transaction::begin_statement(bool is_query) {
@@ -114,6 +125,11 @@ void Transaction::begin_statement(bool is_query) {
   if (!std::exchange(keeps_snapshot_, false) && !is_snapshot_fixed_) {
     if (options_.term != 0) {
       view_.dependency_lsn = std::max(dependency_lsn_, database_.commit_watermark_->get_lsn());
+      const auto state = is_repeatable_read() && !options_.is_read_only
+                             ? database_.find_primary_state(options_.term)
+                             : nullptr;
+      snapshot_retention_ =
+          state != nullptr ? retain_updates(state, state->get_exclusive_update_log()) : nullptr;
     }
     // Rows can wait for the first read, but names and privileges are resolved before it.
     const auto may_lack_catalog_change = [this] {
@@ -431,12 +447,13 @@ void Transaction::wait_for_commit(Lsn end_lsn) {
 
 // noexcept: after the append, a rollback would let other writers overwrite this commit.
 void Transaction::release_locks_early(Lsn end_lsn) noexcept {
-  if (const auto& spill = workspace_->get_spill();
-      spill != nullptr && spill->may_have_key_updates()) {
+  if (const auto& spill = workspace_->get_spill()) {
     primary_state_->get_key_update_log().add_spill(spill, end_lsn);
+    primary_state_->get_exclusive_update_log().add_spill(spill, end_lsn);
   }
   for (const KeyUpdate& update : workspace_->get_write_set().list_key_updates()) {
     primary_state_->get_key_update_log().add_update(update, end_lsn);
+    primary_state_->get_lock_table().recheck_waiters(update.old_key);
     runtime::yield_if_due(runtime::Interrupts::kNone);
   }
   workspace_->release_written_keys(end_lsn);
@@ -471,6 +488,11 @@ Lsn Transaction::commit() {
     release_locks_early(end_lsn);
     dependency_lsn_ = kInvalidLsn;  // They precede this record in the log.
     wait_for_commit(end_lsn);
+    if (workspace_->get_spill() != nullptr) {
+      rollback();  // Releases the locks first.
+      primary_state_->get_key_update_log().compact_spill(end_lsn);
+      primary_state_->get_exclusive_update_log().compact_spill(end_lsn);
+    }
   }
   return end_lsn;
 }
@@ -486,6 +508,7 @@ void Transaction::rollback() {
   workspace_ = nullptr;
   view_ = {};
   exported_snapshots_.clear();
+  snapshot_retention_ = nullptr;
   catalog_changes_.clear();
   publications_ = {};
 }

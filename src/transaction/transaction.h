@@ -108,7 +108,7 @@ class Transaction {
 
   // A statement that uses lock_scanned_row calls this before begin_statement, and keeps the result
   // until its end.
-  [[nodiscard]] KeyUpdateRetention retain_key_updates();
+  [[nodiscard]] KeyUpdateRetention retain_key_updates(bool may_use_key_share = false);
 
   // Takes the statement's snapshot. Pass false for a statement that does not fix the snapshot of
   // REPEATABLE READ, such as LOCK TABLE.
@@ -304,7 +304,9 @@ class Transaction {
   // transaction_locks.cc
   std::optional<LockedKey> try_lock_key(std::string_view key, bool should_wait,
                                         RowLockMode mode = RowLockMode::kNoKeyUpdate,
-                                        bool is_insert = false);
+                                        bool is_insert = false,
+                                        const std::function<bool()>* is_obsolete = nullptr);
+  std::optional<LockedKey> wait_for_row_lock(const RowLocation& location, RowLockMode mode);
   void upgrade_row_lock(std::string_view key);
   LockedKey lock_key(std::string_view key) { return *try_lock_key(key, true); }
   LockedKey lock_new_key(std::string_view key) {
@@ -315,6 +317,8 @@ class Transaction {
   bool is_uncommitted_insert(std::string_view key);
   RowLocation get_start_location(std::string_view key) const;
   bool has_row_left_key(std::string_view key);
+  bool may_have_exclusive_update(std::string_view key);
+  void reveal_commit(Lsn commit_lsn);
   std::optional<LockedKey> lock_conflicting_key(const catalog::Table& table,
                                                 const catalog::Index& index,
                                                 const RowValues& values);
@@ -349,6 +353,7 @@ class Transaction {
   bool is_snapshot_fixed_ = false;
   bool keeps_snapshot_ = false;
   std::vector<std::shared_ptr<const ExportedSnapshot>> exported_snapshots_;
+  KeyUpdateRetention snapshot_retention_;  // Of the exclusive updates, under REPEATABLE READ.
 
   catalog::CatalogPtr committed_catalog_;
   std::vector<catalog::Change> catalog_changes_;

@@ -29,16 +29,16 @@ bool have_equal_keys(const catalog::Table& table, const RowValues& left, const R
 
 }  // namespace
 
-std::optional<Transaction::LockedKey> Transaction::try_lock_key(std::string_view key,
-                                                                bool should_wait, RowLockMode mode,
-                                                                bool is_insert) {
+std::optional<Transaction::LockedKey> Transaction::try_lock_key(
+    std::string_view key, bool should_wait, RowLockMode mode, bool is_insert,
+    const std::function<bool()>* is_obsolete) {
   use_snapshot();
   Workspace& workspace = get_workspace();
   const WriteSet& write_set = workspace.get_write_set();
   if (const Write* write = write_set.find_write(key)) {
     // A write implies every weaker mode.
     if (mode == RowLockMode::kUpdate &&
-        !workspace.lock_key(key, should_wait, get_lock_deadline(), mode)) {
+        !workspace.lock_key(key, should_wait, get_lock_deadline(), mode, nullptr)) {
       return std::nullopt;
     }
     LockedKey locked{.key = write->key,
@@ -58,7 +58,7 @@ std::optional<Transaction::LockedKey> Transaction::try_lock_key(std::string_view
   }
   auto lock = is_insert ? workspace.try_append_lock(key) : std::nullopt;
   if (!lock) {
-    lock = workspace.lock_key(key, should_wait, get_lock_deadline(), mode);
+    lock = workspace.lock_key(key, should_wait, get_lock_deadline(), mode, is_obsolete);
   }
   if (!lock) {
     return std::nullopt;
@@ -85,6 +85,25 @@ std::optional<Transaction::LockedKey> Transaction::try_lock_key(std::string_view
                    .value = version.value,
                    .lsn = version.lsn,
                    .new_lock = lock->new_lock};
+}
+
+// Returns nullopt if the row leaves `location` during the wait, because the next holder of the lock
+// then has another row.
+std::optional<Transaction::LockedKey> Transaction::wait_for_row_lock(const RowLocation& location,
+                                                                     RowLockMode mode) {
+  const std::function<bool()> is_obsolete = [&] {
+    const auto next_location = primary_state_->get_key_update_log().find_next_location(location);
+    if (next_location) {
+      reveal_commit(next_location->lsn);
+    }
+    return next_location.has_value();
+  };
+  return try_lock_key(location.key, /*should_wait=*/true, mode, /*is_insert=*/false, &is_obsolete);
+}
+
+void Transaction::reveal_commit(Lsn commit_lsn) {
+  dependency_lsn_ = std::max(dependency_lsn_, commit_lsn);
+  revealed_lsn_ = std::max(revealed_lsn_, commit_lsn);
 }
 
 void Transaction::upgrade_row_lock(std::string_view key) {
@@ -131,6 +150,13 @@ bool Transaction::has_row_left_key(std::string_view key) {
          primary_state_->get_key_update_log().find_next_location(get_start_location(key));
 }
 
+bool Transaction::may_have_exclusive_update(std::string_view key) {
+  // The log need not reach back to an imported snapshot.
+  return (is_repeatable_read() && snapshot_retention_ == nullptr) ||
+         primary_state_->get_exclusive_update_log().find_next_location(
+             {std::string(key), view_.snapshot->lsn});
+}
+
 std::optional<LockedRow> Transaction::lock_row(const catalog::Table& table, std::string_view key,
                                                WaitPolicy policy, RowLockMode mode) {
   check_writable("a command that locks rows");
@@ -143,18 +169,21 @@ std::optional<LockedRow> Transaction::lock_row(const catalog::Table& table, std:
     if (policy != WaitPolicy::kWait) {
       return handle_unavailable_row(table, policy);
     }
-    locked = try_lock_key(key, /*should_wait=*/true, mode);
+    locked = wait_for_row_lock(get_start_location(key), mode);
+    if (!locked) {
+      if (is_repeatable_read() && is_in_snapshot(key)) {
+        throw_concurrent_write("delete");
+      }
+      return std::nullopt;
+    }
   }
   // An update that keeps the keys does not conflict with kKeyShare, so the snapshot's row stands.
-  // As in PostgreSQL, one that was made under a kUpdate lock counts as a change of the keys.
-  const bool has_awaited_key_change =
-      locked->new_lock != nullptr && locked->new_lock->has_awaited_key_change;
-  if (mode == RowLockMode::kKeyShare && !has_awaited_key_change && locked->value &&
-      locked->lsn > view_.snapshot->lsn) {
+  if (mode == RowLockMode::kKeyShare && locked->value && locked->lsn > view_.snapshot->lsn) {
     LockedRow row{.key = locked->key,
                   .new_lock = locked->new_lock,
                   .write_set = workspace_->share_write_set()};
     if (read_row(table, key, row.values) && !has_row_left_key(key) &&
+        !may_have_exclusive_update(key) &&
         have_equal_keys(table, row.values, make_locked_row(table, *locked).values)) {
       return row;
     }
@@ -203,14 +232,18 @@ std::optional<LockedRow> Transaction::lock_scanned_row(const catalog::Table& tab
     for (; next_location; next_location = log.find_next_location(location)) {
       location = *std::move(next_location);
       if (location.key.empty()) {
-        dependency_lsn_ = std::max(dependency_lsn_, location.lsn);
-        revealed_lsn_ = std::max(revealed_lsn_, location.lsn);
+        reveal_commit(location.lsn);
         return std::nullopt;
       }
     }
     // The commit releases one key after another, and kKeyShare does not wait for the new one.
     primary_state_->wait_until_visible(location.lsn);
-    const auto locked = try_lock_key(location.key, policy == WaitPolicy::kWait, mode);
+    const auto locked = policy == WaitPolicy::kWait
+                            ? wait_for_row_lock(location, mode)
+                            : try_lock_key(location.key, /*should_wait=*/false, mode);
+    if (!locked && policy == WaitPolicy::kWait) {
+      continue;
+    }
     if (!locked) {
       return handle_unavailable_row(table, policy);
     }

@@ -72,21 +72,22 @@ bool Transaction::lock_referencing_rows(const catalog::Table& table, const ScanR
   for (bool needs_scan = true; needs_scan;) {
     needs_scan = false;
     wait_for_dependencies();
+    const Lsn scan_lsn = database_.applied_watermark_.get_lsn();
     const auto scan = open_latest_scan(table, range);
     for (TableRow scanned; scan->read_row(scanned);) {
       if (!is_match(scanned.values)) {
         continue;
       }
-      const LockedKey locked = *try_lock_key(scanned.key, /*should_wait=*/true, mode);
-      if (locked.value) {
-        if (const LockedRow row = make_locked_row(table, locked); is_match(row.values)) {
+      const auto locked = wait_for_row_lock({std::string(scanned.key), scan_lsn}, mode);
+      if (locked && locked->value) {
+        if (const LockedRow row = make_locked_row(table, *locked); is_match(row.values)) {
           if (!visit(row)) {
             return false;
           }
           continue;
         }
       }
-      release_lock(locked.new_lock);
+      release_lock(locked ? locked->new_lock : nullptr);
       needs_scan = true;
     }
   }

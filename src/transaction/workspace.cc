@@ -68,7 +68,6 @@ LockTable::AcquireResult Workspace::acquire_key_lock(std::string_view key, LockM
       unused_request_ = create_request(write_set_->get_arena(), *owner_, mode);
     }
     unused_request_->mode = mode;
-    unused_request_->has_awaited_key_change = false;
     unused_request_->write_count = write_set_->get_write_count();
     unused_request_->is_internal =
         is_backfill_ && mode == static_cast<LockMode>(RowLockMode::kShare);
@@ -94,15 +93,23 @@ LockTable::AcquireResult Workspace::acquire_key_lock(std::string_view key, LockM
       return {Outcome::kUnavailable};
     }
     unused_request_->mode = LockMode::kShare;
-    lock_table_.acquire_lock(*wait_key, *unused_request_, options);
+    if (lock_table_.acquire_lock(*wait_key, *unused_request_, options).outcome ==
+        Outcome::kUnavailable) {
+      return {Outcome::kUnavailable};
+    }
     lock_table_.release_lock(*unused_request_);
   }
 }
 
 std::optional<Workspace::KeyLock> Workspace::lock_key(std::string_view key, bool should_wait,
-                                                      TimePoint deadline, RowLockMode mode) {
-  const auto [outcome, pending_version] = acquire_key_lock(
-      key, static_cast<LockMode>(mode), {should_wait, deadline, &value_buffer_, is_waiting_});
+                                                      TimePoint deadline, RowLockMode mode,
+                                                      const std::function<bool()>* is_obsolete) {
+  const auto [outcome, pending_version] = acquire_key_lock(key, static_cast<LockMode>(mode),
+                                                           {.should_wait = should_wait,
+                                                            .deadline = deadline,
+                                                            .value_buffer = &value_buffer_,
+                                                            .is_waiting = is_waiting_,
+                                                            .is_obsolete = is_obsolete});
   if (outcome == Outcome::kUnavailable) {
     return std::nullopt;
   }
@@ -228,7 +235,8 @@ void Workspace::spill_memory() {
   for (size_t index = 0; index < key_locks_.size(); ++index) {
     if (const LockRequest* request = key_locks_[index];
         request != nullptr && request->entry != nullptr) {
-      locks.push_back({LockTable::get_key(*request), request->mode, spilled_lock_count_ + index});
+      locks.push_back({LockTable::get_key(*request), request->mode, spilled_lock_count_ + index,
+                       request->write_count});
     }
   }
   uint64_t total_size = spilled_batches_.empty() ? 0 : spilled_batches_.back().total_size;
@@ -259,10 +267,11 @@ void Workspace::release_written_keys(Lsn commit_lsn) {
     if (const Write* write = write_set_->find_write(LockTable::get_key(*lock))) {
       const bool changes_existence =
           write->value.has_value() != write_set_->get_original_value(*write).has_value();
+      if (write->is_exclusive_update(lock->mode, lock->write_count)) {
+        state_.get_exclusive_update_log().add_update({write->key, write->key}, commit_lsn);
+      }
       lock_table_.release_lock_early(
-          *lock, {commit_lsn, write->value, changes_existence ? commit_lsn : kInvalidLsn},
-          /*is_key_change=*/lock->mode == static_cast<LockMode>(RowLockMode::kUpdate) &&
-              write->index >= lock->write_count);
+          *lock, {commit_lsn, write->value, changes_existence ? commit_lsn : kInvalidLsn});
       runtime::yield_if_due(runtime::Interrupts::kNone);
     }
   }

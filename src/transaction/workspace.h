@@ -40,9 +40,10 @@ class Workspace {
   std::string& get_value_buffer() { return value_buffer_; }
   KeyGap& get_key_gap() { return key_gap_; }
 
-  // Returns nullopt if the lock is taken and `should_wait` is false.
+  // Returns nullopt if the lock is taken, and `should_wait` is false or `is_obsolete` ends the
+  // wait.
   std::optional<KeyLock> lock_key(std::string_view key, bool should_wait, TimePoint deadline,
-                                  RowLockMode mode);
+                                  RowLockMode mode, const std::function<bool()>* is_obsolete);
 
   // Makes the later kShare row locks internal. See LockRequest::is_internal.
   void begin_backfill() { is_backfill_ = true; }

@@ -4,9 +4,17 @@
 #include <string>
 #include <string_view>
 
+#include "transaction/lock_mode.h"
 #include "transaction/record/commit_record.h"
 
 namespace walshift::transaction {
+
+enum class KeyUpdateKind {
+  kRelocation,  // A row gets another primary key, or is deleted.
+  // A row is written under a kUpdate lock. For kKeyShare, as in PostgreSQL, that counts as a change
+  // of its keys, even if their values stay.
+  kExclusiveUpdate,
+};
 
 // One step of a transaction. A catalog change, a truncation and a message have no key.
 struct Write {
@@ -20,6 +28,12 @@ struct Write {
   // Returns what `key` had before this write.
   std::optional<std::string_view> get_replaced_value() const {
     return type == EntryType::kKeyUpdate ? std::nullopt : old_value;
+  }
+
+  // The arguments describe a lock of `key`, taken after `lock_write_count` writes.
+  bool is_exclusive_update(LockMode lock_mode, size_t lock_write_count) const {
+    return value && lock_mode == static_cast<LockMode>(RowLockMode::kUpdate) &&
+           index >= lock_write_count;
   }
 };
 

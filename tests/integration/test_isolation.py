@@ -23,6 +23,8 @@ DELETE = "DELETE FROM t WHERE id = 1"
 INSERT = "INSERT INTO t VALUES (3, 3, 30)"
 UPDATE_CODE = "UPDATE t SET code = 3 WHERE id = 1"
 UPDATE_ID = "UPDATE t SET id = 3 WHERE id = 1"
+PADDING_SETUP = f"{SETUP}; DROP TABLE IF EXISTS padding; CREATE TABLE padding (body text)"
+PADDING = "INSERT INTO padding SELECT repeat('x', 1000) FROM generate_series(1, 100)"
 INSERTS_OF_ID_1 = [
     "INSERT INTO t VALUES (1, 4, 0)",
     "INSERT INTO t VALUES (1, 4, 0) ON CONFLICT (id) DO UPDATE SET amount = t.amount + 1",
@@ -455,6 +457,51 @@ def test_key_share_that_has_waited_rechecks_the_row(runners, level):
         [f"a: {change}", "b: SELECT * FROM t WHERE amount = 10 FOR KEY SHARE", "a: COMMIT"]
         for change in [f"{READ} FOR UPDATE; {INCREMENT}",
                        f"{UPDATE_CODE}; UPDATE t SET code = 1, amount = 0 WHERE id = 1"]])
+
+
+@pytest.fixture(scope="module", params=[False, True], ids=["in_memory", "spilled"])
+def writer_runners(request, runners, start_shared_cluster):
+    """Like `runners`. In the second variant, PADDING makes a transaction spill."""
+    if not request.param:
+        yield runners
+        return
+    [node] = start_shared_cluster(1, {"transaction_spill_threshold": "64kB"}).nodes
+    with contextlib.ExitStack() as stack:
+        yield WalshiftRunner(node, stack), runners[1]
+
+
+def test_key_share_notices_a_committed_exclusive_lock(writer_runners, level):
+    lock = f"{READ} FOR UPDATE"
+    changes = [INCREMENT, f"{lock}; {INCREMENT}", f"{INCREMENT}; {lock}",
+               f"{lock}; {PADDING}; {INCREMENT}",
+               f"SAVEPOINT s; {lock}; {PADDING}; ROLLBACK TO s; {INCREMENT}",
+               f"{DELETE}; INSERT INTO t VALUES (1, 1, 11)",
+               f"{UPDATE_CODE}; UPDATE t SET code = 1, amount = 0 WHERE id = 1"]
+    # The commit of session c discards what no reader retains.
+    endings = [["a: COMMIT", f"c: {INSERT}", "c: COMMIT", "b: FETCH ALL r"],
+               ["b: FETCH ALL r", "a: COMMIT"]]
+    compare_schedules(writer_runners, level, [
+        [f"b: DECLARE r CURSOR FOR {READ} FOR KEY SHARE", f"a: {change}; {PADDING}", *ending]
+        for change, ending in product(changes, endings)], setup=PADDING_SETUP)
+
+
+@pytest.mark.parametrize("removal", [DELETE, UPDATE_ID])
+def test_waiter_of_a_removed_row_does_not_wait_for_a_new_one(writer_runners, removal):
+    # Session c has locked row 0 when it waits for row 1.
+    setup = f"{PADDING_SETUP}; DELETE FROM t; INSERT INTO t VALUES (0, 0, 0), (1, 1, 10)"
+    compare_schedules(writer_runners, "READ COMMITTED", [
+        [f"a: {removal}; {PADDING}", f"b: {INSERTS_OF_ID_1[0]}", f"c: {statement}", "a: COMMIT",
+         "b: UPDATE t SET amount = 7 WHERE id = 0", "c: COMMIT"]
+        for statement in ["UPDATE t SET amount = 5", "DELETE FROM t", f"{READ} FOR SHARE"]],
+        setup=setup)
+
+
+def test_cascade_to_a_deleted_row_does_not_wait_for_a_new_one(runners):
+    setup = f"""{SETUP}; ALTER TABLE t ADD parent_id int REFERENCES t ON DELETE CASCADE;
+        UPDATE t SET parent_id = 2 WHERE id = 1"""
+    compare_schedules(runners, "READ COMMITTED", [
+        [f"a: {DELETE}", f"b: {INSERTS_OF_ID_1[0]}", "c: DELETE FROM t WHERE id = 2", "a: COMMIT",
+         "b: UPDATE t SET amount = 7 WHERE id = 2", "c: COMMIT"]], setup=setup)
 
 
 def test_drop_type_and_its_first_use_exclude_each_other(runners, shared_node):

@@ -3,12 +3,11 @@
 import psycopg
 import pytest
 
-from tests.integration.slot_support import capture_sql_state, hold_injection_point
+from tests.integration.slot_support import hold_injection_point
 from tests.known_issues.support import list_open_bugs, mark_open_bug, poll_response
 
 CREATE_ORDERS = ("CREATE TABLE orders (id int PRIMARY KEY, state text);"
                  " INSERT INTO orders VALUES (1, 'open')")
-CLOSE_ORDER = "SELECT 1 FROM orders FOR UPDATE; UPDATE orders SET state = 'closed'"
 ITEMS = ["CREATE TABLE items AS SELECT generate_series(1, 3) AS id", "CREATE SEQUENCE numbers"]
 SLOTS = ["CREATE TABLE consumers (slot_name name)",
          "SELECT pg_create_logical_replication_slot(name, 'test_decoding')"
@@ -64,12 +63,3 @@ def test_update_does_not_reveal_an_unconfirmed_divisor(node, connect):
         wait_for_hits()
         observer.pgconn.send_query(b"UPDATE stock SET amount = 1 / amount WHERE id = 1")
         assert not poll_response(observer, 2) or not observer.pgconn.get_result().command_tuples
-
-
-@mark_open_bug("key-share-returns-old-row")
-def test_key_share_notices_a_committed_exclusive_lock(node, connect):
-    node.execute(CREATE_ORDERS)
-    reader = connect(node)
-    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE orders")
-    node.execute(CLOSE_ORDER)
-    assert capture_sql_state(reader, "SELECT * FROM orders FOR KEY SHARE") == "40001"

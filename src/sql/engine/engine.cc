@@ -316,9 +316,10 @@ std::unique_ptr<Cursor> Engine::open_cursor(PlanPtr& plan, std::vector<types::Va
     return std::make_unique<MaterializedCursor>(
         execute_ddl(plan->get_statement(), session, start_query));
   }
+  const auto& old_plan = static_cast<const StatementPlan&>(*plan);
   transaction::KeyUpdateRetention retention =
-      static_cast<const StatementPlan&>(*plan).locks_scanned_rows()
-          ? session.get_transaction().retain_key_updates()
+      old_plan.locks_scanned_rows()
+          ? session.get_transaction().retain_key_updates(old_plan.has_locking_clause())
           : nullptr;
   return begin_execution(plan, session, is_described)
       .open_cursor(plan, std::move(parameters), session, std::move(retention));

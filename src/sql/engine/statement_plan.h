@@ -55,6 +55,7 @@ class StatementPlan final : public Plan {
 
   // True for UPDATE, DELETE and a locking clause.
   bool locks_scanned_rows() const { return locks_rows_ || target_item_.locks_rows; }
+  bool has_locking_clause() const { return locks_rows_; }
 
   // Can change the transaction's catalog, so check is_current afterward.
   void lock_tables(transaction::Transaction& transaction) const;

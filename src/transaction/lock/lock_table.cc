@@ -319,7 +319,10 @@ std::optional<LockTable::AcquireResult> LockTable::try_acquire_lock(std::string_
     if (options.is_intermittent) {
       wait_intermittently(request, options.deadline);
     }
-    wait_for_grant(request, options.deadline);
+    if (!wait_for_grant(request, options)) {
+      release_lock(request);
+      return AcquireResult{Outcome::kUnavailable};
+    }
   } catch (...) {
     release_lock(request);
     throw;
@@ -329,13 +332,28 @@ std::optional<LockTable::AcquireResult> LockTable::try_acquire_lock(std::string_
                        entry.copy_pending_version(options.value_buffer)};
 }
 
-void LockTable::wait_for_grant(LockRequest& request, TimePoint deadline) {
+// Returns false if `request` is obsolete.
+bool LockTable::wait_for_grant(LockRequest& request, const AcquireOptions& options) {
   const auto is_granted = [&] { return request.is_granted.load(std::memory_order_acquire); };
-  while (!runtime::Task::get_current().wait_until(
-      is_granted, std::min(deadline, make_deadline(deadlock_timeout_)))) {
-    check_lock_deadline(deadline);
-    resolve_deadlock(request);
+  const auto needs_check = [&] {
+    return options.is_obsolete != nullptr && request.needs_obsolescence_check;
+  };
+  request.needs_obsolescence_check = true;
+  for (TimePoint search_time = make_deadline(deadlock_timeout_); !is_granted();) {
+    if (needs_check()) {
+      request.needs_obsolescence_check = false;
+      if ((*options.is_obsolete)()) {
+        return false;
+      }
+    } else if (!runtime::Task::get_current().wait_until(
+                   [&] { return is_granted() || needs_check(); },
+                   std::min(options.deadline, search_time))) {
+      check_lock_deadline(options.deadline);
+      resolve_deadlock(request);
+      search_time = make_deadline(deadlock_timeout_);
+    }
   }
+  return true;
 }
 
 // Returns when `request` is granted, or is queued and `deadline` has passed.
@@ -398,19 +416,13 @@ void LockTable::resolve_deadlock(LockRequest& request) {
   entry.add_holder(request);
 }
 
-void LockTable::release_lock_early(LockRequest& request, const PendingVersion& version,
-                                   bool is_key_change) {
+void LockTable::release_lock_early(LockRequest& request, const PendingVersion& version) {
   LockEntry& entry = *request.entry;
   WakeupList wakeups;
   const std::lock_guard guard(entry.shard.mutex);
   entry.pending_version = {version.lsn, version.value,
                            std::max(version.existence_lsn, entry.pending_version.existence_lsn)};
   entry.pending_writer = &request;
-  if (is_key_change) {
-    for (LockRequest* waiter : entry.waiting) {
-      waiter->has_awaited_key_change = true;
-    }
-  }
   entry.remove_holder(request);
   entry.grant_waiters(wakeups);
 }
@@ -435,6 +447,18 @@ void LockTable::release_lock(LockRequest& request) {
     entry.shard.remove_entry(entry);
   } else {
     entry.grant_waiters(wakeups);
+  }
+}
+
+void LockTable::recheck_waiters(std::string_view key) {
+  LockShard& shard = get_shard(key);
+  WakeupList wakeups;
+  const std::lock_guard guard(shard.mutex);
+  if (const auto found = shard.entries.find(key); found != shard.entries.end()) {
+    for (LockRequest* waiter : found->second->waiting) {
+      waiter->needs_obsolescence_check = true;
+      wakeups.add_task(waiter->owner->waiting_task);
+    }
   }
 }
 

@@ -40,9 +40,7 @@ struct LockRequest {
   // request that must not wait for other clients therefore outlasts it.
   bool is_internal = false;
   std::atomic<bool> is_granted = false;
-  // Set by the table if the request has waited for a lock that its holder released early as a
-  // change of the row's keys.
-  bool has_awaited_key_change = false;
+  std::atomic<bool> needs_obsolescence_check = false;
   size_t write_count = 0;  // Of the owner's transaction, at the time of the request.
   uint32_t granted_index = 0;
   uint64_t grant_number = 0;  // The grant count of the key when the request was queued or granted.
@@ -69,6 +67,9 @@ class LockTable {
     std::atomic<bool>* is_waiting = nullptr;
     bool is_intermittent = false;  // See WaitPolicy::kWaitIntermittently.
     bool is_upgrade = false;       // The owner has a spilled lock on the key.
+    // If set, is called once the request is queued, and after each recheck_waiters. If it returns
+    // true, the wait ends with kUnavailable.
+    const std::function<bool()>* is_obsolete = nullptr;
   };
 
   struct AcquireResult {
@@ -82,8 +83,10 @@ class LockTable {
                              const AcquireOptions& options);
 
   // Passes the lock on, with `version`, whose bytes must stay valid until release_lock.
-  void release_lock_early(LockRequest& request, const PendingVersion& version,
-                          bool is_key_change = false);
+  void release_lock_early(LockRequest& request, const PendingVersion& version);
+
+  // See AcquireOptions::is_obsolete.
+  void recheck_waiters(std::string_view key);
 
   // After release_lock_early, the version must be visible in the store by now.
   void release_lock(LockRequest& request);
@@ -101,7 +104,7 @@ class LockTable {
   LockShard& get_shard(std::string_view key);
   std::optional<AcquireResult> try_acquire_lock(std::string_view key, LockRequest& request,
                                                 const AcquireOptions& options);
-  void wait_for_grant(LockRequest& request, TimePoint deadline);
+  bool wait_for_grant(LockRequest& request, const AcquireOptions& options);
   void wait_intermittently(LockRequest& request, TimePoint deadline);
   void resolve_deadlock(LockRequest& request);
 
