@@ -1,10 +1,9 @@
-# Bug: corrupt recent wal blocks seeds
+# Corrupt WAL after the redo LSN kept a primary from seeding its quorum
 
-A primary with corrupt WAL after its redo LSN cannot seed a node that its quorum needs, so commits stop until a
-checkpoint.
-
-Found by an independent tester of the recovery fixes (a model). By reading, `send_seed` skips to the redo LSN,
-but nothing advances it.
-
-The bug is open. `test_primary_with_corrupt_wal_after_its_redo_lsn_seeds_its_quorum` in `tests/known_issues`
-shows it.
+- **Found by:** an independent tester of the recovery fixes (a model).
+- **Symptom:** every seed failed, and nothing committed until the next checkpoint.
+- **Cause:** a seed needs the WAL from the redo LSN, and nothing advanced that.
+- **Fix:** a seed that would contain a known corrupt record requests a checkpoint, and the recipient's retry
+  succeeds.
+- **Test:** `test_seed_omits_only_the_wal_that_is_corrupt` in `tests/integration/test_damaged_seed_sources.py`.
+- **Limits:** a checkpoint cannot pass a record that the primary has not applied.

@@ -1,9 +1,22 @@
-# Bug: degraded primary keeps role
+# A degraded primary kept its role
 
-No failover follows packet loss, very slow table writes, or hung syncs with a node down. A hung read ignores
-cancellation, and a RocksDB write stall can persist.
-
-Listed by a review (a model) of the project's manual, journal and earlier work.
-
-The bug is open. `test_hung_read_is_cancelled` in `tests/known_issues` shows the hung read. The other cases have
-no test.
+- **Found by:** a review (a model) of the project's manual, journal and earlier work.
+- **Packet loss:** fixed. Late acknowledgments look like overload, so nothing acted on them. Nodes now sample
+  TCP's retransmissions on the control connections, less those reported as duplicates. A primary whose every
+  commit needs a link with 1% loss transfers to a standby that has lost nothing to the other standbys for 60 s.
+  In the first seconds of loss on all links, one needless transfer is possible. Tests:
+  `DegradationTest.PrimaryWithLossyLinksTransfersOnce`, `EquallyLossyLinksCauseNoTransfer` and
+  `LossEstimatorTest`.
+  In one run with three real nodes and 5% loss on the primary's peer port, the transfer came after 6.5 s;
+  without the fix, none came in 40 s.
+- **Very slow table writes:** fixed. While RocksDB held replay, each write of a flush counted as progress,
+  however rare. Now only each 4 MiB does, so a primary below about 0.8 MiB/s transfers to a standby that is
+  ahead. Test: `test_very_slow_table_writes_move_the_primary` in
+  `tests/integration/test_exhausted_resources.py`.
+- **Hung syncs with one of four nodes down:** no safe failover exists. An election needs three durable votes,
+  and only two disks work; a vote from memory could be cast again after a power loss. The two standbys remain a
+  commit quorum.
+- **Still open:** a hung read ignores cancellation, because the RocksDB call on the I/O thread uses the
+  session's stack, snapshot and iterator (`test_hung_read_is_cancelled` in `tests/known_issues`). The permanent
+  write stall of RocksDB before 8.7 has never been observed here, so it has no test and no fix; by the rule for
+  stalled replay, such a primary transfers leadership.

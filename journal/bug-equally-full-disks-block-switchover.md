@@ -1,9 +1,14 @@
-# Bug: equally full disks block switchover
+# Equally full disks blocked a switchover
 
-If all disks are nearly full, a switchover is refused and `cluster restart` stops halfway. Release 0.2.0 does
-not have this bug.
-
-Found by an independent tester of the recovery fixes (a model). By reading, `Node::check_promotion` does not
-compare the standby's disk with the primary's.
-
-The bug is open. `test_switchover_succeeds_between_equally_full_disks` in `tests/known_issues` shows it.
+- **Found by:** an independent tester of the recovery fixes (a model).
+- **Symptom:** a switchover and `remove-node` were refused, `cluster restart` stopped halfway, and a failover
+  took 0.52-0.62 s. Release 0.2.0 did not have this bug.
+- **Cause:** the rules against a full successor ignored that replicas fill together, and each full voter waited
+  one more lease before it stood.
+- **Fix:** heartbeats tell whether the primary's disk is full, and a full standby then accepts a promotion. A
+  removal may depend on full voters if full disks already stop all writes. A full voter stands only 10 ms per
+  member later.
+- **Test:** `test_equally_full_disks_permit_maintenance` in `tests/integration/test_exhausted_resources.py`, and
+  `MemberFaultTest.EquallyFullDisksDelayNeitherFailoverNorRemoval`.
+- **Limits:** a primary of 0.2.0 does not report its disk, so a full standby still refuses to succeed it on
+  request.

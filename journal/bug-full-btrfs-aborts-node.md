@@ -7,4 +7,5 @@
   as after a snapshot, replication retries until there is some.
 - **Test:** `test_vote_waits_for_space` in `tests/integration/test_exhausted_resources.py`.
 - **Cost:** Btrfs keeps no checksums of those files, which have their own. A waiting node is silent to its
-  peers, and ends only on SIGKILL.
+  peers. On SIGTERM it exits with status 1, as if it had crashed before the write
+  (`test_node_that_waits_to_save_a_vote_terminates`).

@@ -1,8 +1,10 @@
-# Bug: peer secret not replaceable
+# The peer secret could not be replaced without an outage
 
-The peer secret cannot be rotated, so a removed host can still sign tokens and promotions.
-
-Listed by a review (a model) of the project's manual, journal and earlier work.
-
-The bug is open. `test_removed_host_does_not_have_the_peer_secret` in `tests/known_issues` shows that a removal
-leaves the secret unchanged.
+- **Found by:** a review (a model) of the project's manual, journal and earlier work.
+- **Symptom:** a removed host could sign session tokens and promotions for ever.
+- **Cause:** a node knew one secret, so nodes with the old and the new one refused each other.
+- **Fix:** a node also accepts the secret in `peer_secret.alternate`, for peers, tokens, revocations and crash
+  notices. The runbook replaces the secret in three rolling restarts. A second line in `peer_secret` was
+  rejected, because an existing secret may have several.
+- **Test:** `tests/integration/test_secret_replacement.py`.
+- **Limits:** `remove-node` does not do that by itself: it cannot write the other hosts' files.

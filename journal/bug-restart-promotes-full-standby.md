@@ -9,4 +9,6 @@
 - **Test:** `test_standby_with_a_full_disk_is_not_promoted` in
   `tests/integration/test_exhausted_resources.py`. `MemberFaultTest.MemberWithAFullDiskSucceedsLast` covers
   elections.
-- **Limits:** it can still win an election with the newest log, and then needs a switchover.
+- **Elections:** it must be able to win with the newest log. It then transfers leadership to a standby with
+  space (`MemberFaultTest.WinnerWithAFullDiskTransfersLeadership`). It does not undo a transfer to itself,
+  because the former primary may be unable to serve at all.

@@ -1,9 +1,12 @@
-# Bug: seed omits wal of slots
+# A corrupt primary's seed omitted the intact WAL of slots
 
-A primary with corrupt WAL before a slot's position seeds its only standby without that slot's intact WAL, so
-the slot is invalidated.
-
-Found by an independent tester of the recovery fixes (a model). By reading, `send_seed` then starts at the redo
-LSN, wherever the damage is.
-
-The bug is open. `test_slot_survives_corruption_before_its_position` in `tests/known_issues` shows it.
+- **Found by:** an independent tester of the recovery fixes (a model).
+- **Symptom:** with two nodes and a corrupt record before a slot's position, the slot was invalidated after the
+  standby's disk was replaced.
+- **Cause:** after any corruption, even of the row store, a primary's seed started at the redo LSN. The primary
+  then reseeded from its recipient, which removed the last copy of the slot's WAL.
+- **Fix:** a primary remembers the last record at which a seed has failed. Its next seed starts at the lowest
+  `restart_lsn` or redo LSN after that record. Verifying the WAL beforehand was rejected, because the recipient
+  waits only 60 s for the manifest.
+- **Test:** `test_seed_omits_only_the_wal_that_is_corrupt` in `tests/integration/test_damaged_seed_sources.py`.
+- **Cost:** each corrupt place fails one attempt. A slot that needs the corrupt record is lost.

@@ -11,5 +11,12 @@
 - **Test:** `test_copy_from_before_the_cluster_grew_waits_for_the_newer_members` in
   `tests/integration/test_member_faults.py`.
 - **Limits:** the copy ends in `history_conflict` and needs an empty directory, because it cannot show that it
-  never led alone. If its configuration file is as old as the copy, nothing on the machine knows of the other
-  members.
+  never led alone.
+- **An equally old configuration file:** nothing on the machine then knows of the other members, but they
+  connect to it every 50 ms. So an only voter without a witness waits for 1.2 s before it stands, which each
+  one-node cluster pays after a reboot. `test_copy_with_its_old_configuration_meets_running_members_before_it_leads`
+  shows it.
+- **What no fix can cover:** if the other members are also down or cut off, the node's files, memory and
+  messages are exactly those of a one-node cluster after a reboot, which must start by itself. Any program
+  acts the same in both cases. `test_copy_from_before_the_cluster_grew_does_not_lead` in `tests/known_issues`
+  shows that.

@@ -14,3 +14,8 @@
   survivors can read is the same as after a pause of that machine, in which case it must vote. No protocol can
   separate the two; it takes a signal of the hypervisor. The same holds for a block-level rollback of a whole
   run of 0.1.0, which wrote no witness.
+- **Why not:** take nodes A, B and C. In one history B pauses, nothing commits, and A fails: B and C must elect
+  a primary. In the other B runs on, commits with A and returns to its snapshot, and A fails: they must not. The
+  states of B and C are equal in both. Treating each jump of the wall clock as a reboot would stop the first
+  election after every suspend or clock step, and miss a guest whose clock resumes too. Writing each commit to
+  C as well would stop commits whenever one node is down.

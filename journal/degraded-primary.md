@@ -51,6 +51,3 @@ can drain transactions first.
 ## Not solved
 
 - A session inside a hung read cannot be interrupted, because the I/O thread uses its stack.
-- A lossy link. Late acknowledgments look the same as CPU overload, and the links between standbys are
-  too idle to show that a successor's is better. TCP's retransmission counts, with probes between the
-  standbys, could tell them apart.

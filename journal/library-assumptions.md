@@ -65,10 +65,9 @@ read in an earlier and a later release, which agree.
 ## Left as it is
 
 - RocksDB before 8.7 can stay in a write stall with no compaction scheduled. The next section limits the damage.
-- Before 9.6, a checkpoint can fail while the manifest rolls over. A reseed retries; a backup reports the error.
-- The disk reserve is measured with `statvfs`, so a user quota stops writes without first invalidating slots.
+- A [quota that the kernel does not report](bug-quota-and-resource-limits.md) stops writes without first
+  invalidating slots.
 - A session's stack takes two mappings, so more than about 30,000 sessions need a higher `vm.max_map_count`.
-  At that limit one stack can lack its guard page, because Boost only asserts that `mprotect` succeeded.
 - Debian's RocksDB has its assertions enabled; one of them fired in a test that wrote to a device file.
 - A primary whose disk reads hang, while its WAL and replay continue, keeps its role.
 
@@ -84,9 +83,9 @@ A stalled WAL write already transferred leadership. A stalled replay did not, al
 | The same, and restarted by each record, each read of the writer, and each flush or compaction write while the writer waits (chosen) | It needs the applied LSN in acknowledgments |
 
 The last two were built. With a preloaded library that delayed each MiB of the primary's table files by 2.5 s,
-the third caused an election, and the chosen one did not, although a commit waited for 27 s. That is the cost:
-a very slow disk needs an operator's switchover. With a flush blocked forever in `open`, the third rule
-transferred leadership after 4.8 s, and the waiting client was disconnected after 9.8 s.
+the third caused an election, and the chosen one did not, although a commit waited for 27 s. So those writes now
+count only [in units of 4 MiB](bug-degraded-primary-keeps-role.md). With a flush blocked forever in `open`, the
+third rule transferred leadership after 4.8 s, and the waiting client was disconnected after 9.8 s.
 
 The successor is the standby that has applied the most, because another one may
 have stalled just after the primary. The old primary stays a standby and keeps its vote, which an abort would lose.

@@ -18,6 +18,9 @@ foreach(module IN LISTS modules)
   add_dependencies(unit_tests ${module}_test)
 endforeach()
 
+# disk_space_test.cc simulates the kernel's quotas.
+target_link_options(node_test PRIVATE LINKER:--wrap=syscall)
+
 add_test_program(simulation_test simulation consensus slot)
 target_sources(simulation_test PRIVATE unit/consensus/simulated_cluster.cc)
 

@@ -66,7 +66,7 @@ void write_cluster_files(const Path& directory, const std::string& name, int clu
   const int base_port = options.base_port + cluster_index * kPortsPerCluster;
   write_file_atomically(directory / server::kBasePortFileName, fmt::format("{}\n", base_port));
   write_file_atomically(directory / server::kLayoutVersionFileName, "2\n");
-  write_file_atomically(directory / server::kCreationTimeFileName,
+  write_file_atomically(directory / node::kCreationTimeFileName,
                         fmt::format("{}\n", std::time(nullptr)));
   const auto format_address = [&](PortKind kind, int index) {
     const int port = base_port + get_port_offset(kind) + index;

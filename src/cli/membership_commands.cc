@@ -65,9 +65,10 @@ SqlConnection connect_to_primary(const Nodes& cluster) {
 }
 
 void demote_primary(const Path& data_directory, const Nodes& cluster, const NodeLayout& node) {
-  Nodes standbys = select_by_role(cluster, {"standby"});
+  const Nodes standbys = select_by_role(cluster, {"standby"});
   const Json status = fetch_status(cluster);
-  std::erase_if(standbys, [&](const NodeLayout& standby) {
+  // A standby with a full disk refuses the promotion itself, unless the primary's is full too.
+  const auto successor = std::ranges::min_element(standbys, {}, [&](const NodeLayout& standby) {
     return std::ranges::any_of(get_node_entry(status, standby)["problems"],
                                [](const Json& problem) { return problem["code"] == "disk_full"; });
   });
@@ -75,7 +76,7 @@ void demote_primary(const Path& data_directory, const Nodes& cluster, const Node
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "{} is the primary, and no standby can succeed it", node.get_qualified_name());
   }
-  switch_primary(data_directory, standbys.front().get_qualified_name());
+  switch_primary(data_directory, successor->get_qualified_name());
 }
 
 // Returns when the node answers queries, and throws if it exits or the cluster has no primary. Does

@@ -6,6 +6,7 @@
 #include <random>
 #include <vector>
 
+#include "consensus/link_quality.h"
 #include "consensus/messages.h"
 #include "consensus/replay_progress.h"
 #include "consensus/witness.h"
@@ -69,6 +70,7 @@ class Environment {
   // The same for the oldest unfinished read of the row store.
   virtual TimePoint get_read_wait_start() const { return kNoDeadline; }
   virtual bool is_disk_full() const { return false; }
+  virtual LinkQuality get_link_quality(NodeId /*peer_id*/) const { return LinkQuality::kUnknown; }
   virtual ReplayProgress get_replay_progress() const = 0;
 
   // Returns whether the writers are ready for a requested transfer. Is called until they are.
@@ -219,6 +221,9 @@ class Consensus {
   bool is_primary() const { return primary_id_ == configuration_.node_id; }
   bool is_recovering() const { return state_.is_recovering; }
   bool is_voter() const { return is_voter_; }
+  bool is_primary_disk_full() const {
+    return is_primary() ? environment_.is_disk_full() : is_primary_disk_full_;
+  }
   bool is_removed() const { return is_removed_; }
   std::string_view get_election_cause() const { return election_cause_; }
 
@@ -338,6 +343,8 @@ class Consensus {
   void update_replay_stall(bool is_disk_stalled, TimePoint now);
   void update_read_stall(TimePoint now);
   void compare_syncs(TimePoint now);
+  bool are_standby_links_lossless() const;
+  bool are_own_links_lossy() const;
   bool can_standbys_elect(TimePoint now) const;
   void begin_transfer_if_needed(TimePoint now);
   void defer_saving_if_degraded(TimePoint now);
@@ -390,6 +397,7 @@ class Consensus {
 
   bool can_be_elected_ = true;
   bool is_candidate_ = false;
+  bool was_elected_with_full_disk_ = false;  // And the disk has been full since.
   std::string_view election_cause_;
   std::optional<TimePoint> pre_vote_started_at_;
   Term deferred_term_ = 0;  // The latest term for which this node deferred to another candidate.
@@ -407,11 +415,15 @@ class Consensus {
   TimePoint slow_read_at_ = kNever;
   bool has_slow_reads_ = false;
   bool is_disk_degraded_ = false;
+  Duration lossy_link_duration_{};
+  bool has_lossless_links_ = false;
+  bool has_lossy_primary_link_ = false;
   std::string_view stall_cause_;
   bool is_forced_primary_ = false;
   bool declines_leadership_ = false;
 
   bool is_upstream_lagging_ = false;
+  bool is_primary_disk_full_ = false;  // By the latest heartbeat.
   NodeId fallback_source_id_ = kNoNode;
   TimePoint heartbeat_sent_at_ = kNever;     // On the primary's clock.
   TimePoint granted_lease_expiry_ = kNever;  // Votes are refused until then.

@@ -1,4 +1,4 @@
-// Detects that the primary's disk or replay is degraded, and chooses a successor whose own is not.
+// Detects that the primary's disk, replay or network is degraded, and chooses a better successor.
 
 #include <algorithm>
 
@@ -74,6 +74,29 @@ bool Consensus::can_standbys_elect(TimePoint now) const {
   });
 }
 
+bool Consensus::are_standby_links_lossless() const {
+  size_t lossless_count = 0;
+  for (const auto& [id, member] : members_) {
+    if (id != configuration_.node_id && id != primary_id_ && member.is_connected) {
+      if (environment_.get_link_quality(id) != LinkQuality::kLossless) {
+        return false;
+      }
+      ++lossless_count;
+    }
+  }
+  return lossless_count > 0;
+}
+
+// Returns whether every commit needs a link that loses packets, in either direction.
+bool Consensus::are_own_links_lossy() const {
+  return has_quorum(membership_, get_commit_quorum, &MemberState::is_connected) &&
+         !has_quorum(membership_, get_commit_quorum, [&](const MemberState& peer) {
+           const Acknowledgment& report = peer.progress.acknowledgment;
+           return peer.is_connected && !report.has_lossy_primary_link &&
+                  environment_.get_link_quality(peer.id) != LinkQuality::kLossy;
+         });
+}
+
 void Consensus::begin_transfer_if_needed(TimePoint now) {
   const bool is_disk_stalled = environment_.get_disk_wait_start() < now - get_stall_timeout();
   update_replay_stall(is_disk_stalled, now);
@@ -84,11 +107,19 @@ void Consensus::begin_transfer_if_needed(TimePoint now) {
   // for its disk.
   const bool has_sync_fault = (is_disk_stalled || are_syncs_slow_) && can_standbys_elect(now);
   is_disk_degraded_ = is_read_stalled || has_sync_fault;
-  stall_cause_ = is_read_stalled      ? "a read of the row store has stalled"
-                 : is_replay_stalled_ ? "WAL replay has stalled"
-                 : !has_sync_fault    ? ""
-                 : is_disk_stalled    ? "a write to the WAL has stalled"
-                                      : "syncs of the WAL are slower than on the standbys";
+  was_elected_with_full_disk_ &= environment_.is_disk_full();
+  lossy_link_duration_ =
+      are_own_links_lossy() ? lossy_link_duration_ + configuration_.heartbeat_interval : 0s;
+  const bool are_links_lossy = lossy_link_duration_ >= configuration_.election_timeout;
+  const std::string_view sync_fault = is_disk_stalled
+                                          ? "a write to the WAL has stalled"
+                                          : "syncs of the WAL are slower than on the standbys";
+  stall_cause_ = is_read_stalled               ? "a read of the row store has stalled"
+                 : is_replay_stalled_          ? "WAL replay has stalled"
+                 : has_sync_fault              ? sync_fault
+                 : was_elected_with_full_disk_ ? "the disk has been full since the election"
+                 : are_links_lossy             ? "the links to the standbys lose packets"
+                                               : "";
   if (stall_cause_.empty() && !declines_leadership_ &&
       membership_.has_voter(configuration_.node_id)) {
     return;
@@ -96,11 +127,20 @@ void Consensus::begin_transfer_if_needed(TimePoint now) {
   // Such a primary cannot serve at all, so any successor that is ahead is better.
   const bool must_resign =
       is_replay_stalled_ || declines_leadership_ || !membership_.has_voter(configuration_.node_id);
-  const auto has_better_disk = [&](const MemberState::Progress& progress) {
-    return !progress.acknowledgment.has_slow_reads && !progress.acknowledgment.has_full_disk &&
-           (is_read_stalled   ? progress.late_sync_at < now - get_stall_timeout()
-            : is_disk_stalled ? progress.acknowledgment.flush_position.lsn > sync_sample_.flush_lsn
-                              : progress.sync_advantage == get_stall_timeout());
+  const auto is_better_primary = [&](const MemberState& peer) {
+    const MemberState::Progress& progress = peer.progress;
+    const Acknowledgment& report = progress.acknowledgment;
+    if (report.has_slow_reads || report.has_full_disk) {
+      return false;
+    }
+    if (!is_disk_degraded_) {
+      // An earlier version does not report a full disk.
+      return was_elected_with_full_disk_ ? peer.version >= kFormatVersion3
+                                         : report.has_lossless_links;
+    }
+    return is_read_stalled   ? progress.late_sync_at < now - get_stall_timeout()
+           : is_disk_stalled ? report.flush_position.lsn > sync_sample_.flush_lsn
+                             : progress.sync_advantage == get_stall_timeout();
   };
   // A standby's replay may have stalled a little later, so after a replay stall the one that has
   // applied the most is chosen.
@@ -110,7 +150,7 @@ void Consensus::begin_transfer_if_needed(TimePoint now) {
     const MemberState& peer = get_member(member.id);
     const Acknowledgment& report = peer.progress.acknowledgment;
     if (membership_.has_voter(peer.id) && peer.is_responsive_voter(now - get_lease_duration()) &&
-        !peer.progress.is_lagging && (must_resign || has_better_disk(peer.progress)) &&
+        !peer.progress.is_lagging && (must_resign || is_better_primary(peer)) &&
         report.applied_lsn >= required_applied_lsn) {
       // A standby with a full disk is the last choice.
       if (report.has_full_disk) {
@@ -122,7 +162,7 @@ void Consensus::begin_transfer_if_needed(TimePoint now) {
     }
   }
   if (successor_id != kNoNode) {
-    const bool can_transactions_finish = has_sync_fault && !is_read_stalled && !must_resign;
+    const bool can_transactions_finish = !is_read_stalled && !must_resign;
     begin_transfer(successor_id, now, can_transactions_finish);
   }
 }

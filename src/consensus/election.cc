@@ -6,14 +6,15 @@ namespace walshift::consensus {
 
 void Consensus::schedule_election(TimePoint earliest_time) {
   // A member without a vote stands too, but last, because it may have the only log that can win.
-  // So does one that would refuse writes.
+  // A voter that would refuse writes stands just after the other voters.
   const NodeId node_id = configuration_.node_id;
   const auto lower_id_count = std::ranges::count_if(
       membership_.members, [&](const Member& member) { return member.id < node_id; });
+  const auto rank =
+      lower_id_count + (environment_.is_disk_full() ? std::ssize(membership_.members) : 0);
   timer_deadline_ = std::max(earliest_time, primary_timeout_at_) +
-                    (membership_.has_voter(node_id) && !environment_.is_disk_full()
-                         ? lower_id_count * configuration_.heartbeat_interval / 10
-                         : get_lease_duration());
+                    (membership_.has_voter(node_id) ? rank * configuration_.heartbeat_interval / 10
+                                                    : get_lease_duration());
 }
 
 void Consensus::handle_state_saved(Duration sync_duration, TimePoint now) {
@@ -41,6 +42,8 @@ void Consensus::start_election(VoteKind kind, TimePoint now) {
   observe_term(state_.term + 1, now);
   state_.voted_for = configuration_.node_id;
   is_candidate_ = true;
+  // Undoing a transfer could pass leadership back and forth.
+  was_elected_with_full_disk_ = kind != VoteKind::kTransfer && environment_.is_disk_full();
   election_cause_ = kind == VoteKind::kTransfer    ? "the previous primary transferred leadership"
                     : catch_up_lsn_ == kInvalidLsn ? "no primary was found after startup"
                                                    : "no heartbeat from the previous primary";

@@ -75,11 +75,12 @@ struct Heartbeat {
   // A primary that was elected during its own removal is not in `membership`.
   std::string primary_name;
   std::string primary_address;
+  bool has_full_disk = false;
 
   auto get_fields() {
     return std::tie(term, sent_at, end_lsn, commit_lsn, is_commit_current, is_upstream_lagging,
                     history, codec::version_1::kSized, membership, durable_lsns, primary_name,
-                    primary_address);
+                    primary_address, codec::kSinceVersion3, has_full_disk);
   }
 };
 
@@ -93,10 +94,13 @@ struct Acknowledgment {
   Lsn applied_lsn = kInvalidLsn;
   bool has_slow_reads = false;  // A read of the sender's row store has recently been slow.
   bool has_full_disk = false;   // As the primary, the sender would refuse writes.
+  bool has_lossy_primary_link = false;
+  bool has_lossless_links = false;  // To the other standbys.
 
   auto get_fields() {
     return std::tie(term, heartbeat_sent_at, flush_position, upstream_id, is_voter, applied_lsn,
-                    codec::kSinceVersion2, has_slow_reads, codec::kSinceVersion3, has_full_disk);
+                    codec::kSinceVersion2, has_slow_reads, codec::kSinceVersion3, has_full_disk,
+                    has_lossy_primary_link, has_lossless_links);
   }
 };
 

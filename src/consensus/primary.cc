@@ -90,7 +90,8 @@ void Consensus::send_heartbeats(TimePoint now) {
                       .history = primary_history_,
                       .membership = membership_,
                       .primary_name = get_own_member().name,
-                      .primary_address = get_own_member().peer_address};
+                      .primary_address = get_own_member().peer_address,
+                      .has_full_disk = environment_.is_disk_full()};
   for (const Member& member : membership_.members) {
     heartbeat.durable_lsns.push_back(get_member(member.id).durable_lsn);
   }

@@ -114,9 +114,12 @@ bool Consensus::is_available(const Membership& membership, TimePoint now) const 
   const auto can_stay_current = [&](const MemberState& peer) {
     return is_current(peer) && !peer.progress.acknowledgment.has_full_disk;
   };
+  // Replicas fill together, and the change is then not what stops the writes.
+  const bool is_cluster_full =
+      environment_.is_disk_full() && !has_quorum(membership_, get_commit_quorum, can_stay_current);
   const Membership result = membership.finish_change();
   return has_quorum(membership, get_commit_quorum, is_current) &&
-         has_quorum(result, get_commit_quorum, can_stay_current) &&
+         (is_cluster_full || has_quorum(result, get_commit_quorum, can_stay_current)) &&
          has_responsive_quorum(result, get_election_quorum, now);
 }
 

@@ -152,7 +152,12 @@ void Consensus::try_become_voter(TimePoint now) {
   save_state();
   const bool defers_to_first_member =
       state_.term == 0 && membership_.members.front().id != configuration_.node_id;
-  schedule_election(defers_to_first_member ? now + configuration_.election_timeout : now);
+  // The disk and the configuration may both be copies from before the cluster grew. The newer
+  // members connect within this time, unless they are down or cut off.
+  const bool waits_for_newer_members = is_provisional_voter_ && is_only_voter();
+  schedule_election(defers_to_first_member || waits_for_newer_members
+                        ? now + configuration_.election_timeout
+                        : now);
 }
 
 void Consensus::become_voter() {

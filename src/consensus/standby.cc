@@ -22,12 +22,15 @@ void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat,
   if (now + get_lease_duration() - configuration_.heartbeat_interval / 2 > granted_lease_expiry_) {
     update_read_stall(now);
   }
+  has_lossy_primary_link_ = environment_.get_link_quality(sender.id) == LinkQuality::kLossy;
+  has_lossless_links_ = are_standby_links_lossless();
   heartbeat_sent_at_ = std::max(heartbeat_sent_at_, heartbeat.sent_at);
   granted_lease_expiry_ = now + get_lease_duration();
   // A delayed heartbeat must not undo the effect of a closed connection.
   primary_timeout_at_ =
       sender.is_connected ? now + configuration_.election_timeout : granted_lease_expiry_;
   is_upstream_lagging_ = heartbeat.is_upstream_lagging;
+  is_primary_disk_full_ = heartbeat.has_full_disk;
   set_announced_membership(heartbeat.membership);
   const std::vector<Member>& members = announced_membership_.members;
   for (size_t index = 0; index < std::min(members.size(), heartbeat.durable_lsns.size()); ++index) {
@@ -99,10 +102,11 @@ void Consensus::process_message(MemberState& sender, const Resignation& resignat
 
 void Consensus::send_acknowledgment() {
   witness_.flush_position = environment_.get_flush_position();
-  send_message(primary_id_, Acknowledgment{state_.term, heartbeat_sent_at_, witness_.flush_position,
-                                           get_source_id(), is_voter_,
-                                           environment_.get_replay_progress().applied_lsn,
-                                           has_slow_reads_, environment_.is_disk_full()});
+  send_message(
+      primary_id_,
+      Acknowledgment{state_.term, heartbeat_sent_at_, witness_.flush_position, get_source_id(),
+                     is_voter_, environment_.get_replay_progress().applied_lsn, has_slow_reads_,
+                     environment_.is_disk_full(), has_lossy_primary_link_, has_lossless_links_});
 }
 
 void Consensus::request_leadership() {
@@ -130,8 +134,8 @@ NodeId Consensus::get_source_id() const {
                                                                   : fallback_source_id_;
 }
 
-// Returns whether the voters that get no WAL through `upstream_id` are a commit quorum. Otherwise a
-// pause of that node would stop commits until it counts as lagging.
+// Returns whether the connected voters that get no WAL through `upstream_id` are a commit quorum.
+// Otherwise a pause of that node would stop commits until it counts as lagging.
 bool Consensus::can_commit_without(NodeId upstream_id) const {
   return announced_membership_.find_quorum_value(get_commit_quorum, [&](NodeId id) {
     const Member* member = announced_membership_.find_member(id);
@@ -142,7 +146,7 @@ bool Consensus::can_commit_without(NodeId upstream_id) const {
         return false;
       }
     }
-    return true;
+    return id == primary_id_ || members_.at(id).is_connected;
   });
 }
 

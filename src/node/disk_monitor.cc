@@ -76,6 +76,9 @@ void DiskMonitor::check_corruption() {
     log_warning("stored data is corrupt; the node will replace it with a copy from a peer");
     node_.get_replicator().request_reseed();
   }
+  if (node_.take_checkpoint_request()) {
+    checkpointer_.request_checkpoint();
+  }
   if (!replayer_.has_failed()) {
     return;
   }

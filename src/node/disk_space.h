@@ -1,9 +1,6 @@
 #pragma once
 
-#include <algorithm>
-
 #include "common/file.h"
-#include "common/injection.h"
 
 namespace walshift::node {
 
@@ -16,11 +13,7 @@ struct DiskSpace {
   bool can_take_checkpoint() const { return available_size > reserve_size / 8; }
 };
 
-inline DiskSpace get_disk_space(const Path& directory) {
-  constexpr uint64_t kMaxReserveSize = uint64_t{1} << 30;
-  const std::filesystem::space_info space = std::filesystem::space(directory);
-  return {injection::is_held("disk_full") ? 0 : space.available,
-          std::min<uint64_t>(kMaxReserveSize, space.capacity / 10)};
-}
+// Returns the space of the file system, or of the process's user or group quota if that is less.
+DiskSpace get_disk_space(const Path& directory);
 
 }  // namespace walshift::node

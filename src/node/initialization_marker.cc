@@ -12,6 +12,8 @@ bool has_data(const Path& directory) {
 void write_initialization_marker(const Path& marker_path) {
   if (!std::filesystem::exists(marker_path)) {
     write_file_atomically(marker_path, "");
+    std::error_code error;  // Only a generated configuration has the file.
+    resize_file(marker_path.parent_path() / kCreationTimeFileName, 0, error);
   }
 }
 

@@ -6,6 +6,10 @@
 // to its nodes. A marker file beside each node's configuration tells them apart.
 namespace walshift::node {
 
+// Beside generated configuration files: when they were written, in seconds since 1970. The file is
+// emptied with the first marker, so that a loss of the markers does not permit a new cluster.
+inline constexpr std::string_view kCreationTimeFileName = "created_at";
+
 inline Path get_initialization_marker_path(Path configuration_path) {
   return configuration_path.replace_extension("initialized");
 }

@@ -261,15 +261,19 @@ bool Node::has_recent_primary() const {
   return get_monotonic_time() < recent_primary_expiry_.load();
 }
 
+bool Node::would_promotion_stop_writes() const {
+  return wal_.is_out_of_space() && !replicator_.get_status().is_primary_disk_full;
+}
+
 void Node::check_promotion() const {
-  if (wal_.is_out_of_space()) {
+  if (would_promotion_stop_writes()) {
     throw Error(sql_state::kDiskFull, "cannot promote this node: the disk of \"{}\" is full",
                 options_.directory.native());
   }
 }
 
 bool Node::promote(TimePoint deadline) {
-  if (wal_.is_out_of_space()) {
+  if (would_promotion_stop_writes()) {
     return false;
   }
   cache_warmer_->prepare_promotion(deadline);
@@ -321,6 +325,22 @@ void Node::export_seed(const Path& output_directory, NodeId recipient_id) {
   write_control(output_directory, {options_.replication.system_identifier, recipient_id,
                                    directory_.load_checkpoint()});
   store_->export_checkpoint(get_store_directory(output_directory));
+}
+
+Lsn Node::find_seed_start(Lsn corrupt_lsn) {
+  Lsn start_lsn = directory_.load_checkpoint().redo_lsn;
+  if (start_lsn <= corrupt_lsn) {
+    is_checkpoint_required_ = true;
+    throw Error(sql_state::kDataCorrupted,
+                "a seed needs a checkpoint after the corrupt WAL record at {}, but redo_lsn is {}",
+                format_lsn(corrupt_lsn), format_lsn(start_lsn));
+  }
+  for (const slot::Slot& slot : slot_service_.list_applied_slots()) {
+    if (slot.needs_wal() && slot.restart_lsn > corrupt_lsn) {
+      start_lsn = std::min(start_lsn, slot.restart_lsn);
+    }
+  }
+  return start_lsn;
 }
 
 void Node::verify_seed_file(const Path& path) { storage::verify_store_file(path); }

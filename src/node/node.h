@@ -88,8 +88,11 @@ class Node final : private replication::Listener {
   // Returns false at once if check_promotion would throw.
   bool promote(TimePoint deadline);
 
-  // Throws 53100 if this standby would refuse writes as the primary.
+  // Throws 53100 if this standby would refuse writes that the current primary accepts.
   void check_promotion() const;
+
+  // Returns whether a seed has needed a checkpoint since the last call.
+  bool take_checkpoint_request() { return is_checkpoint_required_.exchange(false); }
 
   // The CHECKPOINT statement. Blocks the calling task.
   void checkpoint();
@@ -110,6 +113,7 @@ class Node final : private replication::Listener {
   transaction::SpillOptions make_spill_options() const;
   void set_writable_term(Term term);
   void record_initialization() const;
+  bool would_promotion_stop_writes() const;
 
   void on_leadership_changed(const replication::Leadership& leadership) override;
   void on_message_received(NodeId sender_id, std::string_view payload) override;
@@ -117,12 +121,14 @@ class Node final : private replication::Listener {
   consensus::ReplayProgress get_replay_progress() const override;
   void on_reopen_required() override { options_.on_reopen_required(); }
   void export_seed(const Path& output_directory, NodeId recipient_id) override;
-  Lsn get_redo_lsn() const override { return directory_.load_checkpoint().redo_lsn; }
+  Lsn find_seed_start(Lsn corrupt_lsn) override;
   void verify_seed_file(const Path& path) override;
 
   const NodeOptions options_;
   const Directory directory_;
   const Checkpoint initial_checkpoint_;
+  // A seed can outlast checkpointer_, so the disk monitor forwards its request.
+  std::atomic<bool> is_checkpoint_required_ = false;
   std::atomic<Term> writable_term_ = 0;
   mutable std::mutex migration_problem_mutex_;
   std::optional<Problem> migration_problem_;

@@ -20,9 +20,9 @@ constexpr size_t kMaxReadSize = size_t{1} << 20;
 constexpr size_t kWriteChunkSize = size_t{64} << 10;
 
 // `role` keeps one side's proof from being reflected as the other's.
-std::string compute_proof(const Options& options, std::string_view role,
+std::string compute_proof(std::string_view secret, std::string_view role,
                           const std::string& transcript) {
-  return compute_hmac_sha256(options.peer_secret, std::string(role) + transcript);
+  return compute_hmac_sha256(secret, std::string(role) + transcript);
 }
 
 }  // namespace
@@ -44,8 +44,9 @@ Channel Channel::connect(runtime::EventLoop& loop, const Options& options, Incar
   std::string transcript = channel.write_hello(options, incarnation);
   transcript += channel.read_hello(options);
   channel.check_version();
-  channel.write_frame(compute_proof(options, "client", transcript), {}, options.election_timeout);
-  channel.verify_proof(options, compute_proof(options, "server", transcript));
+  channel.write_frame(compute_proof(options.peer_secret, "client", transcript), {},
+                      options.election_timeout);
+  channel.verify_proof(options, "server", transcript);
   return channel;
 }
 
@@ -55,8 +56,9 @@ Channel Channel::accept(runtime::Socket socket, const Options& options, Incarnat
   std::string transcript = channel.read_hello(options);
   transcript += channel.write_hello(options, incarnation);
   channel.check_version();  // After the reply, from which the peer can report the cause too.
-  channel.verify_proof(options, compute_proof(options, "client", transcript));
-  channel.write_frame(compute_proof(options, "server", transcript), {}, options.election_timeout);
+  channel.verify_proof(options, "client", transcript);
+  channel.write_frame(compute_proof(options.peer_secret, "server", transcript), {},
+                      options.election_timeout);
   return channel;
 }
 
@@ -134,8 +136,14 @@ void Channel::check_version() const {
   }
 }
 
-void Channel::verify_proof(const Options& options, std::string_view expected_proof) {
-  if (!are_secrets_equal(read_frame(options.election_timeout), expected_proof)) {
+void Channel::verify_proof(const Options& options, std::string_view role,
+                           const std::string& transcript) {
+  const std::string_view proof = read_frame(options.election_timeout);
+  const auto is_proof_of = [&](std::string_view secret) {
+    return are_secrets_equal(proof, compute_proof(secret, role, transcript));
+  };
+  if (!is_proof_of(options.peer_secret) &&
+      (options.alternate_peer_secret.empty() || !is_proof_of(options.alternate_peer_secret))) {
     throw Error(sql_state::kInvalidAuthorizationSpecification,
                 "peer authentication failed for node id {}: the peer secrets differ", peer_id_);
   }

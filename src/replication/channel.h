@@ -40,6 +40,7 @@ class Channel {
 
   void shut_down() { stream_.shut_down(); }
 
+  runtime::SegmentCounts get_segment_counts() const { return stream_.get_segment_counts(); }
   NodeId get_peer_id() const { return peer_id_; }
   Incarnation get_peer_incarnation() const { return peer_incarnation_; }
   ChannelPurpose get_purpose() const { return purpose_; }
@@ -56,7 +57,7 @@ class Channel {
   std::string write_hello(const Options& options, Incarnation incarnation);
   std::string read_hello(const Options& options);
   void check_version() const;
-  void verify_proof(const Options& options, std::string_view expected_proof);
+  void verify_proof(const Options& options, std::string_view role, const std::string& transcript);
   void fill_input(size_t size, Duration idle_timeout);
 
   runtime::Stream stream_;

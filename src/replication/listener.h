@@ -34,8 +34,9 @@ class Listener {
   // Throws if an exported file is corrupt. Runs like export_seed, just before the file is sent.
   virtual void verify_seed_file(const Path& path) = 0;
 
-  // Returns an LSN before which the next export needs no WAL. Blocks on the disk.
-  virtual Lsn get_redo_lsn() const { return kInvalidLsn; }
+  // Returns the first LSN after `corrupt_lsn` from which a slot or the next export needs the WAL.
+  // Throws if the export needs the corrupt record. Runs like export_seed.
+  virtual Lsn find_seed_start(Lsn /*corrupt_lsn*/) { return kInvalidLsn; }
 };
 
 }  // namespace walshift::replication

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/failure_log.h"
+#include "replication/loss_estimator.h"
 
 namespace walshift::replication {
 namespace {
@@ -17,6 +18,7 @@ struct PeerNetwork::Connection {
   std::weak_ptr<runtime::Task> writer;
   bool is_closed = false;
   bool is_idle = true;  // No frame was queued since the last round of keepalives.
+  LossEstimator loss_estimator{get_monotonic_time()};
 
   void wake_writer() const {
     if (const auto task = writer.lock()) {
@@ -30,7 +32,7 @@ PeerNetwork::PeerNetwork(runtime::EventLoop& loop, const Options& options, Incar
     : loop_(loop), options_(options), incarnation_(incarnation), callbacks_(std::move(callbacks)) {}
 
 void PeerNetwork::start() {
-  loop_.spawn([this] { send_keepalives(); });
+  loop_.spawn([this] { run_timer(); });
 }
 
 void PeerNetwork::update_connectors() {
@@ -105,10 +107,12 @@ void PeerNetwork::run_writer(Connection& connection) const {
 }
 
 // One timer for all connections, because each wakeup is a large part of an idle node's CPU time.
-void PeerNetwork::send_keepalives() {
+void PeerNetwork::run_timer() {
   while (true) {
     runtime::sleep_for(options_.election_timeout / 4);
     for (const auto& [peer_id, connection] : connections_) {
+      connection->loss_estimator.add_sample(connection->channel.get_segment_counts(),
+                                            get_monotonic_time());
       if (std::exchange(connection->is_idle, true)) {
         append_frame(connection->queued_frames, {});
         connection->wake_writer();
@@ -135,6 +139,12 @@ void PeerNetwork::send_frame(NodeId peer_id, std::string_view payload) {
     entry->second->is_idle = false;
     entry->second->wake_writer();
   }
+}
+
+consensus::LinkQuality PeerNetwork::get_link_quality(NodeId peer_id) const {
+  const auto entry = connections_.find(peer_id);
+  return entry == connections_.end() ? consensus::LinkQuality::kUnknown
+                                     : entry->second->loss_estimator.get_quality();
 }
 
 FormatVersion PeerNetwork::get_peer_version(NodeId peer_id) const {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "consensus/link_quality.h"
 #include "replication/channel.h"
 
 namespace walshift::replication {
@@ -42,12 +43,14 @@ class PeerNetwork {
   // Returns the negotiated version, or 0 if the peer is not connected.
   FormatVersion get_peer_version(NodeId peer_id) const;
 
+  consensus::LinkQuality get_link_quality(NodeId peer_id) const;
+
  private:
   struct Connection;
 
   void run_connector(const Member& peer);
   void run_writer(Connection& connection) const;
-  void send_keepalives();
+  void run_timer();
   void close_connection(Connection& connection);
 
   runtime::EventLoop& loop_;

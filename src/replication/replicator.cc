@@ -1,6 +1,7 @@
 #include "replication/replicator.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "common/arithmetic.h"
 #include "common/check.h"
@@ -91,6 +92,7 @@ class Replicator::Implementation final : private consensus::Environment {
   }
 
   void stop() {
+    is_stopping_ = true;
     loop_.stop();
     wal_.end_term();
     if (const auto lsn = find_unsaved_commit_lsn()) {
@@ -112,6 +114,9 @@ class Replicator::Implementation final : private consensus::Environment {
   TimePoint get_disk_wait_start() const override { return wal_.get_disk_wait_start(); }
   TimePoint get_read_wait_start() const override { return options_.get_read_wait_start(); }
   bool is_disk_full() const override { return wal_.is_out_of_space(); }
+  consensus::LinkQuality get_link_quality(NodeId peer_id) const override {
+    return network_.get_link_quality(peer_id);
+  }
   consensus::ReplayProgress get_replay_progress() const override {
     return listener_.get_replay_progress();
   }
@@ -147,13 +152,18 @@ class Replicator::Implementation final : private consensus::Environment {
 
   // Consensus cannot continue from the middle of an event. With copy-on-write, even an overwrite
   // needs space; waiting for it looks to the peers like a hung disk.
-  static void write_or_abort(const std::function<void()>& write) {
+  void write_or_abort(const std::function<void()>& write) const {
     for (FailureLog failure_log;; std::this_thread::sleep_for(kDiskFullRetryInterval)) {
       try {
         return write();
       } catch (const Error& error) {
         if (error.get_state() != sql_state::kDiskFull) {
           log_fatal("cannot persist replication state: {}", error.what());
+        }
+        if (is_stopping_) {
+          // To the next start this equals a crash before the write.
+          log_warning("exiting without persisting replication state: {}", error.what());
+          std::_Exit(EXIT_FAILURE);
         }
         failure_log.report_failure("persisting replication state", error);
       }
@@ -270,7 +280,8 @@ class Replicator::Implementation final : private consensus::Environment {
         case ChannelPurpose::kSeed:
           check_caught_up();
           return send_seed(make_seed_transport(*channel), channel->get_peer_id(), options_, wal_,
-                           commit_watermark_, listener_, consensus_.is_primary());
+                           commit_watermark_, listener_,
+                           consensus_.is_primary() ? &seed_state_ : nullptr);
       }
     } catch (const Error& error) {
       handshake_count_ -= channel ? 0 : 1;
@@ -457,6 +468,7 @@ class Replicator::Implementation final : private consensus::Environment {
     }
     status_.upstream_id = upstream_id;
     status_.is_voter = consensus_.is_voter();
+    status_.is_primary_disk_full = consensus_.is_primary_disk_full();
     for (PeerStatus& peer : status_.peers) {
       peer = make_peer_status(peer.id);
     }
@@ -539,6 +551,7 @@ class Replicator::Implementation final : private consensus::Environment {
   Listener& listener_;
   const std::string configured_address_ = get_member(options_, options_.node_id).peer_address;
   CommitFile commit_file_;
+  std::atomic<bool> is_stopping_ = false;
 
   // Published to other threads. The loop writes status_ under mutex_ and reads it without.
   runtime::Watermark commit_watermark_;
@@ -559,6 +572,7 @@ class Replicator::Implementation final : private consensus::Environment {
   AddressVerifier address_verifier_;
   PeerNetwork network_;
   Receiver receiver_;
+  PrimarySeedState seed_state_;
   std::shared_ptr<runtime::Task> timer_task_;
   TimePoint timer_deadline_ = consensus::kNever;  // When timer_task_ wakes by itself.
   std::optional<Duration> unreported_sync_duration_;

@@ -10,7 +10,6 @@
 
 #include "common/check.h"
 #include "common/checksum.h"
-#include "common/corruption.h"
 #include "consensus/validation.h"
 #include "replication/wal_stream.h"
 #include "runtime/background_job.h"
@@ -248,15 +247,16 @@ SeedTransport make_seed_transport(Channel& channel) {
 
 void send_seed(const SeedTransport& transport, NodeId recipient_id, const Options& options,
                wal::Wal& wal, const runtime::Watermark& commit_watermark, Listener& listener,
-               bool is_from_primary) {
+               PrimarySeedState* primary_state) {
   // The seed must contain the recipient's log, whose end may commit only with its help.
   const runtime::Watermark& end_watermark =
-      is_from_primary ? wal.get_insert_watermark() : commit_watermark;
+      primary_state != nullptr ? wal.get_insert_watermark() : commit_watermark;
   const auto hold = wal.get_retention().acquire_oldest_hold("a seed or backup");
-  // The corruption may be in WAL that recovery does not need. A primary is the last source, and may
-  // need the recipient for its quorum.
-  if (has_checksum_failure() && is_from_primary) {
-    run_blocking([&] { hold->advance_to(listener.get_redo_lsn()); });
+  // A primary omits corrupt WAL, since it is the last source and may need the recipient for its
+  // quorum.
+  if (primary_state != nullptr && primary_state->corrupt_lsn >= hold->get_lsn()) {
+    const Lsn corrupt_lsn = primary_state->corrupt_lsn;
+    run_blocking([&] { hold->advance_to(listener.find_seed_start(corrupt_lsn)); });
   }
   static std::atomic<uint64_t> export_count = 0;
   const Path output_directory =
@@ -293,7 +293,14 @@ void send_seed(const SeedTransport& transport, NodeId recipient_id, const Option
       sender.check_disk_space();
     });
   }
-  sender.send_wal(*hold, end_watermark);
+  try {
+    sender.send_wal(*hold, end_watermark);
+  } catch (const Error& error) {
+    if (primary_state != nullptr && error.get_state() == sql_state::kDataCorrupted) {
+      primary_state->corrupt_lsn = std::max(primary_state->corrupt_lsn, hold->get_lsn());
+    }
+    throw;
+  }
 }
 
 ReceivedSeed receive_seed(const SeedTransport& transport, const Path& directory,

@@ -22,11 +22,16 @@ struct SeedTransport {
 // `channel` must outlive the result.
 SeedTransport make_seed_transport(Channel& channel);
 
+// What a primary's seeds have learned from the earlier ones. Only for the replication thread.
+struct PrimarySeedState {
+  Lsn corrupt_lsn = kInvalidLsn;  // The start of the last WAL record that could not be read.
+};
+
 // Runs in a coroutine of the source. `recipient_id` is kNoNode for a backup. Only with
-// `is_from_primary` does the seed have uncommitted WAL.
+// `primary_state` does the seed have uncommitted WAL, or omit corrupt WAL.
 void send_seed(const SeedTransport& transport, NodeId recipient_id, const Options& options,
                wal::Wal& wal, const runtime::Watermark& commit_watermark, Listener& listener,
-               bool is_from_primary = false);
+               PrimarySeedState* primary_state = nullptr);
 
 struct ReceivedSeed {
   Lsn end_lsn = kInvalidLsn;

@@ -35,6 +35,7 @@ struct Status {
   std::vector<PeerStatus> peers;   // Exactly the other members of `membership`.
   bool is_stream_stalled = false;  // One of the problems.
   std::vector<Problem> problems;
+  bool is_primary_disk_full = false;
 };
 
 }  // namespace walshift::replication

@@ -222,6 +222,10 @@ void Socket::set_output_timeout(Duration timeout) {
              static_cast<int>(timeout / 1ms));
 }
 
+SegmentCounts Socket::get_segment_counts() const {
+  return read_segment_counts(descriptor_->get_number());
+}
+
 bool Socket::is_closed_by_peer() const {
   pollfd request{.fd = descriptor_->get_number(), .events = POLLRDHUP};
   return ::poll(&request, 1, 0) > 0;

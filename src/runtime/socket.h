@@ -8,6 +8,7 @@
 
 #include "runtime/address.h"
 #include "runtime/event_loop.h"
+#include "runtime/segment_counts.h"
 #include "runtime/transport.h"
 
 namespace walshift::runtime {
@@ -36,6 +37,7 @@ class Socket final : public Transport {
   bool is_closed_by_peer() const override;
   void shut_down() override;
   const Address& get_peer_address() const override { return peer_address_; }
+  SegmentCounts get_segment_counts() const;
 
  private:
   friend class Listener;

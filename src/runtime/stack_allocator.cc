@@ -1,9 +1,10 @@
 #include "runtime/stack_allocator.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
-#include <boost/context/protected_fixedsize_stack.hpp>
 #include <mutex>
+#include <new>
 #include <set>
 #include <thread>
 #include <vector>
@@ -15,13 +16,32 @@ namespace {
 
 using Stack = boost::context::stack_context;
 
+// Boost's protected_fixedsize_stack only asserts that mprotect succeeds, and it fails at
+// vm.max_map_count.
+Stack map_stack() {
+  const auto page_size = static_cast<size_t>(sysconf(_SC_PAGESIZE));
+  Stack stack;
+  stack.size = EventLoop::kStackSize + page_size;
+  void* const start =
+      mmap(nullptr, stack.size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (start == MAP_FAILED) {
+    throw std::bad_alloc();
+  }
+  if (mprotect(start, page_size, PROT_NONE) != 0) {
+    munmap(start, stack.size);
+    throw std::bad_alloc();
+  }
+  stack.sp = static_cast<char*>(start) + stack.size;
+  return stack;
+}
+
 class StackPool {
  public:
   Stack acquire_stack() {
     if (const std::lock_guard lock(mutex_); !free_stacks_.empty()) {
       return pop_stack_unlocked();
     }
-    const Stack stack = allocator_.allocate();
+    const Stack stack = map_stack();
     const std::lock_guard lock(mutex_);
     stack_ends_.insert(static_cast<char*>(stack.sp));
     return stack;
@@ -61,17 +81,16 @@ class StackPool {
     std::this_thread::sleep_for(kReuseTimeout);
     std::unique_lock lock(mutex_);
     while (!free_stacks_.empty()) {
-      Stack stack = pop_stack_unlocked();
+      const Stack stack = pop_stack_unlocked();
       stack_ends_.erase(static_cast<char*>(stack.sp));
       lock.unlock();
-      allocator_.deallocate(stack);
+      munmap(static_cast<char*>(stack.sp) - stack.size, stack.size);
       std::this_thread::sleep_for(kUnmapInterval);
       lock.lock();
     }
     is_unmapping_ = false;
   }
 
-  boost::context::protected_fixedsize_stack allocator_{EventLoop::kStackSize};
   std::mutex mutex_;
   std::vector<Stack> free_stacks_;
   std::set<char*> stack_ends_;

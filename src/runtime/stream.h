@@ -22,6 +22,7 @@ class Stream {
   void shut_down() { socket_.shut_down(); }
 
   const Address& get_peer_address() const { return socket_.get_peer_address(); }
+  SegmentCounts get_segment_counts() const { return socket_.get_segment_counts(); }
 
  private:
   size_t read_socket(std::span<char> buffer, TimePoint deadline);

@@ -19,7 +19,7 @@ bool is_cluster_initialized(const Path& configuration_path) {
 bool has_creation_expired(const Path& configuration_path) {
   constexpr std::chrono::seconds kCreationTimeout = std::chrono::days(1);
   // A generated cluster states its time, because a copy of a file has a new one.
-  const Path time_path = configuration_path.parent_path() / kCreationTimeFileName;
+  const Path time_path = configuration_path.parent_path() / node::kCreationTimeFileName;
   std::time_t creation_time = 0;
   if (struct stat status{}; exists(time_path)) {
     std::ignore = absl::SimpleAtoi(read_file(time_path), &creation_time);

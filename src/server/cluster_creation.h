@@ -10,7 +10,6 @@ namespace walshift::server {
 // first, and no initialization markers.
 inline constexpr std::string_view kBasePortFileName = "base_port";
 inline constexpr std::string_view kLayoutVersionFileName = "layout_version";
-inline constexpr std::string_view kCreationTimeFileName = "created_at";  // In seconds since 1970.
 
 // Returns whether the cluster of the configuration file has, or may have, data somewhere.
 bool is_cluster_initialized(const Path& configuration_path);

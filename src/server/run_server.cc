@@ -18,6 +18,7 @@
 #include "runtime/worker.h"
 #include "server/client_listener.h"
 #include "server/cluster_creation.h"
+#include "server/http/credentials.h"
 #include "server/http/http_server.h"
 #include "server/logical/registration.h"
 #include "server/migration_task.h"
@@ -67,6 +68,7 @@ node::NodeOptions make_node_options(const Configuration& configuration, const Se
   options.replication.node_id = get_member(configuration, configuration.node_name).id;
   options.replication.system_identifier = configuration.system_identifier;
   options.replication.peer_secret = read_secret_file(configuration.peer_secret_file);
+  options.replication.alternate_peer_secret = read_alternate_secret(configuration);
   options.replication.tls =
       runtime::load_certificate_directory(configuration.certificate_directory);
   options.replication.client_address = get_client_address(configuration);

@@ -29,6 +29,13 @@ Attachment attach_new_session(Session& session, bool is_direct) {
           *status.transport};
 }
 
+constexpr std::string_view kPasswordPurpose = "password";
+
+std::string get_password_verifier(const SettingSnapshot& settings, const catalog::Role& role) {
+  return role.oid == sql::kInitialRoleOid ? settings.superuser_password_hash
+                                          : role.password_verifier;
+}
+
 SessionOptions make_resumed_options(const ServerContext& server, const SessionIdentity& identity) {
   const catalog::CatalogPtr catalog = server.node.get_database().wait_for_committed_catalog();
   const catalog::Role* role = sql::find_role(*catalog, identity.user_oid);
@@ -45,8 +52,9 @@ SessionOptions make_resumed_options(const ServerContext& server, const SessionId
   authorize_connection(*catalog, options);
   // The node of the login can have been a lagging standby or a deposed primary.
   if (!identity.password_digest.empty() &&
-      identity.password_digest !=
-          compute_password_digest(server, *server.settings.get_snapshot(), *role)) {
+      !server.relay.get_token_authority().is_signature_valid(
+          identity.password_digest, kPasswordPurpose,
+          get_password_verifier(*server.settings.get_snapshot(), *role))) {
     throw Error(sql_state::kInvalidPassword,
                 "cannot resume the session: the password of role \"{}\" has changed", role->name);
   }
@@ -160,8 +168,7 @@ void check_encryption(const ServerContext& server, bool is_encrypted, bool is_ga
 std::string compute_password_digest(const ServerContext& server, const SettingSnapshot& settings,
                                     const catalog::Role& role) {
   return server.relay.get_token_authority().compute_signature(
-      "password",
-      role.oid == sql::kInitialRoleOid ? settings.superuser_password_hash : role.password_verifier);
+      kPasswordPurpose, get_password_verifier(settings, role));
 }
 
 void run_direct_session(const ServerContext& server, protocol::Connection& connection,

@@ -353,7 +353,9 @@ void Store::check_files_exist() const {
   };
   std::set<std::string> missing_names;
   for (const std::string& name : list_files()) {
-    if (::access((database_->GetName() + name).c_str(), F_OK) != 0 && errno == ENOENT) {
+    // Only an export reads the options file, and it can write another.
+    if (!name.starts_with("/OPTIONS") &&
+        ::access((database_->GetName() + name).c_str(), F_OK) != 0 && errno == ENOENT) {
       missing_names.insert(name);
     }
   }
@@ -374,8 +376,14 @@ void Store::export_checkpoint(const Path& output_directory) {
   flush();
   rocksdb::Checkpoint* checkpoint = nullptr;
   check_status(rocksdb::Checkpoint::Create(database_.get(), &checkpoint), "export");
-  check_status(std::unique_ptr<rocksdb::Checkpoint>(checkpoint)->CreateCheckpoint(output_directory),
-               "export");
+  const std::unique_ptr<rocksdb::Checkpoint> checkpoint_owner(checkpoint);
+  rocksdb::Status status = checkpoint->CreateCheckpoint(output_directory);
+  if (status.IsPathNotFound()) {
+    // Setting an option, even to its current value, writes the manifest and a new options file.
+    check_status(database_->SetOptions({{"disable_auto_compactions", "false"}}), "export");
+    status = checkpoint->CreateCheckpoint(output_directory);
+  }
+  check_status(status, "export");
   // RocksDB takes a manifest record with a damaged length for a torn tail, and reports nothing.
   try {
     if (const Lsn lsn = read_applied_lsn(output_directory); lsn < flushed_lsn) {

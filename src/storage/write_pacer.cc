@@ -13,6 +13,7 @@ namespace walshift::storage {
 
 constexpr int64_t kMinBytesPerSecond = int64_t{24} << 20;
 constexpr int64_t kMaxDoublingCount = 8;
+constexpr int64_t kProgressUnitSize = int64_t{4} << 20;
 constexpr Duration kHalvingInterval = 1s;
 constexpr Duration kBurstDuration = 10ms;
 
@@ -84,7 +85,9 @@ void WritePacer::record_write(size_t size) {
   }
 }
 
-uint64_t WritePacer::get_background_write_count() const { return limiter_->GetTotalRequests(); }
+uint64_t WritePacer::get_background_write_count() const {
+  return limiter_->GetTotalBytesThrough() / kProgressUnitSize;
+}
 
 bool WritePacer::check_backlog() {
   written_size_ = 0;

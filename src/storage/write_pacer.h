@@ -31,7 +31,8 @@ class WritePacer {
 
   void record_write(size_t size);
 
-  // Returns the number of writes that flushes and compactions have begun. Thread-safe.
+  // Returns what flushes and compactions have begun to write, in units so large that a very slow
+  // disk shows no progress for seconds. Thread-safe.
   uint64_t get_background_write_count() const;
 
  private:

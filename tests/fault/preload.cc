@@ -31,8 +31,9 @@ struct ProcessFaults {
   std::atomic<int64_t> write_errno;    // pwrite fails with this code, and writes nothing.
   std::atomic<int64_t> written_errno;  // pwrite writes all bytes, and then fails with this code.
   std::atomic<int64_t> failure_count;  // Of the calls that these codes have failed.
-  std::atomic<int64_t> max_failure_count;  // 0 for no limit.
-  std::atomic<int64_t> thread_errno;       // pthread_create fails with this code.
+  std::atomic<int64_t> max_failure_count;     // 0 for no limit.
+  std::atomic<int64_t> thread_errno;          // pthread_create fails with this code.
+  std::atomic<int64_t> table_write_delay_ms;  // For each MiB written to a table file.
   std::array<char, 64> path_substring;  // Only files whose path, followed by "$", contains it fail.
 };
 
@@ -153,6 +154,9 @@ ssize_t preadv2(int descriptor, const iovec* vectors, int count, off_t offset, i
 ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
   if (faults->write_delay_ms > 0 && has_path_substring(descriptor, ".wal")) {
     inject_delay(faults->write_delay_ms);
+  }
+  if (faults->table_write_delay_ms > 0 && has_path_substring(descriptor, ".sst")) {
+    usleep(static_cast<useconds_t>(faults->table_write_delay_ms * size * 1000 >> 20));
   }
   if (inject_failure(descriptor, faults->write_errno)) {
     return -1;

@@ -24,7 +24,8 @@ class ProcessFaults(ctypes.Structure):
 
     _fields_ = [*((name, ctypes.c_int64) for name in (
         "clock_offset_seconds", "sync_delay_ms", "write_delay_ms", "read_delay_ms", "sync_errno",
-        "write_errno", "written_errno", "failure_count", "max_failure_count", "thread_errno")),
+        "write_errno", "written_errno", "failure_count", "max_failure_count", "thread_errno",
+        "table_write_delay_ms")),
         ("path_substring", ctypes.c_char * 64)]
 
     @classmethod

@@ -2,12 +2,14 @@
 
 import contextlib
 import errno
+import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
-from bench.system import run_command, wait_until
+from bench.system import is_process_running, run_command, wait_until
 from tests.integration.test_backup import format_create_command
 
 
@@ -28,6 +30,39 @@ def test_standby_with_a_full_disk_is_not_promoted(cluster, restart_with_faults):
         primary.pid = primary.get_status()["pid"]
         cluster.get_primary().execute("INSERT INTO items VALUES (1)")
     wait_until(lambda: not list_problems(full_standby), "the end of the problem")
+
+
+def test_equally_full_disks_permit_maintenance(start_cluster):
+    cluster = start_cluster(3)
+    for node in cluster.nodes:
+        node.execute("SELECT injection_points_attach('disk_full', 'hold')")
+    wait_until(lambda: all(map(list_problems, cluster.nodes)), "full disks")
+    successor = cluster.get_standbys()[0]
+    # The standby learns of the primary's disk with the next heartbeat.
+    wait_until(lambda: not cluster.run_command("switchover", "--to", successor.name,
+                                               check=False).returncode, "the switchover", 10)
+    cluster.remove_node(successor)
+
+
+def test_very_slow_table_writes_move_the_primary(start_cluster, restart_with_faults):
+    cluster = start_cluster(3, settings={"memory_budget": "256MB"})
+    slow_node = cluster.get_standbys()[0]
+    faults = restart_with_faults(slow_node)
+    cluster.switch_primary(slow_node)
+    slow_node.execute("CREATE TABLE items (data bytea)")
+
+    def try_reach_transfer():
+        with contextlib.suppress(psycopg.Error):
+            slow_node.execute("INSERT INTO items VALUES (%s)", [os.urandom(1 << 20)])
+        return cluster.get_primary() is not slow_node
+
+    faults.table_write_delay_ms = 4000
+    with ThreadPoolExecutor(1) as executor:
+        try:
+            executor.submit(wait_until, try_reach_transfer, "another primary", 90)
+            wait_until(lambda: cluster.get_primary() is not slow_node, "another primary", 90)
+        finally:
+            faults.table_write_delay_ms = 0
 
 
 def test_reads_continue_while_a_commit_waits_for_space(cluster, restart_with_faults):
@@ -60,6 +95,19 @@ def test_vote_waits_for_space(cluster, restart_with_faults):
         cluster.switch_primary(cluster.nodes[1])
         wait_until(lambda: faults.failure_count > 1, "a retry", 20)
     cluster.get_primary().execute("CREATE TABLE items (id int)")
+    cluster.wait_for_replay()
+
+
+def test_node_that_waits_to_save_a_vote_terminates(cluster, restart_with_faults):
+    standby = cluster.nodes[2]
+    faults = restart_with_faults(standby)
+    with faults.fail_calls("write_errno", errno.ENOSPC, "/vote"):
+        cluster.switch_primary(cluster.nodes[1])
+        wait_until(lambda: faults.failure_count > 1, "a retry", 20)
+        os.kill(standby.pid, signal.SIGTERM)
+        wait_until(lambda: not is_process_running(standby.pid), "the exit", 20)
+    standby.wait_for_exit()
+    standby.start()
     cluster.wait_for_replay()
 
 

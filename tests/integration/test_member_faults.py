@@ -46,6 +46,40 @@ def test_copy_from_before_the_cluster_grew_waits_for_the_newer_members(node, tmp
     check_row_counts(cluster, 100)
 
 
+def test_copy_with_its_old_configuration_meets_running_members_before_it_leads(node, tmp_path):
+    cluster, configuration_path = node.cluster, node.directory.with_suffix(".toml")
+    node.stop()
+    shutil.copytree(node.directory, tmp_path / "copy")
+    old_configuration = configuration_path.read_text()
+    node.start()
+    others = [cluster.add_node(), cluster.add_node()]
+    cluster.switch_primary(others[0])
+    node.kill()
+    node.remove_witness()
+    replace_directory(node, tmp_path / "copy")
+    configuration_path.write_text(old_configuration)
+    election_count = node.read_log().count("elected primary")
+    launch_nodes(node)
+    wait_for_problem(node, "history_conflict")
+    assert node.read_log().count("elected primary") == election_count
+
+
+def test_standby_does_not_cascade_while_commits_depend_on_its_upstream(cluster):
+    primary, direct_standby, upstream, cascading_standby = cluster.nodes
+
+    def wait_for_upstream(expected):
+        wait_until(lambda: cascading_standby.get_status()["upstream"] == expected.name,
+                   f"a stream from {expected.name}", 20)
+
+    if cluster.get_primary() is not primary:
+        cluster.switch_primary(primary)
+    wait_for_upstream(upstream)
+    direct_standby.kill()
+    wait_for_upstream(primary)
+    direct_standby.start()
+    wait_for_upstream(upstream)
+
+
 def test_logs_that_differ_only_before_their_last_record_are_a_conflict(start_cluster, tmp_path):
     """All machines return to a snapshot, and later one of them gets its original disk back."""
     def try_start_term_2():

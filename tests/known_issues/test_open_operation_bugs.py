@@ -41,17 +41,6 @@ def test_blocked_migration_refuses_a_new_conflict(node, tmp_path):
     assert capture_sql_state(node, "INSERT INTO names VALUES (7, 'MÜLLER')") == "23505"
 
 
-@mark_open_bug("new-configuration-starts-empty-cluster")
-def test_new_configuration_without_its_data_starts_no_cluster(node):
-    node.execute(CREATE_TABLE)
-    node.stop()
-    node.remove_witness()
-    shutil.rmtree(node.directory)
-    node.directory.with_suffix(".initialized").unlink()  # Trigger.
-    node.cluster.run_command("up", check=False)
-    assert node.get_status()["role"] != "primary"
-
-
 @mark_open_bug("single-node-copy-elects-itself")
 def test_copy_from_before_the_cluster_grew_does_not_lead(node, tmp_path):
     configuration_path = node.directory.with_suffix(".toml")

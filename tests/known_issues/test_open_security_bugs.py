@@ -10,15 +10,6 @@ from tests.integration.slot_support import SUCCESS, capture_sql_state
 from tests.known_issues.support import mark_open_bug
 
 
-@mark_open_bug("peer-secret-not-replaceable")
-def test_removed_host_does_not_have_the_peer_secret(start_cluster):
-    cluster = start_cluster(3)
-    path = cluster.directory / "cluster1/peer_secret"
-    old_secret = path.read_bytes()
-    cluster.remove_node(cluster.get_standbys()[0])
-    assert path.read_bytes() != old_secret
-
-
 @mark_open_bug("token-reusable-on-other-nodes")
 def test_terminated_session_does_not_resume_after_a_restart(node, stack, connect):
     proxy = stack.enter_context(contextlib.closing(LinkProxy(node)))

@@ -24,6 +24,11 @@ std::string read_monitoring_token(const Configuration& configuration) {
 
 }  // namespace
 
+std::string read_alternate_secret(const Configuration& configuration) {
+  const Path path = configuration.peer_secret_file.native() + ".alternate";
+  return exists(path) ? read_secret_file(path) : "";
+}
+
 std::string make_monitoring_authorization(const Configuration& configuration) {
   return "Bearer " + read_monitoring_token(configuration);
 }

@@ -7,11 +7,12 @@
 #include <array>
 #include <cstring>
 
-#include "common/crypto.h"
 #include "protocol/handshake.h"
 
 namespace walshift::server {
 namespace {
+
+constexpr std::string_view kCrashPurpose = "crash";
 
 constexpr size_t kMaxPeerCount = 64;
 
@@ -74,7 +75,7 @@ CrashNotifier::~CrashNotifier() { runtime::set_crash_observer(nullptr); }
 std::string CrashNotifier::make_notice_prefix(Term term) const {
   std::string prefix;
   ByteWriter(prefix).write_fixed(term);
-  return prefix + authority_.compute_signature("crash", prefix);
+  return prefix + authority_.compute_signature(kCrashPurpose, prefix);
 }
 
 void CrashNotifier::prepare_notice(Term term, const std::vector<std::string>& peer_addresses) {
@@ -105,8 +106,9 @@ void CrashNotifier::handle_crash() {
 
 void CrashNotifier::receive_notice(std::string_view body) {
   const auto term = protocol::MessageReader(body).read_fixed<Term>();
-  const std::string prefix = make_notice_prefix(term);
-  if (!are_secrets_equal(body.substr(0, prefix.size()), prefix)) {
+  const std::string_view prefix = body.substr(0, make_notice_prefix(term).size());
+  if (!authority_.is_signature_valid(prefix.substr(sizeof(term)), kCrashPurpose,
+                                     prefix.substr(0, sizeof(term)))) {
     return;
   }
   const auto session_id =

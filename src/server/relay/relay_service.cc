@@ -4,6 +4,7 @@
 
 #include "node/node.h"
 #include "runtime/certificate.h"
+#include "server/http/credentials.h"
 
 namespace walshift::server {
 namespace {
@@ -63,7 +64,8 @@ RelayService::RelayService(const Configuration& configuration, node::Node& node,
       token_authority_(read_secret_file(configuration.peer_secret_file),
                        configuration.system_identifier,
                        {[this] { return node_.get_wal().get_cluster_version(); },
-                        [this] { start_relaying().router.request_statuses(); }}),
+                        [this] { start_relaying().router.request_statuses(); }},
+                       read_alternate_secret(configuration)),
       crash_notifier_(token_authority_, sessions),
       demotion_policy_(node, sessions, loop),
       router_(loop, {[this] { return list_member_addresses(); }, member_tls_,

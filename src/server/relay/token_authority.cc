@@ -1,5 +1,7 @@
 #include "server/relay/token_authority.h"
 
+#include <algorithm>
+
 #include "common/codec.h"
 #include "common/crypto.h"
 
@@ -21,29 +23,48 @@ constexpr std::string_view kRevocationPurpose = "revocation";
       .mark_fatal();
 }
 
+std::string sign_contents(std::string_view key, std::string_view purpose,
+                          std::string_view contents) {
+  return compute_hmac_sha256(compute_hmac_sha256(key, purpose), contents);
+}
+
 }  // namespace
 
 TokenAuthority::TokenAuthority(std::string_view peer_secret, uint64_t system_identifier,
-                               Callbacks callbacks)
-    : key_(compute_hmac_sha256(peer_secret, fmt::format("resumption {}", system_identifier))),
-      callbacks_(std::move(callbacks)) {}
+                               Callbacks callbacks, std::string_view alternate_secret)
+    : callbacks_(std::move(callbacks)) {
+  const std::string label = fmt::format("resumption {}", system_identifier);
+  keys_.push_back(compute_hmac_sha256(peer_secret, label));
+  if (!alternate_secret.empty()) {
+    keys_.push_back(compute_hmac_sha256(alternate_secret, label));
+  }
+}
 
 std::string TokenAuthority::compute_signature(std::string_view purpose,
                                               std::string_view contents) const {
-  return compute_hmac_sha256(compute_hmac_sha256(key_, purpose), contents);
+  return sign_contents(keys_.front(), purpose, contents);
+}
+
+bool TokenAuthority::is_signature_valid(std::string_view signature, std::string_view purpose,
+                                        std::string_view contents) const {
+  return std::ranges::any_of(keys_, [&](const std::string& key) {
+    return are_secrets_equal(signature, sign_contents(key, purpose, contents));
+  });
 }
 
 std::string TokenAuthority::sign_token(SessionIdentity identity, WallTime now) const {
   identity.expiry_time = now + kTokenLifetime / 1us;
   const std::string contents =
       codec::encode(identity, std::max(callbacks_.get_cluster_version(), kFormatVersion2));
-  return compute_hmac_sha256(key_, contents) + contents;
+  return compute_hmac_sha256(keys_.front(), contents) + contents;
 }
 
 SessionIdentity TokenAuthority::verify_token(std::string_view token) const {
   const std::string_view signature = token.substr(0, kSignatureSize);
   token.remove_prefix(signature.size());
-  if (!are_secrets_equal(signature, compute_hmac_sha256(key_, token))) {
+  if (std::ranges::none_of(keys_, [&](const std::string& key) {
+        return are_secrets_equal(signature, compute_hmac_sha256(key, token));
+      })) {
     throw_invalid_token("has an invalid signature");
   }
   auto identity = codec::decode<SessionIdentity>(token, "a token", sql_state::kProtocolViolation);
@@ -96,8 +117,8 @@ std::string TokenAuthority::export_revocations(uint64_t& position) {
 
 void TokenAuthority::import_revocations(std::string_view bytes) {
   if (bytes.size() <= kSignatureSize ||
-      !are_secrets_equal(bytes.substr(0, kSignatureSize),
-                         compute_signature(kRevocationPurpose, bytes.substr(kSignatureSize)))) {
+      !is_signature_valid(bytes.substr(0, kSignatureSize), kRevocationPurpose,
+                          bytes.substr(kSignatureSize))) {
     return;
   }
   for (ByteReader reader(bytes.substr(kSignatureSize)); !reader.is_at_end();) {

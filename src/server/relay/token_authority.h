@@ -77,11 +77,15 @@ class TokenAuthority {
     std::function<void()> on_revocation;  // export_revocations has a new result.
   };
 
+  // What a member has signed with `alternate_secret`, if that is not empty, is valid too.
   TokenAuthority(std::string_view peer_secret, uint64_t system_identifier,
-                 Callbacks callbacks = {[] { return kNewestFormatVersion; }, [] {}});
+                 Callbacks callbacks = {[] { return kNewestFormatVersion; }, [] {}},
+                 std::string_view alternate_secret = {});
 
   // Returns a signature that only members can compute. It is valid only for `purpose`.
   std::string compute_signature(std::string_view purpose, std::string_view contents) const;
+  bool is_signature_valid(std::string_view signature, std::string_view purpose,
+                          std::string_view contents) const;
 
   std::string sign_token(SessionIdentity identity, WallTime now = get_wall_time()) const;
 
@@ -112,7 +116,7 @@ class TokenAuthority {
   void add_revocation(const Revocation& revocation);
   void remove_expired_entries_unlocked();
 
-  const std::string key_;
+  std::vector<std::string> keys_;  // The first one signs.
   const Callbacks callbacks_;
   std::mutex mutex_;
   absl::node_hash_map<uint64_t, Entry> entries_;

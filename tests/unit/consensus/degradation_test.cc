@@ -53,6 +53,22 @@ TEST_P(DegradationTest, EquallySlowDisksCauseNoTransfer) {
   }
 }
 
+TEST_P(DegradationTest, PrimaryWithLossyLinksTransfersOnce) {
+  first_node.lossy_peer_ids = {2, 4};
+  EXPECT_TRUE(keeps_primary(1, 5s));
+  cluster.get_node(2).lossy_peer_ids = {4};
+  cluster.get_node(3).lossy_peer_ids = {1};
+  EXPECT_TRUE(run_until_primary(3, 2s));
+  EXPECT_TRUE(keeps_primary(3, 5s));
+}
+
+TEST_P(DegradationTest, EquallyLossyLinksCauseNoTransfer) {
+  for (const NodeId id : {1, 2, 3, 4}) {
+    cluster.get_node(id).lossy_peer_ids = {1, 2, 3, 4};
+  }
+  EXPECT_TRUE(keeps_primary(1, 5s));
+}
+
 TEST_P(DegradationTest, ShortStallsCauseNoTransfer) {
   for (int index = 0; index < 10; ++index) {
     first_node.is_disk_stalled = true;

@@ -51,6 +51,43 @@ TEST(MemberFaultTest, PausedStandbyDoesNotStopCommitsAfterARemoval) {
   }
 }
 
+TEST(MemberFaultTest, PausedUpstreamDoesNotStopCommitsWhileANodeIsDown) {
+  SimulatedCluster cluster(4, 1);
+  ASSERT_TRUE(cluster.run_until_commit(5s));
+  cluster.run_for(1s);
+  cluster.crash_node(3);
+  cluster.run_for(2s);
+  cluster.get_node(2).is_paused = true;
+  EXPECT_TRUE(cluster.run_until_commit(200ms));
+}
+
+TEST(MemberFaultTest, WinnerWithAFullDiskTransfersLeadership) {
+  SimulatedCluster cluster(3, 1);
+  ASSERT_TRUE(cluster.run_until_commit(5s));
+  cluster.get_node(2).has_full_disk = true;
+  cluster.run_for(2s);
+  cluster.blocked_links.emplace(1, 3);  // Only node 2 has a log that can win.
+  ASSERT_TRUE(cluster.run_until_commit(100ms));
+  cluster.crash_node(1);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.find_primary() == 2; }, 2s));
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.find_primary() == 3; }, 300ms));
+}
+
+TEST(MemberFaultTest, EquallyFullDisksDelayNeitherFailoverNorRemoval) {
+  SimulatedCluster cluster(4, 1);
+  ASSERT_TRUE(cluster.run_until_commit(5s));
+  for (const NodeId id : {1, 2, 3, 4}) {
+    cluster.get_node(id).has_full_disk = true;
+  }
+  cluster.run_for(2s);
+  cluster.crash_node(1);
+  EXPECT_TRUE(cluster.run_until_commit(450ms));
+  cluster.run_for(1s);
+  const NodeId primary_id = cluster.find_primary();
+  EXPECT_FALSE(cluster.run_until([&] { return cluster.find_primary() != primary_id; }, 5s));
+  EXPECT_TRUE(cluster.remove_member(primary_id, 1));
+}
+
 // As after its machine has resumed from a snapshot of its memory.
 TEST(MemberFaultTest, RunningNodeWithLessThanAPeerRemembersRecovers) {
   SimulatedCluster cluster(3, 1);

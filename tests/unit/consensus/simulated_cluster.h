@@ -52,6 +52,9 @@ class SimulatedCluster {
     TimePoint get_read_wait_start() const override { return read_started_at; }
     bool is_disk_full() const override { return has_full_disk; }
     ReplayProgress get_replay_progress() const override { return replay_progress; }
+    LinkQuality get_link_quality(NodeId peer_id) const override {
+      return lossy_peer_ids.contains(peer_id) ? LinkQuality::kLossy : LinkQuality::kLossless;
+    }
     void begin_term(Term term) override;
     void end_term() override { open_term = 0; }
     void append_membership(Term term, std::string_view payload) override;
@@ -78,6 +81,7 @@ class SimulatedCluster {
     bool is_paused = false;
     bool is_disk_stalled = false;
     bool has_full_disk = false;
+    std::set<NodeId> lossy_peer_ids;
     bool is_writing_large_record = false;  // The disk works, but the flush position stays.
     TimePoint disk_progress_at = kNoDeadline;
     Duration sync_duration{};  // If positive, a sync covers the records that it found at its start.

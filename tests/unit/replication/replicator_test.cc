@@ -36,6 +36,7 @@ TEST_F(ClusterTest, CascadingStandbyChangesUpstreamAndReturns) {
   replicate_record("a");
   EXPECT_EQ(get_node(4).get_status().upstream_id, 1);
   get_node(2).start();
+  get_node(3).start();  // Otherwise every commit would depend on node 2.
   EXPECT_TRUE(wait_until([&] { return get_node(4).get_status().upstream_id == 2; }));
   replicate_record("b");
 }
