@@ -9,11 +9,17 @@ enough, because the second crash already costs the quorum of three or four nodes
 
 **Fix.** The handler of a fatal signal sends the other members a prepared notice with the ID of the running
 session. The next primary ends that session with 08007 and repeats the others' requests. If the signal came in no
-session's task, such as a parallel worker, all uncommitted running requests get 40001. A kill for lack of memory
-sends no notice; a request during which two primaries died gets 40001
-(`test_request_is_not_repeated_after_two_primaries_died`). Such a request can therefore still end two nodes, and a
-client's own retry is not limited.
+session's task, such as a parallel worker, all uncommitted running requests get 40001.
 
-**Test.** `test_request_that_crashes_the_primary_is_not_repeated` in `tests/integration/test_former_primaries.py`.
+A kill for lack of memory sends no notice. So a primary checks its memory every 50 ms, and reports in its status
+when that exceeds four fifths of its limit, or the documented bound by 256 MiB. A relay whose link then fails does
+not repeat its statements. After any other kill, a request during which two primaries died gets 40001
+(`test_request_is_not_repeated_after_two_primaries_died`). A kill that comes before the report, or because other
+processes took the memory, is therefore still repeated once: it looks like any other kill, whose requests must be
+run again. A client's own retry is not limited.
+
+**Test.** `test_request_that_crashes_the_primary_is_not_repeated` in `tests/integration/test_former_primaries.py`,
+and `test_request_that_exhausts_the_memory_of_a_killed_primary_is_not_repeated` in
+`tests/integration/test_interrupted_requests.py`, which sends SIGKILL in place of the kernel.
 
 **Cost.** A crashing process lives up to 400 ms longer. An innocent request can get 40001 instead of a repetition.

@@ -8,5 +8,4 @@
 
 **Fix.** The flag describes only the session, and the demotion policy reads the current version.
 
-**Test.** None in the suite, because it needs the binary of release 0.1.0. The tester's script, which upgrades from
-that release, passes.
+**Test.** `tests/formats/test_idle_session.py`, on three nodes' directories that release 0.1.0 has written.

@@ -9,9 +9,9 @@ minutes later.
 pending input.
 
 **Fix.** The relay sends a probe, which the link's task answers whatever the session is doing. A node also reports
-a resume point after the rest of a failed `COPY`. No test waits for the five minutes; the test below depends on the
-probes of a blocked session.
+a resume point after the rest of a failed `COPY`.
 
-**Test.** `test_request_outlasts_a_checkpoint` in `tests/integration/test_link_failures.py`.
+**Test.** `test_tokens_of_idle_sessions_are_renewed` in `tests/integration/test_session_tokens.py`. It moves the
+clocks of the node and of the gateway.
 
 **Cost.** Two new frames on links of version 3.

@@ -4,8 +4,8 @@ Found by an independent tester of the relay's fixes (a model). No release had it
 prepared and described in a lost transaction was parsed again without that transaction's `search_path`, and a
 binary 1.5 was stored as 1.0695475e+09.
 
-Cause: the fix for needless 08007 errors treated a parameter description as a partial result. Fix: after a
-Parse of the same request, it is irrevocable again. Cost: such a request gets 08007 in a crash, as in 0.2.0.
+Cause: the fix for needless 08007 errors treated a parameter description as a partial result. Fix: the statement
+[keeps its types](bug-recovered-statement-changes-types.md). Before cluster version 3, such a request gets 08007
+in a crash, as in 0.2.0.
 
-Test: `test_statement_is_not_parsed_again_once_its_types_are_known` in
-`tests/integration/test_link_failures.py`.
+Test: `test_statement_keeps_the_types_that_its_client_knows` in `tests/integration/test_link_failures.py`.

@@ -8,11 +8,16 @@ model) reproduced it.
 **Cause.** Each node knew only its own revocations.
 
 **Fix.** Members send each other signed revocations on their relay links, and the whole list on each new link. A
-terminated session that has already resumed ends when its revocation arrives. Revocations are not in the log, which
-would add a commit to each move: one is lost if its node dies before it has sent it, or if all members restart
-within the token's five minutes. Only a termination now revokes a session's last token, not every 57P01.
+terminated session that has already resumed ends when its revocation arrives. Only a termination now revokes a
+session's last token, not every 57P01.
+
+The first fix kept them only in memory, so a restart of all members lost them. Each node now also saves them in
+the file `revoked_tokens`: every second, before a terminated session ends, and at shutdown. They are not in the
+log, which would add a commit to each move. If all members are killed within a second of a move, its old token is
+still accepted.
 
 **Test.** `test_terminated_session_does_not_resume_on_another_node` in
-`tests/integration/test_former_primaries.py`.
+`tests/integration/test_former_primaries.py`, and the tests `*_after_a_restart` in
+`tests/integration/test_session_tokens.py`.
 
 **Cost.** Members keep links to each other once there is a relayed session.

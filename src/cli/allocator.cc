@@ -2,11 +2,9 @@
 
 #include <fmt/core.h>
 #include <jemalloc/jemalloc.h>
-#include <unistd.h>
-
-#include <fstream>
 
 #include "common/memory_budget.h"
+#include "common/resident_memory.h"
 
 namespace walshift::cli {
 namespace {
@@ -14,14 +12,6 @@ namespace {
 // The sanitizers replace jemalloc.
 // NOLINTNEXTLINE(misc-redundant-expression): both macros can expand to 0.
 constexpr bool kHasJemalloc = !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer);
-
-size_t read_anonymous_memory_size() {
-  size_t total_pages = 0;
-  size_t resident_pages = 0;
-  size_t file_pages = 0;
-  std::ifstream("/proc/self/statm") >> total_pages >> resident_pages >> file_pages;
-  return (resident_pages - file_pages) * sysconf(_SC_PAGESIZE);
-}
 
 }  // namespace
 

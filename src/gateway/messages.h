@@ -27,11 +27,12 @@ struct NodeStatus {
   Lsn applied_lsn = kInvalidLsn;
   // The members' client addresses. Empty until a session of the link has authenticated.
   std::vector<std::string> addresses;
-  bool has_primary = false;  // The node is a standby, and has recently known a primary.
+  bool has_primary = false;          // The node is a standby, and has recently known a primary.
+  bool is_memory_exhausted = false;  // The kernel may be about to kill the node.
 
   auto get_fields() {
     return std::tie(system_identifier, writable_term, applied_lsn, addresses, codec::kSinceVersion3,
-                    has_primary);
+                    has_primary, is_memory_exhausted);
   }
 };
 
@@ -68,9 +69,11 @@ struct CompletedWork {
   bool has_begun_block = false;
   bool may_have_set_modes = false;  // The transaction modes of the resume point can be outdated.
   std::string sequence_values;      // Empty if those of the resume point are current.
+  std::string parse_responses;      // The kStatementTypes and ParseComplete messages.
 
   auto get_fields() {
-    return std::tie(completion_count, has_begun_block, may_have_set_modes, sequence_values);
+    return std::tie(completion_count, has_begun_block, may_have_set_modes, sequence_values,
+                    parse_responses);
   }
 };
 

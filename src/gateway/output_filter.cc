@@ -12,9 +12,13 @@ constexpr size_t kHeaderSize = 1 + sizeof(uint32_t);
 // An error can follow only a whole message, so a smaller one waits for its end.
 constexpr size_t kMaxBufferedMessageSize = size_t{16} << 10;
 
+// Enough for the Parse messages of the longest request that can move.
+constexpr size_t kMaxParseResponseSize = size_t{2} << 20;
+
 bool is_for_relay(protocol::BackendType type) {
   return type == kResumePoint || type == kResumeToken || type == kResumeRetry ||
-         type == kSideEffect || type == kSequenceValues;
+         type == kSideEffect || type == kSequenceValues || type == kMissingSlot ||
+         type == kStatementTypes;
 }
 
 // Each message of an extended query has one such response.
@@ -35,7 +39,7 @@ bool is_partial_result(protocol::BackendType type) {
 void OutputFilter::reset_progress() {
   progress_ = Progress::kNothing;
   completed_work_ = {};
-  needs_completed_work_ = has_changed_statement_ = has_bound_portal_ = false;
+  needs_completed_work_ = has_untyped_statement_ = has_bound_portal_ = false;
 }
 
 void OutputFilter::discard_input() {
@@ -51,10 +55,10 @@ OutputFilter::Progress OutputFilter::record_message(protocol::BackendType type,
   completed_work_.completion_count += is_completion(type) ? 1 : 0;
   has_bound_portal_ |= type == kBindComplete;
   if (type == kParseComplete || type == kCloseComplete) {
-    needs_completed_work_ = has_changed_statement_ = true;
+    needs_completed_work_ = true;
   }
   // A repeated Parse could infer other types than the client now knows.
-  if (type == kParameterDescription && has_changed_statement_) {
+  if (type == kParameterDescription && has_untyped_statement_) {
     return Progress::kIrrevocable;
   }
   if (type != kCommandComplete) {
@@ -94,6 +98,13 @@ void OutputFilter::filter_input(std::string& output, Handler handle_message) {
       break;
     }
     const std::string_view body = input.substr(kHeaderSize, is_buffered ? size - kHeaderSize : 0);
+    if (completed_work_.parse_responses.size() > kMaxParseResponseSize) [[unlikely]] {
+      progress_ = Progress::kIrrevocable;
+    } else if (type == kStatementTypes || type == kParseComplete) {
+      completed_work_.parse_responses += input.substr(0, size);
+    }
+    has_untyped_statement_ |=
+        std::exchange(previous_type_, type) != kStatementTypes && type == kParseComplete;
     if (!is_for_relay(type)) {
       remaining_size_ = size;
       progress_ = std::max(progress_, record_message(type, body));

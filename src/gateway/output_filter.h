@@ -48,7 +48,8 @@ class OutputFilter {
   Progress progress_ = Progress::kNothing;
   CompletedWork completed_work_;
   bool needs_completed_work_ = false;
-  bool has_changed_statement_ = false;
+  bool has_untyped_statement_ = false;  // A ParseComplete lacked kStatementTypes.
+  protocol::BackendType previous_type_ = protocol::BackendType::kResumePoint;
   bool has_bound_portal_ = false;
 };
 

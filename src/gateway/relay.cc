@@ -22,8 +22,7 @@ constexpr Duration kRetryInterval = 10ms;
 // A checkpoint can remove the WAL from an old LSN on, so a long request's LSN is kept recent.
 constexpr Duration kProbeInterval = 1s;
 
-// A request may have ended its primaries in a way that they could not report, such as by exhausting
-// their memory.
+// A request may have ended its primaries in a way that they could not report.
 constexpr size_t kMaxLostPrimaryCount = 2;
 
 // The end of the input can follow a Terminate message, after which a client expects no error.
@@ -206,6 +205,7 @@ bool Relay::receive_output() {
   if (state == LinkStream::State::kLost) {
     if (!is_resuming_ && point_.lsn != kInvalidLsn) {
       lost_terms_.insert(route_term_);
+      has_exhausted_memory_ |= route_->is_memory_exhausted;
     }
     detach();
   } else if (delivery_request) {
@@ -235,6 +235,11 @@ void Relay::handle_message(protocol::BackendType type, std::string_view body) {
     protocol::MessageReader reader(body);
     register_cancel_request(
         {reader.read_big_endian<int32_t>(), std::string(reader.get_remaining())});
+  } else if (type == protocol::BackendType::kMissingSlot) {
+    // The node has sent all output and waits, so an error here leaves no outcome unknown.
+    const Lsn lsn = std::exchange(point_.lsn, kInvalidLsn);
+    context_.check_slot_name(body);
+    point_.lsn = lsn;
   } else if (type == protocol::BackendType::kResumeRetry) {
     retry_time_ = make_deadline(kRetryInterval);
     detach();
@@ -253,6 +258,7 @@ void Relay::advance_point(ResumePoint point) {
     is_canceled_ = false;
     has_sent_cancellation_ = false;
     lost_terms_.clear();
+    has_exhausted_memory_ = false;
   }
   point_ = std::move(point);
   input_.discard_bytes(point_.input_offset);
@@ -347,12 +353,13 @@ TimePoint Relay::attach() {
 }
 
 Resumption Relay::make_resumption() const {
-  Resumption resumption{.point = point_,
-                        .has_output = filter_.get_progress() != Progress::kNothing,
-                        .completed_work = filter_.get_completed_work(),
-                        .input_end_offset = get_input_end(),
-                        .is_canceled = is_canceled_,
-                        .may_crash_primary = lost_terms_.size() >= kMaxLostPrimaryCount};
+  Resumption resumption{
+      .point = point_,
+      .has_output = filter_.get_progress() != Progress::kNothing,
+      .completed_work = filter_.get_completed_work(),
+      .input_end_offset = get_input_end(),
+      .is_canceled = is_canceled_,
+      .may_crash_primary = has_exhausted_memory_ || lost_terms_.size() >= kMaxLostPrimaryCount};
   resumption.point.state = state_.read_state();
   return resumption;
 }

@@ -18,6 +18,8 @@ struct RelayContext {
   std::function<bool()> is_local_primary = [] { return false; };
   // Inside a node: keeps what sessions retain within the memory budget.
   ByteStore store_bytes;
+  // Inside a node: throws the error that ends a session if that node has a local slot of this name.
+  std::function<void(std::string_view)> check_slot_name = [](std::string_view) {};
 
   // While this is set, the next session that is between transactions clears it and ends.
   std::atomic<bool> should_close_session = false;
@@ -126,6 +128,7 @@ class Relay {
   bool is_canceled_ = false;
   bool has_sent_cancellation_ = false;  // With the last resumption.
   std::set<Term> lost_terms_;           // Of the primaries whose links failed while they ran it.
+  bool has_exhausted_memory_ = false;   // One of those primaries had reported that.
   Term route_term_ = 0;
 
   // RelayContext uses these from other tasks.

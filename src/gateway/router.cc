@@ -101,6 +101,7 @@ void Router::run_link(const std::string& address) {
 void Router::handle_status(const std::string& address, const std::shared_ptr<Route>& route,
                            const NodeStatus& status) {
   route->applied_lsn = status.applied_lsn;
+  route->is_memory_exhausted = status.is_memory_exhausted;
   const std::lock_guard guard(mutex_);
   if (status.system_identifier != system_identifier_) {
     if (system_identifier_ != 0) {

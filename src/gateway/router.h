@@ -26,6 +26,7 @@ struct Route {
   std::shared_ptr<Link> link;
   std::atomic<Term> writable_term = 0;
   std::atomic<Lsn> applied_lsn = kInvalidLsn;
+  std::atomic<bool> is_memory_exhausted = false;
   // When the router learned that another node is the primary, or kNoDeadline.
   std::atomic<TimePoint> superseded_time = kNoDeadline;
 

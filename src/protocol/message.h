@@ -56,6 +56,8 @@ enum class BackendType : char {
   kResumeRetry = '$',     // This node is not the primary.
   kSideEffect = '%',      // The current request must be neither repeated nor reported as failed.
   kSequenceValues = '&',  // From version 3. Precedes the output that can reveal them.
+  kMissingSlot = '?',     // From version 3. The request names a slot that this node lacks.
+  kStatementTypes = '*',  // From version 3. Precedes ParseComplete, with what Parse has inferred.
 };
 
 struct Message {

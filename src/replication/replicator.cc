@@ -247,7 +247,8 @@ class Replicator::Implementation final : private consensus::Environment {
     while (true) {
       try {
         auto socket = std::make_shared<runtime::Socket>(socket_listener_.accept(loop_));
-        if (handshake_count_ < kMaxHandshakeCount || handshakes_.interrupt_oldest()) {
+        if (handshake_count_ < kMaxHandshakeCount ||
+            handshakes_.interrupt_oldest(socket->get_peer_address().host)) {
           ++handshake_count_;
           loop_.spawn([this, socket] { serve_connection(std::move(*socket)); });
         }
@@ -263,7 +264,7 @@ class Replicator::Implementation final : private consensus::Environment {
     const std::string host = socket.get_peer_address().host;
     std::optional<Channel> channel;
     try {
-      runtime::HandshakeQueue::Entry handshake(handshakes_);
+      runtime::HandshakeQueue::Entry handshake(handshakes_, host);
       channel = Channel::accept(std::move(socket), options_, incarnation_);
       handshake.end_handshake();
       --handshake_count_;

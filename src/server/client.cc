@@ -165,11 +165,9 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
   const TimePoint deadline =
       make_deadline(settings->values.get_duration(Setting::kAuthenticationTimeout));
   const runtime::TlsContext* tls = settings->tls && link == nullptr ? &*settings->tls : nullptr;
-  runtime::HandshakeQueue::Entry handshake(handshakes);
+  runtime::HandshakeQueue::Entry handshake(handshakes,
+                                           connection.get_transport().get_peer_address().host);
   const protocol::FirstRequest first_request = read_first_request(connection, tls, deadline);
-  if (!std::holds_alternative<protocol::StartupRequest>(first_request)) {
-    handshake.end_handshake();
-  }
   if (const auto* request = std::get_if<protocol::CancelRequest>(&first_request)) {
     if (!handle_cancel_request(server, *request) && link == nullptr) {
       server.relay.forward_cancel_request(*request);
@@ -180,11 +178,12 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
     return server.relay.get_crash_notifier().receive_notice(notice->body);
   }
   if (const auto* request = std::get_if<protocol::LinkRequest>(&first_request); request && !link) {
-    server.relay.serve_link(connection, *request, tls, deadline, accept_stream);
+    server.relay.serve_link(connection, *request, tls, deadline, handshake, accept_stream);
   }
   if (const auto* request = std::get_if<protocol::ResumeRequest>(&first_request); request && link) {
     const SessionIdentity identity =
         server.relay.get_token_authority().verify_token(request->token);
+    handshake.end_handshake();
     link->has_authenticated_session = true;
     return resume_relayed_session(server, connection, identity, link->is_encrypted, deadline);
   }

@@ -52,7 +52,7 @@ void ClientListener::start_client(std::shared_ptr<runtime::Transport> transport,
   if (++connection_count_ >
           std::min(settings->values.get_number(Setting::kMaxConnections) + kConnectionMargin,
                    get_max_client_socket_count()) &&
-      !handshakes_.interrupt_oldest(kMinHandshakeDuration)) {
+      !handshakes_.interrupt_oldest(transport->get_peer_address().host, kMinHandshakeDuration)) {
     --connection_count_;
     return;
   }

@@ -75,6 +75,24 @@ bool is_copy_message(FrontendType type) {
          type == FrontendType::kCopyFail;
 }
 
+// Consumes `output` through its next ParseComplete. Returns the types that precede it from
+// version 3.
+std::optional<std::string_view> read_statement_types(MessageReader& output) {
+  std::optional<std::string_view> types;
+  while (!output.is_at_end()) {
+    const auto type = output.read_fixed<BackendType>();
+    const std::string_view body =
+        output.read_bytes(output.read_big_endian<uint32_t>() - sizeof(uint32_t));
+    if (type == BackendType::kParseComplete) {
+      break;
+    }
+    if (type == BackendType::kStatementTypes) {
+      types = body;
+    }
+  }
+  return types;
+}
+
 class QueryProcessor {
  public:
   explicit QueryProcessor(Session& session) : session_(session) {}
@@ -90,11 +108,12 @@ class QueryProcessor {
     }
     const gateway::ResumePoint& point = resumption.point;
     const gateway::CompletedWork& work = resumption.completed_work;
+    MessageReader parse_responses(work.parse_responses);
     // The error belongs to the first message that the client has not seen complete.
     for (uint64_t count = 0; count < work.completion_count &&
                              connection_.peek_message_type() != FrontendType::kQuery;) {
       const protocol::Message message = read_message();
-      repeat_statement_change(message);
+      repeat_statement_change(message, parse_responses);
       count += is_copy_message(message.type) ? 0 : 1;
     }
     if (point.transaction_state >= kInBlock || work.has_begun_block) {
@@ -193,8 +212,8 @@ class QueryProcessor {
   }
 
   // Applies what `message`, which has succeeded on another node, did to the prepared statements,
-  // and sends nothing.
-  void repeat_statement_change(const protocol::Message& message) {
+  // and sends nothing. `responses` has that node's responses to this and later Parse messages.
+  void repeat_statement_change(const protocol::Message& message, MessageReader& responses) {
     const size_t output_size = connection_.get_output().size();
     MessageReader reader(message.body);
     if (message.type == FrontendType::kQuery) {
@@ -202,28 +221,35 @@ class QueryProcessor {
     } else if (message.type == FrontendType::kClose) {
       handle_close(read_target(reader));
     } else if (message.type == FrontendType::kParse) {
-      const ParseMessage parse = read_parse_message(reader);
-      try {
-        handle_parse(parse);
-      } catch (const Error& error) {
-        if (error.is_fatal()) {
-          throw;
-        }
-        // It can have depended on its transaction, as on SET LOCAL search_path.
-        statements_.add_unprepared_statement(parse.name, parse.text, parse.parameter_oids,
-                                             find_utility);
-      }
+      repeat_parse(read_parse_message(reader), read_statement_types(responses));
     }
     block_.rollback();
     session_.end_statement();
     connection_.get_output().resize(output_size);
   }
 
+  void repeat_parse(const ParseMessage& parse, std::optional<std::string_view> types) {
+    if (types) {
+      return statements_.add_typed_statement(parse.name, parse.text, *types, find_utility);
+    }
+    try {
+      handle_parse(parse);
+    } catch (const Error& error) {
+      if (error.is_fatal()) {
+        throw;
+      }
+      // It can have depended on its transaction, as on SET LOCAL search_path.
+      statements_.add_unprepared_statement(parse.name, parse.text, parse.parameter_oids,
+                                           find_utility);
+    }
+  }
+
   // Answers input that has committed on another node.
   void recover_response(const CommitTag& commit) {
     try {
+      MessageReader responses(commit.response->output);
       while (connection_.get_input_offset() < commit.input_offset) {
-        repeat_statement_change(read_message());
+        repeat_statement_change(read_message(), responses);
       }
     } catch (const Error& error) {
       throw make_unknown_outcome_error(error.get_message());
@@ -455,6 +481,9 @@ class QueryProcessor {
     statements_.add_statement(
         name, statements.empty() ? std::make_shared<PreparedStatement>(parameter_oids)
                                  : prepare_statement(std::move(statements[0]), parameter_oids));
+    if (SessionRelay* relay = session_.get_relay()) {
+      relay->write_statement_types(name);
+    }
     write_empty_message(connection_.get_output(), BackendType::kParseComplete);
   }
 

@@ -136,6 +136,7 @@ void process_relayed_queries(Session& session, Attachment& attachment,
   } catch (const Error&) {
     if (session.get_status().is_terminated) {
       attachment.revoke_tokens();
+      session.get_server().relay.get_revocation_file().wait_until_saved();
     }
     throw;
   }

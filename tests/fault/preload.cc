@@ -1,4 +1,4 @@
-// A library for LD_PRELOAD that shifts one process's wall clock, and delays or fails its
+// A library for LD_PRELOAD that shifts one process's clocks, and delays or fails its
 // I/O. The driver changes the faults at run time through the file named by WALSHIFT_FAULT_FILE.
 
 #include <dlfcn.h>
@@ -35,6 +35,8 @@ struct ProcessFaults {
   std::atomic<int64_t> thread_errno;          // pthread_create fails with this code.
   std::atomic<int64_t> table_write_delay_ms;  // For each MiB written to a table file.
   std::array<char, 64> path_substring;  // Only files whose path, followed by "$", contains it fail.
+  std::atomic<int64_t> monotonic_offset_seconds;
+  std::atomic<int64_t> physical_page_count;  // 0 for that of the machine.
 };
 
 template <typename Function>
@@ -169,8 +171,15 @@ int clock_gettime(clockid_t clock, timespec* result) noexcept {
   const int status = read_clock(clock, result);
   if (status == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
     result->tv_sec += faults->clock_offset_seconds;
+  } else if (status == 0 && clock == CLOCK_BOOTTIME) {
+    result->tv_sec += faults->monotonic_offset_seconds;
   }
   return status;
+}
+
+long sysconf(int name) noexcept {
+  const int64_t page_count = faults->physical_page_count;
+  return name == _SC_PHYS_PAGES && page_count != 0 ? page_count : __sysconf(name);
 }
 
 int gettimeofday(timeval* result, void* /*time_zone*/) noexcept {

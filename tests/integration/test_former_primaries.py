@@ -94,6 +94,23 @@ def test_relayed_session_does_not_use_the_local_slot_of_another_node(primary, st
         connection.execute("SELECT pg_replication_slot_advance('own', pg_current_wal_lsn())")
 
 
+def test_relayed_session_is_not_told_that_its_local_slot_is_missing(primary, stack):
+    sessions = {call: RawSession(stack, primary) for call in [
+        "pg_logical_slot_peek_changes('own', NULL, NULL)", "pg_drop_replication_slot('own')",
+        "pg_logical_slot_get_binary_changes('own', NULL, NULL)",
+        "pg_replication_slot_advance('own', '0/1')",
+        "pg_copy_logical_replication_slot('own', 'copy')"]}
+    primary.execute("SET logical_slot_scope = local;"
+                    "SELECT pg_create_logical_replication_slot('own', 'test_decoding')")
+    stack.callback(primary.execute, "SELECT pg_drop_replication_slot('own')")
+    switch_primary(primary.cluster)
+    for call, session in sessions.items():
+        assert read_sql_states(session.exchange_messages(
+            f"SELECT * FROM {call.replace('own', 'missing')}")) == ["42704"]
+        session.send_request(encode_query(f"SELECT * FROM {call}") + encode_message("X"))
+        assert b"C57P01" in session.stream.read()
+
+
 def test_sessions_that_wait_for_their_clients_outlast_a_switchover(primary, stack):
     gateway = stack.enter_context(start_gateway(primary.cluster))
     primary.execute("SELECT pg_create_logical_replication_slot('feed', 'test_decoding')")

@@ -6,7 +6,8 @@ import signal
 
 import pytest
 from relay_support import RawSession, read_sql_states
-from test_link_failures import BLOCKED_ROWS, INSERT, block_requests, move_sessions
+from test_link_failures import (BLOCKED_ROWS, INSERT, block_requests, move_sessions,
+                                wait_for_lock_wait)
 from test_session_resumption import start_proxied_gateway
 from test_wire_protocol import (SYNC, encode_bind, encode_execute, encode_message, encode_parse,
                                 encode_query, encode_statement)
@@ -104,3 +105,24 @@ def test_abort_of_the_primary_fails_statements_but_not_transaction_control(start
         assert {statement: read_outcome(session) for statement in outcomes} == outcomes
         assert not read_sql_states(session.exchange_messages(INSERT))
     assert gateway.fetch_value("SELECT count(*) FROM items") == len(requests)
+
+
+def test_request_that_exhausts_the_memory_of_a_killed_primary_is_not_repeated(
+        start_cluster, process_faults, restart_with_faults, stack):
+    cluster = start_cluster(3, {"memory_budget": "4GB"})
+    primary = cluster.get_standbys()[0]
+    process_faults.physical_page_count = 200_000_000 // os.sysconf("SC_PAGESIZE")
+    restart_with_faults(primary)
+    cluster.wait_for_recovery()
+    cluster.switch_primary(primary)
+    proxy, gateway = start_proxied_gateway(stack, primary)
+    RawSession(stack, primary).exchange_messages("BEGIN; SELECT pg_advisory_xact_lock(1)")
+    session = RawSession(stack, gateway)
+    session.send_request("""SELECT pg_advisory_xact_lock(1), length(body) FROM (
+        SELECT id || repeat('x', 1000000) body FROM generate_series(1, 200) id ORDER BY 1) texts""")
+    wait_for_lock_wait(primary)
+    for _ in range(4):
+        output_size = len(proxy.node_output)
+        wait_until(lambda: len(proxy.node_output) > output_size, "the next status")
+    primary.kill()
+    assert read_outcome(session) == ["40001", "I"]

@@ -130,6 +130,31 @@ def test_idle_sockets_do_not_lock_others_out(start_cluster, port_name, socket_co
         wait_until(try_login, "a login", timeout=10)
 
 
+@pytest.mark.parametrize("port_name, socket_count", [
+    ("listen_address", HANDSHAKE_MARGIN + 50), ("http_address", 300)])
+def test_one_host_does_not_displace_the_handshakes_of_another(start_cluster, port_name,
+                                                              socket_count):
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    with run_node(start_cluster, max_connections=5) as (node, _), contextlib.ExitStack() as stack:
+        address = node.get_status()[port_name].split(":")
+
+        def open_sockets(source_host, count):
+            poller = select.poll()
+            for _ in range(count):
+                poller.register(stack.enter_context(socket.create_connection(
+                    address, source_address=(source_host, 0))), select.POLLIN)
+            return poller
+
+        earlier_socket = open_sockets("127.0.0.1", 1)
+        flood_sockets = open_sockets("127.0.0.2", socket_count)
+        later_socket = open_sockets("127.0.0.1", 1)
+        last_sockets = open_sockets("127.0.0.2", 1)
+        wait_until(lambda: flood_sockets.poll(0), "the limit")
+        last_sockets.poll(50)
+        assert not earlier_socket.poll(0) and not later_socket.poll(0)
+
+
 def test_clients_leave_descriptors_for_the_files(start_cluster):
     descriptor_limit = 128
     with run_node(start_cluster) as (node, other_session), contextlib.ExitStack() as stack:

@@ -275,15 +275,29 @@ def test_canceled_begin_does_not_commit_its_pipeline(shared_node, proxy, gateway
     assert shared_node.execute("TABLE items") == []
 
 
-def test_statement_is_not_parsed_again_once_its_types_are_known(shared_node, proxy, gateway, stack):
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_statement_keeps_the_types_that_its_client_knows(shared_node, proxy, gateway, stack,
+                                                         is_committed):
+    shared_node.execute("CREATE SCHEMA sales; CREATE TABLE sales.items (id real)")
+    stack.callback(shared_node.execute, "DROP SCHEMA sales CASCADE")
     block_requests(stack, shared_node)
     session = RawSession(stack, gateway)
-    session.send_request(encode_parse("SELECT $1::real", "typed")
-                         + encode_message("D", b"S", "typed")
-                         + encode_statement(BLOCKED_ROWS) + SYNC)
-    session.stream.peek()
+    proxy.drops_output = is_committed
+    session.send_request(
+        encode_statement("SELECT set_config('search_path', 'sales', true)")
+        + encode_parse("TABLE items", "read") + encode_bind(statement="read")
+        + encode_message("D", "P") + encode_parse("INSERT INTO items VALUES ($1)", "add")
+        + encode_message("D", "Sadd") + encode_statement(INSERT if is_committed else BLOCKED_ROWS)
+        + SYNC)
+    wait_until(lambda: shared_node.execute("TABLE sales.items") if is_committed
+               else session.stream.peek(), "the request")
     proxy.cut_link()
-    assert read_final_sql_states(session) == [b"08007"]
+    assert read_sql_states(session.read_response()) == ([] if is_committed else ["40001"])
+    assert read_sql_states(session.exchange_messages(
+        encode_bind(statement="read") + encode_execute() + SYNC)) == ["0A000"]
+    session.exchange_messages(encode_bind(struct.pack("!f", 7), statement="add", formats=[1])
+                              + encode_execute() + SYNC)
+    assert shared_node.execute("TABLE items") == [(7,)]
 
 
 def test_cancel_request_ends_when_the_node_has_handled_it(shared_node, gateway, stack):

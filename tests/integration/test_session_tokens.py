@@ -6,16 +6,19 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from relay_support import RawSession
-from test_link_failures import INSERT, read_final_sql_states
+from relay_support import RawSession, find_last_token, read_sql_states
+from test_link_failures import INSERT, move_sessions, read_final_sql_states
 from test_session_resumption import start_proxied_gateway
 from test_tls import create_certificate
+from test_wire_protocol import encode_copy
 
 from bench.cluster import Cluster
 from bench.system import wait_until
 from tests.fault.test_faults import PREVIOUS_RELEASE_BINARY
+from tests.fault.testbed import ProcessFaults
 
 TOKEN_LIFETIME_SECONDS = 300
+RENEWAL_INTERVAL_SECONDS = 60
 
 
 @pytest.fixture
@@ -113,3 +116,52 @@ def test_expired_token_ends_its_session_without_denying_a_commit(node, restart_w
     proxy.cut_link()
     assert read_final_sql_states(idle_session) == [b"28000"]
     assert read_final_sql_states(writer) == [b"08007"]
+
+
+def test_tokens_of_idle_sessions_are_renewed(node, restart_with_faults, fault_environment,
+                                             monkeypatch, tmp_path, stack):
+    node_faults = restart_with_faults(node)
+    node.execute("CREATE TABLE items (id int)")
+    gateway_faults = ProcessFaults.create_file(tmp_path / "gateway_faults")
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", fault_environment["LD_PRELOAD"])
+        patch.setenv("WALSHIFT_FAULT_FILE", str(tmp_path / "gateway_faults"))
+        proxy, gateway = start_proxied_gateway(stack, node)
+    sessions = [RawSession(stack, gateway) for _ in range(3)]
+    for session, request in zip(sessions, ["SELECT", "BEGIN", encode_copy("FROM STDIN", b"x\n")]):
+        session.exchange_messages(request)
+    node_faults.clock_offset_seconds = RENEWAL_INTERVAL_SECONDS * 3
+    while gateway_faults.monotonic_offset_seconds < RENEWAL_INTERVAL_SECONDS * 3:
+        gateway_faults.monotonic_offset_seconds += 4  # A link fails after 10 s of silence.
+        gateway.execute("SELECT 1")
+    assert gateway.fetch_metric("session_moves_total") == 0
+    node_faults.clock_offset_seconds = TOKEN_LIFETIME_SECONDS + 1
+    proxy.cut_link()
+    assert [read_sql_states(session.exchange_messages("SELECT")) for session in sessions] == [
+        [], ["40001"], []]
+
+
+def test_terminated_session_does_not_resume_after_a_restart(node, stack):
+    proxy, gateway = start_proxied_gateway(stack, node)
+    connection = open_connection(stack, gateway)
+    find_session = f"FROM pg_stat_activity WHERE pid = {connection.info.backend_pid}"
+    proxy.drops_output = True
+    node.execute(f"SELECT pg_terminate_backend(pid) {find_session}")
+    wait_until(lambda: not node.execute(f"SELECT 1 {find_session}"), "the termination")
+    node.kill()
+    node.start()
+    with pytest.raises(psycopg.Error, match="revoked"):
+        connection.execute("SELECT 1")
+
+
+def test_used_token_is_refused_after_a_restart(node, stack):
+    proxy, gateway = start_proxied_gateway(stack, node)
+    connection = open_connection(stack, gateway)
+    used_token = find_last_token(proxy)
+    move_sessions(proxy, gateway)
+    connection.execute("SELECT 1")
+    current_token = find_last_token(proxy)
+    proxy.rewrite_input = lambda data: data.replace(current_token, used_token)
+    node.restart()
+    with pytest.raises(psycopg.Error, match="used or revoked"):
+        connection.execute("SELECT 1")

@@ -52,7 +52,7 @@ void write_message(runtime::Stream& stream, http::message<kIsRequest, http::stri
 void serve_http_request(runtime::Socket socket, const runtime::TlsContext* tls,
                         const std::function<HttpResponse(const HttpRequest&)>& handle_request,
                         runtime::HandshakeQueue& handshakes) {
-  runtime::HandshakeQueue::Entry handshake(handshakes);
+  runtime::HandshakeQueue::Entry handshake(handshakes, socket.get_peer_address().host);
   runtime::Stream stream(std::move(socket));
   const TimePoint deadline = make_deadline(kTransferTimeout);
   bool is_refused = tls != nullptr && !runtime::is_loopback_host(stream.get_peer_address().host);
@@ -92,7 +92,8 @@ void serve_http_requests(runtime::Listener& listener, runtime::EventLoop& loop,
   const auto handshakes = std::make_shared<runtime::HandshakeQueue>();
   while (true) {
     auto socket = std::make_shared<runtime::Socket>(listener.accept(loop));
-    if (handler.use_count() <= kMaxConnectionCount || handshakes->interrupt_oldest()) {
+    if (handler.use_count() <= kMaxConnectionCount ||
+        handshakes->interrupt_oldest(socket->get_peer_address().host)) {
       loop.spawn([socket, tls, handler, handshakes] {
         serve_http_request(std::move(*socket), tls, *handler, *handshakes);
       });

@@ -2,9 +2,12 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/memory_budget.h"
+#include "common/resident_memory.h"
 #include "node/node.h"
 #include "runtime/certificate.h"
 #include "server/http/credentials.h"
+#include "server/session/session.h"
 
 namespace walshift::server {
 namespace {
@@ -74,8 +77,39 @@ RelayService::RelayService(const Configuration& configuration, node::Node& node,
                        return token_authority_.export_revocations(position);
                      }}),
       relay_context_{router_, kPrimaryTimeout, [this] { return node_.get_writable_term() != 0; },
-                     std::bind_front(&RelayService::store_bytes, this)} {
+                     std::bind_front(&RelayService::store_bytes, this),
+                     [this](std::string_view slot_name) {
+                       if (find_slot_scope(node_, slot_name) == slot::Scope::kLocal) {
+                         throw make_foreign_slot_error();
+                       }
+                     }},
+      revocation_file_(configuration.data_directory, token_authority_, loop) {
   loop.spawn([this] { maintain_crash_notice(); });
+  loop.spawn([this] { monitor_memory(); });
+}
+
+// A process that the kernel kills sends no crash notice, so the relays have to know beforehand.
+void RelayService::monitor_memory() {
+  constexpr Duration kInterval = 50ms;
+  // With these, the threshold is above the documented bound on a node's memory.
+  constexpr size_t kSessionSize = size_t{128} << 10;
+  constexpr size_t kMarginSize = size_t{256} << 20;
+  const size_t machine_size = get_machine_memory_size();
+  while (true) {
+    const uint64_t change_count = term_change_count_.get_lsn();
+    const bool is_primary = node_.get_writable_term() != 0;
+    const size_t expected_size =
+        get_memory_budget() / 2 * 3 + sessions_.get_session_count() * kSessionSize;
+    const bool is_exhausted =
+        is_primary &&
+        read_anonymous_memory_size() > std::min(expected_size + kMarginSize, machine_size / 5 * 4);
+    if (is_memory_exhausted_.exchange(is_exhausted) != is_exhausted) {
+      const std::lock_guard guard(mutex_);
+      std::ranges::for_each(links_, &gateway::Link::request_status);
+    }
+    term_change_count_.wait_for(change_count + 1,
+                                is_primary ? make_deadline(kInterval) : kNoDeadline);
+  }
 }
 
 gateway::StoredBytes RelayService::store_bytes(std::string_view bytes) {
@@ -141,6 +175,7 @@ std::vector<std::string> RelayService::list_member_addresses() const {
 void RelayService::serve_link(protocol::Connection& connection,
                               const protocol::LinkRequest& request,
                               const runtime::TlsContext* client_tls, TimePoint deadline,
+                              runtime::HandshakeQueue::Entry& handshake,
                               const StreamAcceptor& accept_stream) {
   if (node_.get_wal().get_cluster_version() < kFormatVersion2) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
@@ -169,6 +204,7 @@ void RelayService::serve_link(protocol::Connection& connection,
     gateway::NodeStatus status{node_.get_system_identifier(), node_.get_writable_term(),
                                node_.get_database().get_applied_watermark().get_lsn()};
     if (state->has_authenticated_session && get_monotonic_time() >= address_time) {
+      handshake.end_handshake();
       address_time = make_deadline(kAddressInterval);
       status.addresses = list_member_addresses();
     }
@@ -178,6 +214,7 @@ void RelayService::serve_link(protocol::Connection& connection,
                     node_.get_replicator().get_status().leadership.primary_id != kNoNode;
     }
     status.has_primary = has_primary;
+    status.is_memory_exhausted = is_memory_exhausted_;
     return encode_status(status, request.version);
   };
   std::optional<RecentWalHold> wal_hold;
@@ -232,8 +269,11 @@ void RelayService::end_replication_streams() {
 
 void RelayService::close_links() {
   end_replication_streams();
-  const std::lock_guard guard(mutex_);
-  std::ranges::for_each(links_, &gateway::Link::close);
+  {
+    const std::lock_guard guard(mutex_);
+    std::ranges::for_each(links_, &gateway::Link::close);
+  }
+  revocation_file_.wait_until_saved();
 }
 
 }  // namespace walshift::server

@@ -3,8 +3,10 @@
 #include <set>
 
 #include "gateway/relay.h"
+#include "runtime/handshake_queue.h"
 #include "server/relay/crash_notifier.h"
 #include "server/relay/demotion_policy.h"
+#include "server/relay/revocation_file.h"
 #include "server/relay/token_authority.h"
 #include "server/settings/configuration.h"
 #include "sql/engine/text_store.h"
@@ -34,6 +36,7 @@ class RelayService {
 
   DemotionPolicy& get_demotion_policy() { return demotion_policy_; }
   TokenAuthority& get_token_authority() { return token_authority_; }
+  RevocationFile& get_revocation_file() { return revocation_file_; }
   CrashNotifier& get_crash_notifier() { return crash_notifier_; }
 
   // Connects to the other members on first use.
@@ -44,10 +47,12 @@ class RelayService {
     relay_context_.cancel_request(request);
   }
 
-  // Answers `request`, and runs the link until it fails. `client_tls` may be null.
+  // Answers `request`, and runs the link until it fails. `client_tls` may be null. It ends
+  // `handshake` once a session of the link has authenticated.
   [[noreturn]] void serve_link(protocol::Connection& connection,
                                const protocol::LinkRequest& request,
                                const runtime::TlsContext* client_tls, TimePoint deadline,
+                               runtime::HandshakeQueue::Entry& handshake,
                                const StreamAcceptor& accept_stream);
 
   // Call it between the transactions of a direct session. Throws if the session is to end.
@@ -65,6 +70,7 @@ class RelayService {
   gateway::StoredBytes store_bytes(std::string_view bytes);
   void end_replication_streams();
   [[noreturn]] void maintain_crash_notice();
+  [[noreturn]] void monitor_memory();
 
   const std::string client_address_;
   node::Node& node_;
@@ -77,6 +83,8 @@ class RelayService {
   sql::TextStore retained_bytes_;
   gateway::Router router_;
   gateway::RelayContext relay_context_;
+  RevocationFile revocation_file_;
+  std::atomic<bool> is_memory_exhausted_ = false;
 
   std::mutex mutex_;
   std::set<gateway::Link*> links_;

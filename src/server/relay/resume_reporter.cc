@@ -138,6 +138,7 @@ void ResumeReporter::write_point(gateway::ResumePoint& point) {
   point_offset_ = point.input_offset;
   point_flush_count_ = session_.get_connection().get_flush_count() + 1;
   has_announced_side_effect_ = false;
+  statement_types_size_ = 0;
 }
 
 void ResumeReporter::write_resume_point(bool is_skipping_until_sync) {
@@ -154,15 +155,41 @@ void ResumeReporter::write_handover() {
 
 void ResumeReporter::announce_side_effect() {
   if (!std::exchange(has_announced_side_effect_, true)) {
-    protocol::Connection& connection = session_.get_connection();
     mark_irrevocable();
-    connection.flush();
-    connection.get_transport().wait_for_output(runtime::Transport::OutputState::kTransmitted);
+    wait_for_relay();
   }
+}
+
+void ResumeReporter::wait_for_relay() {
+  session_.get_connection().flush();
+  get_stream().wait_for_output(runtime::Transport::OutputState::kTransmitted);
 }
 
 void ResumeReporter::mark_irrevocable() {
   write_empty_message(session_.get_connection().get_output(), protocol::BackendType::kSideEffect);
+}
+
+void ResumeReporter::check_slot_name(std::string_view slot_name) {
+  if (attachment_.get_identity().has_gateway || get_stream().get_version() < kFormatVersion3 ||
+      find_slot_scope(session_.get_node(), slot_name)) {
+    return;
+  }
+  protocol::MessageWriter(session_.get_connection().get_output(),
+                          protocol::BackendType::kMissingSlot)
+      .write_bytes(slot_name);
+  wait_for_relay();
+}
+
+void ResumeReporter::write_statement_types(std::string_view statement_name) {
+  if (std::min(get_stream().get_version(), session_.get_node().get_wal().get_cluster_version()) <
+      kFormatVersion3) {
+    return;
+  }
+  const std::string types = session_.get_statements().export_types(statement_name);
+  std::string& output = session_.get_connection().get_output();
+  const size_t old_size = output.size();
+  protocol::MessageWriter(output, protocol::BackendType::kStatementTypes).write_bytes(types);
+  statement_types_size_ += output.size() - old_size;
 }
 
 void ResumeReporter::expect_commit(std::string_view command_tag, bool ends_request) {
@@ -175,7 +202,8 @@ std::string ResumeReporter::make_commit_tag() {
   protocol::Connection& connection = session_.get_connection();
   CommitTag tag{attachment_.get_identity().session_id, connection.get_input_offset()};
   if (commit_offset_ == tag.input_offset && connection.get_flush_count() == point_flush_count_ &&
-      connection.get_output().size() <= kMaxLoggedResponseSize && session_.can_move()) {
+      connection.get_output().size() <= kMaxLoggedResponseSize + statement_types_size_ &&
+      session_.can_move()) {
     tag.response = {point_offset_, connection.get_output(), commit_ends_request_,
                     list_changed_variables(/*is_committing=*/true)};
     if (!command_tag_.empty()) {
@@ -206,6 +234,18 @@ void announce_function_side_effects(sql::FunctionRegistry& functions) {
        {"pg_copy_logical_replication_slot", "pg_drop_replication_slot"}) {
     functions.add_precondition(name, [](const sql::FunctionCall& call) {
       get_session(call.session).record_slot_name(call[0].get_text());
+    });
+  }
+  for (const std::string_view name :
+       {"pg_copy_logical_replication_slot", "pg_drop_replication_slot",
+        "pg_logical_slot_get_binary_changes", "pg_logical_slot_get_changes",
+        "pg_logical_slot_peek_binary_changes", "pg_logical_slot_peek_changes",
+        "pg_replication_slot_advance"}) {
+    functions.add_precondition(name, [](const sql::FunctionCall& call) {
+      if (SessionRelay* relay = get_session(call.session).get_relay();
+          relay != nullptr && !call[0].is_null()) {
+        relay->check_slot_name(call[0].get_text());
+      }
     });
   }
   functions.add_precondition("pg_logical_emit_message", [](const sql::FunctionCall& call) {

@@ -45,6 +45,8 @@ class ResumeReporter final : public SessionRelay {
   void write_resume_point(bool is_skipping_until_sync) override;
   void announce_side_effect() override;
   void mark_irrevocable() override;
+  void check_slot_name(std::string_view slot_name) override;
+  void write_statement_types(std::string_view statement_name) override;
   void expect_commit(std::string_view command_tag, bool ends_request) override;
   std::string make_commit_tag() override;
   void confirm_commit() override;
@@ -57,6 +59,7 @@ class ResumeReporter final : public SessionRelay {
   };
 
   gateway::LinkStream& get_stream();
+  void wait_for_relay();
   void write_token();
   void write_point(gateway::ResumePoint& point);
   gateway::SessionState list_changed_variables(bool is_committing);
@@ -73,6 +76,7 @@ class ResumeReporter final : public SessionRelay {
   uint64_t point_flush_count_ = 0;  // Includes the flush that sent the point.
   uint64_t settings_version_ = 0;
   gateway::SessionState variables_;
+  size_t statement_types_size_ = 0;  // Of the output since then, which the client does not get.
   bool has_announced_side_effect_ = false;
 
   // The arguments of expect_commit, for the message that ends at commit_offset_.

@@ -106,9 +106,19 @@ void Session::set_primary_term(Term term) {
   reported_settings_version_ = 0;  // For in_hot_standby.
 }
 
+std::optional<slot::Scope> find_slot_scope(node::Node& node, std::string_view slot_name) {
+  const std::vector<slot::Slot> slots = node.get_slot_service().list_applied_slots();
+  const auto slot = std::ranges::find(slots, slot_name, &slot::Slot::name);
+  return slot != slots.end() ? std::optional(slot->scope) : std::nullopt;
+}
+
+Error make_foreign_slot_error() {
+  return make_demotion_error().with_detail("A local slot belongs to one node.");
+}
+
 void Session::record_local_slot() {
   if (is_relayed_by_node_) {
-    throw make_demotion_error().with_detail("A local slot belongs to one node.");
+    throw make_foreign_slot_error();
   }
   if (!std::exchange(has_used_local_slot_, true)) {
     announce_side_effect();
@@ -116,10 +126,7 @@ void Session::record_local_slot() {
 }
 
 void Session::record_slot_name(std::string_view slot_name) {
-  if (std::ranges::any_of(get_node().get_slot_service().list_applied_slots(),
-                          [slot_name](const slot::Slot& slot) {
-                            return slot.scope == slot::Scope::kLocal && slot.name == slot_name;
-                          })) {
+  if (find_slot_scope(get_node(), slot_name) == slot::Scope::kLocal) {
     record_local_slot();
   }
 }

@@ -15,6 +15,7 @@
 #include "server/session/transaction_block.h"
 #include "server/settings/configuration.h"
 #include "server/settings/setting_service.h"
+#include "slot/slot.h"
 #include "sql/functions/object_names.h"
 #include "sql/session_context.h"
 
@@ -248,6 +249,12 @@ class Session final : public sql::SessionContext {
   std::shared_ptr<const void> held_object_;
   std::unique_ptr<DeferredAdvances> deferred_advances_;  // Null until its first use.
 };
+
+// Returns nullopt if `node` has no such slot.
+std::optional<slot::Scope> find_slot_scope(node::Node& node, std::string_view slot_name);
+
+// Returns the fatal 57P01 for the use of a local slot by a session that a node relays.
+Error make_foreign_slot_error();
 
 // Every context that the server passes to the SQL engine is a Session.
 inline Session& get_session(sql::SessionContext& context) { return static_cast<Session&>(context); }

@@ -20,6 +20,13 @@ class SessionRelay {
   // only before the client sees the result.
   virtual void mark_irrevocable() = 0;
 
+  // Call it before using `slot_name`. If that is a local slot of the relay's node, the relay ends
+  // the session.
+  virtual void check_slot_name(std::string_view slot_name) = 0;
+
+  // Call it before ParseComplete. Another node could infer other types from the same text.
+  virtual void write_statement_types(std::string_view statement_name) = 0;
+
   // Describes the rest of the current message's response if the next commit succeeds: an optional
   // CommandComplete, and ReadyForQuery if `ends_request`.
   virtual void expect_commit(std::string_view command_tag, bool ends_request) = 0;

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/checksum.h"
 #include "node/node.h"
 #include "server/session/session.h"
 
@@ -17,11 +18,11 @@ constexpr size_t kPortalOverhead = size_t{8} << 10;
 enum class ExportKind : uint8_t {
   kText,  // The text and the parameter types.
   kSavedPlan,
-  kDescribedText,  // From cluster version 3: the result columns, and then as kText.
+  kDescribedText,  // From cluster version 3: the checksum of the result columns, then as kText.
 };
 
 // Covers what sql::check_same_columns compares.
-std::string encode_columns(const PreparedStatement& statement) {
+uint64_t compute_column_checksum(const PreparedStatement& statement) {
   std::string bytes;
   ByteWriter writer(bytes);
   if (const ResultColumns* columns = statement.find_result_columns()) {
@@ -32,7 +33,7 @@ std::string encode_columns(const PreparedStatement& statement) {
       writer.write_fixed(column.type.typmod);
     }
   }
-  return bytes;
+  return compute_checksum(bytes);
 }
 
 bool can_save(const PreparedStatement& statement) {
@@ -115,7 +116,7 @@ std::string StatementRegistry::export_statement(std::string_view name) const {
   }
   writer.write_fixed(kind);
   if (kind == ExportKind::kDescribedText) {
-    writer.write_string(encode_columns(*entry.statement));
+    writer.write_fixed(compute_column_checksum(*entry.statement));
   }
   if (!entry.statement) {
     writer.write_bytes(entry.saved_plan->read_description());
@@ -148,6 +149,31 @@ void StatementRegistry::import_statement(const std::string& name, std::string_vi
   statements_[name] = std::move(entry);
 }
 
+std::string StatementRegistry::export_types(std::string_view name) {
+  const PreparedStatementPtr& statement = get_entry(name).statement;
+  std::string bytes;
+  ByteWriter writer(bytes);
+  writer.write_fixed(compute_column_checksum(*statement));
+  for (const types::Type& type : statement->get_parameter_types()) {
+    writer.write_varint(type.oid);
+  }
+  return bytes;
+}
+
+void StatementRegistry::add_typed_statement(std::string_view name, std::string_view text,
+                                            std::string_view exported_types,
+                                            UtilityFinder find_utility) {
+  protocol::MessageReader reader(exported_types);
+  std::string bytes;
+  ByteWriter writer(bytes);
+  writer.write_fixed(ExportKind::kDescribedText);
+  writer.write_fixed(reader.read_fixed<uint64_t>());
+  writer.write_string(text);
+  writer.write_bytes(reader.get_remaining());
+  import_statement(std::string(name), bytes, find_utility);
+  record_change(name);
+}
+
 void StatementRegistry::add_unprepared_statement(std::string_view name, std::string_view text,
                                                  std::span<const Oid> parameter_oids,
                                                  UtilityFinder find_utility) {
@@ -167,9 +193,9 @@ PreparedStatementPtr StatementRegistry::prepare_imported_statement(std::string_v
   const absl::Cleanup restore_depth = [this] { --import_depth_; };
   check_execute_depth(++import_depth_);
   protocol::MessageReader reader(bytes);
-  std::optional<std::string_view> described_columns;
+  std::optional<uint64_t> column_checksum;
   if (reader.read_fixed<ExportKind>() == ExportKind::kDescribedText) {
-    described_columns = reader.read_string();
+    column_checksum = reader.read_fixed<uint64_t>();
   }
   session_.begin_statement();
   std::vector<sql::Statement> parsed = session_.parse_statements(reader.read_string());
@@ -183,8 +209,8 @@ PreparedStatementPtr StatementRegistry::prepare_imported_statement(std::string_v
   const Utility* utility = find_utility_(*parsed[0].root);
   auto statement =
       std::make_shared<PreparedStatement>(session_, std::move(parsed[0]), parameter_oids, utility);
-  // The cursor or statement that FETCH or EXECUTE names may have been replaced.
-  if (described_columns && *described_columns != encode_columns(*statement)) {
+  // A table may have changed, or the cursor or statement that FETCH or EXECUTE names.
+  if (column_checksum && *column_checksum != compute_column_checksum(*statement)) {
     sql::throw_changed_columns();
   }
   return statement;

@@ -39,7 +39,13 @@ class StatementRegistry {
   void import_statement(const std::string& name, std::string_view bytes,
                         UtilityFinder find_utility);
 
-  // Adds a statement that is prepared when it is first used.
+  // Returns the parameter and result types of a statement that was just added, without its text.
+  std::string export_types(std::string_view name);
+
+  // Both add a statement that is prepared when it is first used. With the first, it keeps its
+  // parameter types, and gets 0A000 if its result columns have changed.
+  void add_typed_statement(std::string_view name, std::string_view text,
+                           std::string_view exported_types, UtilityFinder find_utility);
   void add_unprepared_statement(std::string_view name, std::string_view text,
                                 std::span<const Oid> parameter_oids, UtilityFinder find_utility);
 

@@ -1,0 +1,20 @@
+# Bug: recovered statement changes types
+
+**Found by** an independent tester (a model).
+
+**Symptom.** After a crash between a commit and its response, a statement that the request had prepared could have
+other types than the client was told. pgjdbc read the `real` 15 as 1097859072, and a binary 1.5 was stored as
+1.0695475e+09.
+
+**Cause.** The next primary sent the logged descriptions, but parsed the text again with the current catalog and
+settings. A partly answered request had the same gap for result columns.
+
+**Fix.** A message for the relay precedes each ParseComplete, with the parameter types and a checksum of the
+result columns. It is thus part of a logged response, and the relay returns it for a partial one. The next primary
+prepares the statement at its first use with those types, and gives 0A000 if its columns differ. Logging the whole
+statement would have put texts with passwords into the WAL.
+
+**Test.** `test_statement_keeps_the_types_that_its_client_knows` in `tests/integration/test_link_failures.py`.
+
+**Cost.** 13 bytes and the parameter types for each relayed Parse, also in its commit record. It needs cluster
+version 3 and a gateway of this release.
