@@ -12,6 +12,9 @@ rows.
 they come. If a hash key or probe raises a data exception, the join evaluates its whole condition on each pair
 of rows instead. Hashing only infallible keys would have made every join on `a.x + 1 = b.y` quadratic.
 
+A tester of that fix (a model) found that `a.id = b.id AND a.id = 2` did not guard a condition on `b`. The rewriter
+now derives `b.id = 2` for a scan that has a condition that can fail, or that a volatile call reads.
+
 **Test.** `tests/integration/sql_cases/condition_order.sql`.
 
 **Cost.** A join that used to fail on a key now takes quadratic time. The key of an index lookup, and a hash key

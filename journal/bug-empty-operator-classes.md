@@ -6,4 +6,6 @@
 
 **Cause.** `pg_opclass` is empty, and each element of `indclass` is 0.
 
-The bug is open. A case of `test_query_returns_expected_value` shows it.
+**Fix.** `pg_opclass` lists the default class of each sortable type, under the type's OID, and `indclass` names it.
+
+**Test.** `tests/integration/sql_cases/indexes.sql`.

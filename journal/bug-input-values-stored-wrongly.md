@@ -18,3 +18,8 @@ longer does.
 
 `AT TIME ZONE 'CST'` still ignores the session's zone, unlike in PostgreSQL 18. It is immutable, so stored
 indexes and checks depend on its result.
+
+A tester of these fixes (a model) found that a POSIX zone such as `CST-8` lost its abbreviation, and that `time`
+rejected those without a fixed offset, such as `MSK`. Both are fixed. `time`, `timestamp` and `date` still reject
+an abbreviation that only the session's zone has, such as `WIB`: their input is immutable here, so a stored
+definition with such a literal would fail in other sessions.

@@ -8,8 +8,13 @@ Found by an independent tester of the query fixes (a model).
 
 **Cause.** Only inner joins are reordered, so the call ran before the join that removes its rows.
 
-**Fix, partial.** A `LEFT JOIN` after a volatile item becomes an inner join if `WHERE` compares one of its columns.
-An inner join on a unique key moves before the `LEFT JOIN` of a volatile item. Other inner joins stay, because
-they could repeat the call, and so do joins outside a subquery. `docs/query-execution.md` lists these cases.
+**Fix.** In a join with a volatile lateral item, the planner orders the nullable side of an outer join like any
+other input that depends on earlier ones, so the call comes last and its result is stored. The rewriter merges a
+plain subquery with such an item into its parent. A second table with a call of its own is joined with that call
+first, where a cross join had repeated the call. An earlier attempt rewrote only two shapes of `LEFT JOIN`.
 
-**Test.** `test_lateral_call_drops_only_the_selected_slots` in `tests/integration/test_volatile_calls.py`.
+**Cost.** The second table's joined rows are hashed, so they must fit in memory. `docs/query-execution.md` lists
+the joins that still do not limit the calls.
+
+**Test.** `test_lateral_call_drops_only_the_selected_slots`, `test_condition_drops_only_the_selected_slots` and
+`test_every_consumed_change_is_returned` in `tests/integration/test_volatile_calls.py`.

@@ -6,4 +6,6 @@
 
 **Cause.** `evaluate_array` gives every array the lower bound 1, but a vector's is 0.
 
-The bug is open. A case of `test_query_returns_expected_value` shows it.
+**Fix.** A constructed vector gets the lower bound 0.
+
+**Test.** `tests/integration/sql_cases/evaluation.sql`.

@@ -9,7 +9,7 @@ Found by an independent tester of the query fixes (a model), as a regression aft
 `s.slot_name = 'a'` from the equalities.
 
 **Fix.** A volatile condition follows the joins that can remove its rows, unless a volatile lateral item needs it
-first. The cost: where a join repeats a row, the condition runs once per joined row, as in 0.2.0, and so more
-often than in PostgreSQL.
+first. Its result is kept until the row that it reads changes, so a later join that repeats the row does not
+repeat the call. Unlike in PostgreSQL, it does not run for a row that a join removes.
 
 **Test.** `test_condition_drops_only_the_selected_slots` in `tests/integration/test_volatile_calls.py`.

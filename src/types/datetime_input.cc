@@ -58,9 +58,10 @@ class DatetimeParser {
     }
     check_syntax(!has_fields(kDaylightSaving) || offset_seconds_);
     if (type_ == kTime) {
-      // Only a fixed offset is known without a whole date.
+      // Only a fixed offset or an abbreviation is accepted without a whole date.
       check_syntax(has_fields(kClock) && !has_fields(kWeekday) && !has_month_name_ &&
-                   (day || offset_seconds_ || (!zone_ && (fields_ & kWholeDate) == 0)));
+                   (day || offset_seconds_ ||
+                    ((!zone_ || !abbreviation_.empty()) && (fields_ & kWholeDate) == 0)));
       return time_;
     }
     check_syntax(day.has_value());

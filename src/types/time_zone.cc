@@ -104,7 +104,25 @@ std::optional<int> parse_offset_hours(std::string_view text) {
   return std::nullopt;
 }
 
+std::string format_magnitude(int offset_seconds) {
+  const int magnitude = std::abs(offset_seconds);
+  std::string text =
+      fmt::format("{:02}:{:02}:{:02}", magnitude / 3600, magnitude / 60 % 60, magnitude % 60);
+  while (text.ends_with(":00")) {
+    text.resize(text.size() - 3);
+  }
+  return text;
+}
+
 }  // namespace
+
+TimeZone::TimeZone(absl::TimeZone zone, std::string_view posix_abbreviation) : zone_(zone) {
+  constexpr size_t kMinPosixLength = 3;
+  if (posix_abbreviation.size() >= kMinPosixLength &&
+      posix_abbreviation.size() < posix_abbreviation_.size()) {
+    std::ranges::transform(posix_abbreviation, posix_abbreviation_.begin(), absl::ascii_tolower);
+  }
+}
 
 std::optional<TimeZone> TimeZone::find_by_name(std::string_view name) {
   if (convert_to_lower(name) == "utc") {
@@ -115,11 +133,12 @@ std::optional<TimeZone> TimeZone::find_by_name(std::string_view name) {
     return TimeZone(zone);
   }
   Scanner scanner(name);
+  std::string_view abbreviation;
   if (scanner.consume('<')) {
-    scanner.read_while([](char character) { return character != '>'; });
+    abbreviation = scanner.read_while([](char character) { return character != '>'; });
     scanner.consume('>');
   } else {
-    scanner.read_while(absl::ascii_isalpha);
+    abbreviation = scanner.read_while(absl::ascii_isalpha);
   }
   // POSIX has no HHMM form, and the writer of "GMT+0200" means the opposite sign.
   Scanner hour_scanner = scanner;
@@ -130,7 +149,7 @@ std::optional<TimeZone> TimeZone::find_by_name(std::string_view name) {
       std::abs(*seconds) > kMaxOffsetSeconds) {
     return std::nullopt;
   }
-  return TimeZone(absl::FixedTimeZone(static_cast<int>(-*seconds)));
+  return TimeZone(absl::FixedTimeZone(static_cast<int>(-*seconds)), abbreviation);
 }
 
 std::optional<ZoneAbbreviation> find_zone_abbreviation(std::string_view name) {
@@ -160,16 +179,20 @@ std::optional<TimeZone> TimeZone::parse_setting(std::string_view value) {
 
 std::string TimeZone::normalize_setting(std::string_view value) {
   if (const std::optional<int> seconds = parse_offset_hours(value)) {
-    const int magnitude = std::abs(*seconds);
-    std::string offset =
-        fmt::format("{:02}:{:02}:{:02}", magnitude / 3600, magnitude / 60 % 60, magnitude % 60);
-    while (offset.ends_with(":00")) {
-      offset.resize(offset.size() - 3);
-    }
+    const std::string offset = format_magnitude(*seconds);
     return *seconds < 0 ? fmt::format("<-{0}>+{0}", offset) : fmt::format("<+{0}>-{0}", offset);
   }
   const std::string* file_name = find_zone_file_name(value);
   return file_name != nullptr ? *file_name : absl::AsciiStrToUpper(std::string(value));
+}
+
+std::string TimeZone::get_internal_name() const {
+  const std::string_view abbreviation = get_posix_abbreviation();
+  if (abbreviation.empty()) {
+    return zone_.name();
+  }
+  const int seconds = zone_.At(kEpochTime).offset;
+  return fmt::format("<{}>{}{}", abbreviation, seconds < 0 ? '+' : '-', format_magnitude(seconds));
 }
 
 std::optional<TimeZone> TimeZone::find_by_internal_name(const std::string& name) {

@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -38,17 +39,21 @@ class TimeZone {
   static std::string normalize_setting(std::string_view value);
 
   // Convert to and from a name that identifies the zone on every node.
-  std::string get_internal_name() const { return zone_.name(); }
+  std::string get_internal_name() const;
   static std::optional<TimeZone> find_by_internal_name(const std::string& name);
+
+  // Returns "cst" for the POSIX zone "CST-8", and nothing for a zone of the database.
+  std::string_view get_posix_abbreviation() const { return posix_abbreviation_.data(); }
 
   // Convert between timestamptz and timestamp. Infinite values are returned unchanged.
   int64_t convert_to_local(WallTime time) const;
   WallTime convert_to_utc(int64_t local_time) const;
 
  private:
-  explicit TimeZone(absl::TimeZone zone) : zone_(zone) {}
+  explicit TimeZone(absl::TimeZone zone, std::string_view posix_abbreviation = {});
 
   absl::TimeZone zone_;
+  std::array<char, 11> posix_abbreviation_{};  // PostgreSQL compares up to ten characters.
 };
 
 }  // namespace walshift::types

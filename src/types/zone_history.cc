@@ -69,6 +69,10 @@ struct OffsetChange {
 using ZoneHistory = std::map<std::string, std::vector<OffsetChange>, std::less<>>;
 
 ZoneHistory read_history(const TimeZone& source) {
+  if (const std::string_view name = source.get_posix_abbreviation(); !name.empty()) {
+    const auto offset = static_cast<int>(source.convert_to_local(0) / kMicrosecondsPerSecond);
+    return {{std::string(name), {{0, offset}}}};
+  }
   // Later transitions only repeat a yearly rule.
   constexpr absl::Time kEndTime = absl::FromUnixSeconds(INT32_MAX);
   absl::TimeZone zone;

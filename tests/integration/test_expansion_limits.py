@@ -101,3 +101,10 @@ def test_binder_obeys_statement_timeout(connection, call_count, timeout):
     connection.execute(f"SET statement_timeout = '{timeout}'")
     query = f"SELECT ARRAY[{repeat_text('sum(1+{})', call_count)}] WHERE missing"
     assert capture_outcome(connection, query) == "57014"
+
+
+def test_stored_scans_release_large_values(start_cluster):
+    scan = "(SELECT length(x) FROM repeat('x', 3000000 + (random() * 0)::int) x WHERE i > -{})"
+    query = f"SELECT least({repeat_text(scan, 80)}) FROM generate_series(1, 2) i"
+    with run_node(start_cluster) as (node, _):
+        assert node.execute(query) == [(3000000,)] * 2

@@ -95,6 +95,8 @@ def test_copy_drops_no_row(connection, options, columns, data, expected):
     ("2024-01-01 10:00 PST", {"UTC": -8, "Asia/Manila": 8, "America/Los_Angeles": -8}),
     ("2024-07-01 10:00 EST", {"America/New_York": -5, "UTC": -5}),
     ("2024-07-01 10:00 IST", {"Asia/Kolkata": 5.5, "Europe/Dublin": 1, "UTC": 2}),
+    ("2020-07-01 12:00 CST", {"CST-8": 8, "HKT-8": -6, "<CST>+3:30": -3.5}),
+    ("2020-07-01 12:00 UTC", {"UTC": 0, "UTC+3": -3}),
     ("2012-07-01 10:00 MSK", {"UTC": 4, "Europe/Moscow": 4}),
     ("2005-07-01 10:00 MSK", {"UTC": 3, "Europe/Moscow": 3}),
     ("2024-07-01 10:00 SGT", {"UTC": 8}), ("2024-07-01 10:00 NPT", {"UTC": 5.75}),
@@ -105,6 +107,11 @@ def test_abbreviation_has_the_offset_of_the_session_zone(connection, literal, of
         connection.execute(f"SET TimeZone = '{zone}'")
         for result in connection.pgconn.exec_(query), connection.pgconn.exec_params(query, []):
             assert float(result.get_value(0, 0)) == offset * 3600, zone
+
+
+def test_time_accepts_an_abbreviation_without_a_fixed_offset(connection):
+    rows = connection.execute("SELECT time '10:00 MSK'::text, time '10:00 SGT'::text").fetchall()
+    assert rows == [("10:00:00", "10:00:00")]
 
 
 @pytest.mark.parametrize("old_type, literal", [

@@ -70,6 +70,16 @@ OTHER_QUERIES = [
     " JOIN orders p ON p.id = o.id WHERE p.id > 0",
     f"SELECT count(n) FROM orders o CROSS JOIN abs({CALL} * o.step) n"
     " LEFT JOIN lines l ON l.id = o.id + 10 WHERE coalesce(l.id, n) <> 11",
+    f"SELECT count(*) FROM orders o JOIN lines l ON l.order_id = o.id WHERE {CALL} + o.id > 0",
+    f"SELECT o.id, x.* FROM orders o LEFT JOIN (SELECT p.id, 1 AS one, n + 1 FROM orders p,"
+    f" abs({CALL} * p.step) n WHERE p.id > 2) x ON x.id = o.id ORDER BY 1",
+    f"SELECT {CALL} BETWEEN 2 AND 4, {CALL} NOT BETWEEN SYMMETRIC {CALL} AND 9 FROM orders",
+    f"SELECT (SELECT {CALL}) BETWEEN 1 AND 1",
+    f"SELECT {CALL}, rank() OVER (ORDER BY {CALL} DESC), count(*) OVER (ORDER BY {CALL} DESC)"
+    " FROM orders",
+    f"SELECT {CALL} % 2, {CALL} % 2 < 2, count(*) OVER (PARTITION BY {CALL} % 2) FROM orders",
+    f"SELECT 1 FROM (SELECT count(*) FROM (SELECT {CALL} FROM orders) s) q",
+    f"SELECT 1 FROM orders o, LATERAL (SELECT sum(n / step) FROM abs({CALL} + id) n) q",
     "WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL"
     f" SELECT i + 1 FROM r, abs({CALL}) n WHERE i < 4) SELECT count(*) FROM r",
 ]
@@ -140,6 +150,11 @@ MATCH = "strpos(c.data, r.name) > 0"
     "SELECT count(*) FROM routes r JOIN pg_replication_slots s ON r.slot = s.slot_name,"
     f" LATERAL (SELECT data FROM {CHANGES}) c WHERE {MATCH}",
     f"SELECT count(*) FROM (SELECT ({FEED}).lsn, ({FEED}).data) c WHERE data LIKE 'table%'",
+    f"SELECT count(*) FROM pg_replication_slots s LEFT JOIN {CHANGES} c ON true"
+    f" JOIN routes r ON r.slot = s.slot_name WHERE {MATCH}",
+    f"SELECT count(*) FROM pg_replication_slots s, {CHANGES} c, pg_replication_slots t,"
+    " pg_logical_slot_get_changes(t.slot_name, NULL, NULL) d WHERE s.slot_name = 'feed'"
+    " AND t.slot_name = 'other' AND c.data = d.data AND c.data LIKE 'table%'",
 ])
 def test_every_consumed_change_is_returned(backlog, query):
     assert backlog.execute(query).fetchall() == [(3,)]
@@ -154,6 +169,12 @@ def test_every_consumed_change_is_returned(backlog, query):
      ["other"]),
     ("LEFT JOIN {call} ON true"
      " JOIN routes r ON r.team = 'search' AND r.name = 'e1' AND r.slot = s.slot_name", ["other"]),
+    ("LEFT JOIN {call} ON true JOIN routes r ON r.slot = s.slot_name", ["other"]),
+    ("CROSS JOIN {call} LEFT JOIN routes r ON r.slot = s.slot_name WHERE r.slot IS NULL", ["feed"]),
+    ("LEFT JOIN {call} ON true LEFT JOIN routes r ON r.slot = s.slot_name WHERE r.name LIKE 'e%'",
+     ["other"]),
+    ("CROSS JOIN {call} RIGHT JOIN routes r ON r.slot = s.slot_name WHERE r.slot = 'feed'",
+     ["other"]),
 ])
 def test_lateral_call_drops_only_the_selected_slots(backlog, clauses, expected_names):
     backlog.execute("SELECT FROM pg_replication_slots s "
@@ -171,11 +192,49 @@ def test_lateral_call_drops_only_the_selected_slots(backlog, clauses, expected_n
     "{slots} JOIN routes r ON name = 'e1' AND {drop} WHERE slot_name LIKE 'fe%'",
     "{slots} WHERE {drop} AND slot_name LIKE 'fe%'",
     "{slots} WHERE {drop} AND slot_name = (SELECT min(slot::text) FROM routes)",
+    "{slots} JOIN routes r ON r.slot = slot_name WHERE {drop}",
+    "{slots} LEFT JOIN routes r ON r.slot = slot_name WHERE name LIKE 'e%' AND {drop}",
+    "(SELECT slot_name FROM {slots}, {call}) d JOIN routes r ON r.slot = slot_name",
+    "routes r, (SELECT * FROM (SELECT slot_name || '!' AS label FROM {slots}"
+    " LEFT JOIN {call} ON true WHERE NOT active) c) d WHERE r.slot || '!' = label",
+    "(SELECT slot_name FROM {slots}, {call}) d WHERE slot_name LIKE 'fe%'",
+    "(SELECT slot_name FROM {slots}, {call}) d WHERE slot_name IN (SELECT slot FROM routes)",
 ])
 def test_condition_drops_only_the_selected_slots(backlog, clauses):
+    call = "pg_drop_replication_slot(s.slot_name)"
     backlog.execute("SELECT FROM " + clauses.format(
-        slots="pg_replication_slots s", drop="pg_drop_replication_slot(s.slot_name)::text = ''"))
+        slots="pg_replication_slots s", call=call, drop=f"{call}::text = ''"))
     assert backlog.execute("SELECT slot_name FROM pg_replication_slots").fetchall() == [("other",)]
+
+
+@pytest.mark.parametrize("source", [
+    "changes", "labeled_changes", "sorted_changes", "nested_changes", "united_changes",
+    "(TABLE changes UNION ALL SELECT 'none', '') u",
+    "(SELECT slot_name, data FROM changes GROUP BY 1, 2) g"])
+def test_outer_condition_limits_the_consumed_slots(backlog, source):
+    rows = f"FROM pg_replication_slots s, {CHANGES} c"
+    try:
+        backlog.execute(f"""
+            CREATE VIEW changes AS SELECT slot_name, data {rows};
+            CREATE VIEW labeled_changes AS SELECT slot_name || '' AS slot_name, data {rows};
+            CREATE VIEW sorted_changes AS SELECT slot_name, data {rows} ORDER BY lsn;
+            CREATE VIEW nested_changes AS SELECT * FROM (SELECT * {rows}) x WHERE data <> '';
+            CREATE VIEW united_changes AS SELECT 'feed' AS slot_name, data FROM {FEED}
+              UNION ALL SELECT 'other', data FROM {FEED.replace("feed", "other")}""")
+        query = f"SELECT count(*) FROM {source} WHERE data LIKE 'table%' AND slot_name LIKE 'fe%'"
+        assert backlog.execute(query).fetchall() == [(3,)]
+        assert backlog.execute("SELECT count(*) FROM pg_logical_slot_peek_changes('other', NULL,"
+                               " NULL) WHERE data LIKE 'table%'").fetchall() == [(3,)]
+    finally:
+        backlog.execute("DROP VIEW changes, labeled_changes, sorted_changes, nested_changes,"
+                        " united_changes")
+
+
+def test_outer_condition_does_not_fail_on_a_hidden_row(connection):
+    with connection.transaction(force_rollback=True):
+        connection.execute("CREATE VIEW divisors AS SELECT n FROM generate_series(0, 2) n,"
+                           " floor(n + random()) r WHERE r > 0")
+        assert connection.execute("SELECT n FROM divisors WHERE 2 / n = 1").fetchall() == [(2,)]
 
 
 def test_stored_result_of_a_function_spills(connection):

@@ -23,10 +23,6 @@ CASES = {
         ["CREATE TABLE notes (id int, body text)", "ALTER TABLE notes REPLICA IDENTITY FULL",
          "INSERT INTO notes VALUES (1, repeat(chr(1), 9000000))", CREATE_SLOT,
          "UPDATE notes SET id = 2"], [COUNT_CHANGES]),
-    "stored-function-scan-memory": (
-        [], ["SELECT " + format_list("(SELECT length(body) FROM repeat('x', 3000000 +"
-                                     " (random() * 0)::int) body WHERE i > -{})", 80, "+")
-             + " FROM generate_series(1, 2) i"]),
     "regexp-cache-and-cursor-memory": (
         ["CREATE TABLE notes AS SELECT repeat('x', 4000000) AS body FROM generate_series(1, 3) i"],
         ["BEGIN", format_list("DECLARE rows{0} CURSOR FOR SELECT length(body) FROM notes;"

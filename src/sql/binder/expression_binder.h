@@ -54,4 +54,7 @@ void bind_window_definition(const Node& definition, WindowCall& call, Scope& sco
 // Binds the WINDOW clause, whose errors and aggregates count even if no call uses it.
 void check_window_clause(const Node& definitions, Scope& scope);
 
+// Unlike is_volatile, this enters subqueries.
+bool has_volatile_call(const Expression& expression);
+
 }  // namespace walshift::sql

@@ -37,7 +37,7 @@ void infer_parameter_type(Expression& parameter, Oid type, CastContext context, 
 bool has_explicit_zone(std::string_view literal, Oid type) {
   static const types::FormatOptions shifted{*types::TimeZone::parse_setting("1")};
   // Any other word can be an abbreviation that some zone defines in its own way.
-  constexpr std::string_view kPlainWords[] = {"t", "z", "utc", "bc", "epoch", "infinity", "null"};
+  constexpr std::string_view kPlainWords[] = {"t", "z", "bc", "epoch", "infinity", "null"};
   for (types::Scanner scanner(literal); !scanner.is_at_end(); scanner.read_character()) {
     const std::string word = types::convert_to_lower(scanner.read_while(absl::ascii_isalpha));
     if (!word.empty() && std::ranges::count(kPlainWords, word) == 0) {

@@ -99,19 +99,6 @@ Expression bind_aggregate_function(const Node& node, Scope& scope) {
   return call;
 }
 
-// Unlike is_volatile, this enters subqueries.
-bool has_volatile_call(const Expression& expression) {
-  return contains_node(expression, [](const Expression& node) {
-    bool is_found = node.function != nullptr && node.function->volatility == Volatility::kVolatile;
-    if (node.query) {
-      visit_query_expressions(get_mutable_query(node.query), [&](const Expression& root) {
-        is_found = is_found || has_volatile_call(root);
-      });
-    }
-    return is_found;
-  });
-}
-
 // Not inlined, because bind_function_call recurses and its stack frame must stay small.
 [[gnu::noinline]] Expression bind_aggregate(const Node& node, Scope& scope) {
   const Clause enclosing_clause = scope.clause;
@@ -188,6 +175,10 @@ bool has_volatile_call(const Expression& expression) {
     window.filter = bind_clause(node["agg_filter"], {"FILTER"}, scope);
   }
   bind_window_definition(node["over"], window, scope);
+  // Equal volatile keys and outputs share a result, which distinct parameters would prevent.
+  scope.state.needs_literals |=
+      std::ranges::any_of(window.partition_by, has_volatile_call) ||
+      std::ranges::any_of(window.order_by, has_volatile_call, &SortKey::expression);
   for (const WindowCall& other : scope.query->windows) {
     runtime::yield_if_due();
     if (are_calls_equal(other, window) && !has_volatile_call(window.call) &&
@@ -241,6 +232,18 @@ bool is_plain_call(const Node& node, const Scope& scope) {
 }
 
 }  // namespace
+
+bool has_volatile_call(const Expression& expression) {
+  return contains_node(expression, [](const Expression& node) {
+    bool is_found = node.function != nullptr && node.function->volatility == Volatility::kVolatile;
+    if (node.query) {
+      visit_query_expressions(get_mutable_query(node.query), [&](const Expression& root) {
+        is_found = is_found || has_volatile_call(root);
+      });
+    }
+    return is_found;
+  });
+}
 
 Expression bind_function_call(const Node& node, Scope& scope) {
   if (!is_plain_call(node, scope)) {

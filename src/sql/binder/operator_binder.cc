@@ -27,13 +27,17 @@ bool has_row_operands(const Node& node) {
   return node["lexpr"].has_type("RowExpr") && node["rexpr"].has_type("RowExpr");
 }
 
-std::vector<Expression> bind_shared_fields(const Node& node, SharedOperands& shared, Scope& scope) {
-  std::vector<Expression> fields = bind_row_fields(node, scope);
+std::vector<Expression> share_fields(std::vector<Expression> fields, SharedOperands& shared,
+                                     Scope& scope) {
   scope.add_depth(fields.size());
   for (Expression& field : fields) {
     field = shared.add_operand(std::move(field));
   }
   return fields;
+}
+
+std::vector<Expression> bind_shared_fields(const Node& node, SharedOperands& shared, Scope& scope) {
+  return share_fields(bind_row_fields(node, scope), shared, scope);
 }
 
 Expression bind_plain_operator(const Node& node, Scope& scope) {
@@ -174,22 +178,35 @@ Expression bind_in_list(const Node& node, Scope& scope) {
 Expression bind_between(const Node& node, Scope& scope) {
   const std::string& kind = node["kind"].get_string();
   SharedOperands shared(scope);
-  const std::vector<Expression> operand = bind_shared_fields(node["lexpr"], shared, scope);
-  const auto make_range_test = [&](std::vector<Expression> lower, std::vector<Expression> upper) {
-    std::vector<Expression> terms =
-        make_list(make_row_comparison(">=", operand, std::move(lower), scope));
-    terms.push_back(make_row_comparison("<=", operand, std::move(upper), scope));
+  std::unordered_map<const Node*, std::optional<std::vector<Expression>>> shared_fields;
+  // As in PostgreSQL, each comparison evaluates a volatile operand again.
+  const auto bind_operand = [&](const Node& operand) {
+    const auto [entry, is_first] = shared_fields.try_emplace(&operand);
+    if (entry->second) {
+      return *entry->second;
+    }
+    const ScopedValue rebinding(scope.state.is_rebinding, scope.state.is_rebinding || !is_first);
+    std::vector<Expression> fields = bind_row_fields(operand, scope);
+    if (std::ranges::any_of(fields, has_volatile_call)) {
+      return fields;
+    }
+    return entry->second.emplace(share_fields(std::move(fields), shared, scope));
+  };
+  const bool is_symmetric = kind.ends_with("_SYM");
+  const auto make_range_test = [&](size_t lower_index) {
+    std::vector<Expression> terms;
+    for (const size_t index : {lower_index, 1 - lower_index}) {
+      std::vector<Expression> operand = bind_operand(node["lexpr"]);
+      const Node& bound = node["rexpr"].at(index);
+      terms.push_back(make_row_comparison(
+          index == lower_index ? ">=" : "<=", std::move(operand),
+          is_symmetric ? bind_operand(bound) : bind_row_fields(bound, scope), scope));
+    }
     return make_junction(ExpressionKind::kAnd, std::move(terms));
   };
-  Expression test;
-  if (kind.ends_with("_SYM")) {
-    const std::vector<Expression> first = bind_shared_fields(node["rexpr"].at(0), shared, scope);
-    const std::vector<Expression> second = bind_shared_fields(node["rexpr"].at(1), shared, scope);
-    test = make_junction(ExpressionKind::kOr,
-                         make_list(make_range_test(first, second), make_range_test(second, first)));
-  } else {
-    std::vector<Expression> lower = bind_row_fields(node["rexpr"].at(0), scope);
-    test = make_range_test(std::move(lower), bind_row_fields(node["rexpr"].at(1), scope));
+  Expression test = make_range_test(0);
+  if (is_symmetric) {
+    test = make_junction(ExpressionKind::kOr, make_list(std::move(test), make_range_test(1)));
   }
   return shared.wrap_body(kind.starts_with("AEXPR_NOT") ? make_not(std::move(test))
                                                         : std::move(test));

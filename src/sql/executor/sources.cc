@@ -88,6 +88,10 @@ RowStream StoredScan::open_stream(Execution& execution) const {
     for (RowStream rows = input.open_stream(execution); rows.advance();) {
       result.add_values(execution.save_variables(saved_variables, values), execution);
     }
+    // Only a large row makes the block this large, and the result can outlive many other scans.
+    if (result.get_last_block_capacity() > 2 * SpillQueue::kBlockSize) {
+      result.release_memory(execution);
+    }
     return result;
   });
   while (queue.has_rows()) {
@@ -96,6 +100,7 @@ RowStream StoredScan::open_stream(Execution& execution) const {
     execution.restore_variables(saved_variables, values);
     co_yield RowReady{};
   }
+  execution.clear_variables(saved_variables);
 }
 
 RowStream StoredScanScope::open_stream(Execution& execution) const {

@@ -44,6 +44,7 @@ class SpillQueue {
 
   // Moves the last block to disk too.
   void release_memory(Execution& execution);
+  size_t get_last_block_capacity() const { return last_block_.capacity(); }
 
   bool has_rows() const {
     return read_offset_ < read_block_.size() || read_block_count_ < block_offsets_.size() ||

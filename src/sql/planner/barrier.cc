@@ -66,7 +66,7 @@ class BarrierAnalyzer {
  private:
   void add_item(const FromItem& item, bool is_nullable) {
     columns_.merge(make_variable_set(item.variables));
-    if (item.condition) {
+    if (item.condition && !item.children.empty()) {
       std::ranges::copy(split_conjunction(*item.condition), std::back_inserter(conditions_));
     }
     for (size_t i = 0; i < item.children.size(); ++i) {

@@ -15,6 +15,7 @@ struct Conjunct {
   const Expression* expression;
   VariableSet read_variables;
   bool is_volatile;
+  std::optional<VariableIndex> result_variable;  // See CachedFilter.
 
   bool reads_any(const VariableSet& variables) const {
     return have_common_variable(read_variables, variables);

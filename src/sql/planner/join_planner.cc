@@ -22,15 +22,53 @@ Variables list_variables(const VariableSet& variables) {
   return {variables.begin(), variables.end()};
 }
 
-void flatten_inner_joins(const FromItem& item, Planner::FromItems& inputs, Conjuncts& conjuncts) {
-  if (item.kind != FromKind::kJoin || item.join_kind != JoinKind::kInner) {
-    inputs.push_back(&item);
-    return;
+const FromItem& get_second_side(const FromItem& join) {
+  return join.children[join.join_kind == JoinKind::kRight ? 0 : 1];
+}
+
+// True if the nullable side of the outer `join` is to be ordered like an input of an inner join, so
+// that the joins that remove rows can precede a volatile call.
+bool is_reordered_outer_join(const FromItem& join, const Usage& statement_usage) {
+  return statement_usage.is_volatile && join.join_kind != JoinKind::kFull &&
+         !has_row_locks(get_second_side(join)) && !Usage(join.condition).is_volatile &&
+         has_volatile_lateral_item(join);
+}
+
+struct JoinLeaf {
+  const FromItem* item;
+  const FromItem* outer_join = nullptr;  // The one whose nullable side `item` is.
+};
+
+void flatten_joins(const FromItem& item, const Usage& statement_usage,
+                   std::vector<JoinLeaf>& leaves, Conjuncts& conjuncts) {
+  if (item.kind == FromKind::kJoin && item.join_kind == JoinKind::kInner) {
+    for (const FromItem& child : item.children) {
+      flatten_joins(child, statement_usage, leaves, conjuncts);
+    }
+    append_conjuncts(conjuncts, item.condition);
+  } else if (item.kind == FromKind::kJoin && is_reordered_outer_join(item, statement_usage)) {
+    flatten_joins(item.children[item.join_kind == JoinKind::kRight ? 1 : 0], statement_usage,
+                  leaves, conjuncts);
+    leaves.push_back({&get_second_side(item), &item});
+  } else {
+    leaves.push_back({&item});
   }
-  for (const FromItem& child : item.children) {
-    flatten_inner_joins(child, inputs, conjuncts);
+}
+
+// Like add_filter, but a conjunct with a result variable runs only while that is NULL.
+Operator add_conjuncts(Operator input, const Conjuncts& conjuncts) {
+  if (std::ranges::none_of(conjuncts,
+                           [](const Conjunct& each) { return each.result_variable.has_value(); })) {
+    return add_filter(std::move(input), list_expressions(conjuncts));
   }
-  append_conjuncts(conjuncts, item.condition);
+  CachedFilter step{{std::move(input), list_expressions(conjuncts)}};
+  std::ranges::transform(conjuncts, std::back_inserter(step.result_variables),
+                         &Conjunct::result_variable);
+  return step;
+}
+
+void erase_variables(VariableSet& variables, const VariableSet& erased) {
+  absl::erase_if(variables, [&](VariableIndex variable) { return erased.contains(variable); });
 }
 
 // Builds a balanced tree, so that a row of a long UNION passes through few operators.
@@ -103,8 +141,11 @@ struct Planner::JoinInput {
   bool is_volatile = false;
   // It is volatile and reads other inputs of an inner join, so it runs once for each of their rows.
   bool is_volatile_lateral = false;
-  bool is_argument_source = false;  // Such an input reads it, directly or not.
-  bool is_stored = false;           // Other inputs are joined between its arguments and it.
+  bool is_argument_source = false;       // Such an input reads it, directly or not.
+  bool is_stored = false;                // Other inputs are joined between its arguments and it.
+  const FromItem* outer_join = nullptr;  // See JoinLeaf.
+  // The variables of the inputs that must precede it: read_variables, and those of `outer_join`.
+  VariableSet required_variables;
 
   // Returns the variables whose volatile conjuncts run inside this input, before its volatile
   // calls.
@@ -113,10 +154,10 @@ struct Planner::JoinInput {
   }
 
   // The input with the highest rank is joined next. The criteria, in order: its LATERAL references
-  // are available; a condition connects it to the joined inputs; it has no side effects for rows
-  // that another input could remove; it is an argument source, whose rows later joins then repeat
-  // only consecutively; an index restricts it now; it would not get a narrower index access later;
-  // it has a filter.
+  // are available; a condition connects it to the joined inputs, or else it is not nullable; it has
+  // no side effects for rows that another input could remove; it is an argument source, whose rows
+  // later joins then repeat only consecutively; an index restricts it now; it would not get a
+  // narrower index access later; it has a filter.
   auto compute_rank(const Conjuncts& conjuncts, const VariableSet& joined_variables,
                     const VariableSet& pending_variables) const {
     runtime::yield_if_due();
@@ -125,7 +166,7 @@ struct Planner::JoinInput {
     };
     Expressions conditions;
     Expressions ready_conditions;
-    bool is_connected = have_common_variable(read_variables, joined_variables);
+    bool is_connected = have_common_variable(required_variables, joined_variables);
     for (const Conjunct& conjunct : conjuncts) {
       if (!conjunct.reads_any(variables)) {
         continue;
@@ -139,7 +180,8 @@ struct Planner::JoinInput {
     }
     const Selectivity selectivity = rate_access(*item, ready_conditions).first;
     const bool has_best_access = selectivity == rate_access(*item, conditions).first;
-    return std::tuple(!have_common_variable(read_variables, pending_variables), is_connected,
+    const bool can_join = !have_common_variable(required_variables, pending_variables);
+    return std::tuple(can_join, is_connected, is_connected || outer_join == nullptr,
                       !is_volatile_lateral, is_argument_source, selectivity, has_best_access,
                       !ready_conditions.empty());
   }
@@ -228,7 +270,11 @@ Operator Planner::plan_item(const FromItem& item, Conjuncts conjuncts) {
   stack_guard_.check_depth();
   order_conjuncts(conjuncts);
   Operator lookup = item.kind == FromKind::kJoin ? Operator() : plan_cached_lookup(item, conjuncts);
-  return lookup ? std::move(lookup) : plan_source(item, std::move(conjuncts));
+  Operator plan = lookup ? std::move(lookup) : plan_source(item, std::move(conjuncts));
+  if (item.children.empty() && item.condition) {
+    return Prefilter{std::move(plan), split_conjunction(*item.condition)};
+  }
+  return plan;
 }
 
 // Returns an empty operator unless `item` is compared with outer variables and no index serves
@@ -314,8 +360,9 @@ Operator Planner::plan_source(const FromItem& item, Conjuncts conjuncts) {
                                           plan_right_operands(*this, item, item.right_queries),
                                           &item});
     case FromKind::kJoin:
-      return item.join_kind == JoinKind::kInner ? plan_inner_join({&item}, std::move(conjuncts))
-                                                : plan_outer_join(item, std::move(conjuncts));
+      return item.join_kind == JoinKind::kInner || is_reordered_outer_join(item, usage_)
+                 ? plan_inner_join({&item}, std::move(conjuncts))
+                 : plan_outer_join(item, std::move(conjuncts));
     case FromKind::kBarrier:
       return plan_barrier(item, std::move(conjuncts), /*is_index_join=*/false);
   }
@@ -360,36 +407,51 @@ Operator Planner::plan_table(const FromItem& item, AccessChoice choice) {
       std::move(choice.remaining_conditions));
 }
 
-// Orders the inputs greedily, and applies each conjunct as early as possible. A volatile one
-// follows the joins, which can remove its rows, unless it must limit the calls of a volatile input.
 Operator Planner::plan_inner_join(const FromItems& items, Conjuncts conjuncts) {
-  FromItems leaves;
+  std::vector<JoinLeaf> leaves;
   Conjuncts on_conjuncts;
   for (const FromItem* item : items) {
-    flatten_inner_joins(*item, leaves, on_conjuncts);
+    flatten_joins(*item, usage_, leaves, on_conjuncts);
   }
-  conjuncts = merge_conjuncts(std::move(on_conjuncts), std::move(conjuncts));
   std::vector<JoinInput> inputs;
-  VariableSet pending_variables;
-  for (const FromItem* leaf : leaves) {
-    JoinInput& input = inputs.emplace_back(describe_input(*leaf));
+  VariableSet variables;
+  for (const auto& [item, outer_join] : leaves) {
+    JoinInput& input = inputs.emplace_back(describe_input(*item));
     input.is_volatile_lateral =
-        input.is_volatile && have_common_variable(input.read_variables, pending_variables);
-    pending_variables.insert(input.variables.begin(), input.variables.end());
+        input.is_volatile && have_common_variable(input.read_variables, variables);
+    input.outer_join = outer_join;
+    if (outer_join != nullptr) {
+      input.required_variables = Usage(outer_join->condition).read_variables;
+      erase_variables(input.required_variables, input.variables);
+    }
+    input.required_variables.insert(input.read_variables.begin(), input.read_variables.end());
+    variables.insert(input.variables.begin(), input.variables.end());
   }
   VariableSet argument_variables;
   for (JoinInput& input : inputs | std::views::reverse) {
     input.is_argument_source = have_common_variable(input.variables, argument_variables);
-    if (input.is_volatile_lateral || input.is_argument_source) {
+    if (input.is_argument_source) {
+      argument_variables.insert(input.required_variables.begin(), input.required_variables.end());
+    } else if (input.is_volatile_lateral) {
       argument_variables.insert(input.read_variables.begin(), input.read_variables.end());
     }
   }
+  return join_inputs(std::move(inputs), std::move(variables),
+                     merge_conjuncts(std::move(on_conjuncts), std::move(conjuncts)));
+}
+
+// Orders the inputs greedily, and applies each conjunct as early as possible. A volatile one
+// follows the joins, which can remove its rows, unless it must limit the calls of a volatile input.
+Operator Planner::join_inputs(std::vector<JoinInput> inputs, VariableSet pending_variables,
+                              Conjuncts conjuncts) {
+  stack_guard_.check_depth();
   VariableSet joined_variables;
   Operator plan;
   while (!inputs.empty()) {
-    const auto next = std::ranges::max_element(inputs, {}, [&](const JoinInput& input) {
+    const auto compute_rank = [&](const JoinInput& input) {
       return input.compute_rank(conjuncts, joined_variables, pending_variables);
-    });
+    };
+    const auto next = std::ranges::max_element(inputs, {}, compute_rank);
     for (JoinInput& input : inputs) {
       if (input.is_volatile_lateral && !input.is_stored && &input != &*next &&
           !have_common_variable(input.read_variables, pending_variables)) {
@@ -397,22 +459,96 @@ Operator Planner::plan_inner_join(const FromItems& items, Conjuncts conjuncts) {
         plan = StoredScanScope{std::move(plan), {input.item}, /*is_per_row=*/true};
       }
     }
+    plan = reset_results(std::move(plan), conjuncts, joined_variables, pending_variables);
+    if (plan && next->is_argument_source && next->outer_join == nullptr &&
+        !std::get<1>(compute_rank(*next)) &&
+        join_group(plan, *next, inputs, conjuncts, joined_variables, pending_variables)) {
+      continue;
+    }
     if (plan && next->is_volatile_lateral) {
       Conjuncts guards = take_independent_conjuncts(conjuncts, pending_variables, joined_variables);
       order_conjuncts(guards);
-      plan = add_filter(std::move(plan), list_expressions(guards));
+      plan = add_conjuncts(std::move(plan), guards);
     }
-    absl::erase_if(pending_variables,
-                   [&](VariableIndex variable) { return next->variables.contains(variable); });
+    erase_variables(pending_variables, next->variables);
     Conjuncts ready =
         take_independent_conjuncts(conjuncts, pending_variables, next->get_early_variables());
-    plan = plan ? add_join(std::move(plan), joined_variables, *next, std::move(ready),
-                           JoinKind::kInner)
-                : plan_item(*next->item, std::move(ready));
+    if (next->outer_join != nullptr) {
+      Conjuncts join_conjuncts;
+      append_conjuncts(join_conjuncts, next->outer_join->condition);
+      order_conjuncts(ready);
+      plan = add_conjuncts(add_join(std::move(plan), joined_variables, *next,
+                                    std::move(join_conjuncts), JoinKind::kLeft),
+                           ready);
+    } else {
+      plan = plan ? add_join(std::move(plan), joined_variables, *next, std::move(ready),
+                             JoinKind::kInner)
+                  : plan_item(*next->item, std::move(ready));
+    }
     joined_variables.merge(next->variables);
     inputs.erase(next);
   }
-  return add_filter(std::move(plan), list_expressions(conjuncts));
+  return add_conjuncts(std::move(plan), conjuncts);
+}
+
+// A cross join of `plan` with `source` would repeat the volatile calls for each row of `source`.
+// Joins it first with the inputs that it connects to, and moves them all from `inputs` into `plan`.
+// Returns false, and changes nothing, if none of them is such a call.
+bool Planner::join_group(Operator& plan, const JoinInput& source, std::vector<JoinInput>& inputs,
+                         Conjuncts& conjuncts, VariableSet& joined_variables,
+                         VariableSet& pending_variables) {
+  absl::flat_hash_set<const FromItem*> items;
+  const auto is_member = [&](const JoinInput& input) { return items.contains(input.item); };
+  std::vector<JoinInput> group;
+  VariableSet variables;
+  VariableSet other_variables = pending_variables;
+  other_variables.insert(joined_variables.begin(), joined_variables.end());
+  for (const JoinInput* member = &source; member != nullptr;) {
+    items.insert(member->item);
+    group.push_back(*member);
+    variables.insert(member->variables.begin(), member->variables.end());
+    erase_variables(other_variables, member->variables);
+    const auto next = std::ranges::find_if(inputs, [&](const JoinInput& input) {
+      const auto rank = input.compute_rank(conjuncts, variables, other_variables);
+      return !is_member(input) && std::get<0>(rank) && std::get<1>(rank);
+    });
+    member = next != inputs.end() ? &*next : nullptr;
+  }
+  if (std::ranges::none_of(group, &JoinInput::is_volatile_lateral)) {
+    return false;
+  }
+  std::erase_if(inputs, is_member);
+  erase_variables(pending_variables, variables);
+  HashJoin join{
+      .left = std::move(plan),
+      .right = join_inputs(std::move(group), variables,
+                           take_independent_conjuncts(conjuncts, other_variables, variables)),
+      .kind = JoinKind::kInner,
+      .left_variables = list_variables(joined_variables),
+      .right_variables = list_variables(variables)};
+  Conjuncts ready = take_independent_conjuncts(conjuncts, pending_variables);
+  order_conjuncts(ready);
+  assign_join_conditions(join, ready, joined_variables, variables);
+  plan = std::move(join);
+  joined_variables.merge(variables);
+  return true;
+}
+
+// Gives a result variable to each volatile conjunct that reads `input_variables` and none of
+// `pending_variables`. It then runs at most once for each row of `input`, even after a later join.
+Operator Planner::reset_results(Operator input, Conjuncts& conjuncts,
+                                const VariableSet& input_variables,
+                                const VariableSet& pending_variables) {
+  static const Expression kNull = make_constant(types::kBool);
+  Project reset{std::move(input)};
+  for (Conjunct& conjunct : conjuncts) {
+    if (conjunct.is_volatile && !conjunct.result_variable && conjunct.reads_any(input_variables) &&
+        !conjunct.reads_any(pending_variables)) {
+      reset.expressions.push_back(&kNull);
+      conjunct.result_variable = reset.outputs.emplace_back(allocate_variables(1).first);
+    }
+  }
+  return reset.outputs.empty() ? std::move(reset.input) : std::move(reset);
 }
 
 Operator Planner::plan_outer_join(const FromItem& join, Conjuncts conjuncts) {
@@ -439,9 +575,12 @@ Operator Planner::plan_outer_join(const FromItem& join, Conjuncts conjuncts) {
                 : Conjuncts());
   Conjuncts join_conjuncts;
   append_conjuncts(join_conjuncts, join.condition);
-  return add_filter(
+  if (kind == JoinKind::kLeft) {
+    left_plan = reset_results(std::move(left_plan), conjuncts, left_variables, right.variables);
+  }
+  return add_conjuncts(
       add_join(std::move(left_plan), left_variables, right, std::move(join_conjuncts), kind),
-      list_expressions(conjuncts));
+      conjuncts);
 }
 
 // Uses a nested loop if `right` is LATERAL or the left row narrows its index access.
@@ -453,8 +592,8 @@ Operator Planner::add_join(Operator left, const VariableSet& left_variables, con
         plan_item(*right.item,
                   take_independent_conjuncts(conjuncts, left_variables, right.variables)),
         right.item, list_variables(right.variables)};
-    return NestedLoopJoin{std::move(left),
-                          add_filter(std::move(rows), list_expressions(conjuncts))};
+    return NestedLoopJoin{std::move(left), add_filter(std::move(rows), list_expressions(conjuncts)),
+                          kind == JoinKind::kLeft, list_variables(right.variables)};
   }
   Conjuncts pair_conjuncts = conjuncts;
   Conjuncts right_conjuncts;

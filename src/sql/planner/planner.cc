@@ -245,6 +245,14 @@ Operator Planner::plan_input(const Query& query, Variables& input_variables, boo
     input_variables.assign(from_variables.begin(), from_variables.end());
   }
   for (const std::vector<const WindowCall*>& calls : group_window_calls(query)) {
+    // An output can read the value of a key. See share_window_keys in rewriter.cc.
+    const auto save_key = [&](const Expression& key) {
+      if (key.kind == ExpressionKind::kLet) {
+        input_variables.push_back(key.index);
+      }
+    };
+    std::ranges::for_each(calls[0]->partition_by, save_key);
+    std::ranges::for_each(calls[0]->order_by, save_key, &SortKey::expression);
     plan = Window{std::move(plan), calls, input_variables};
     std::ranges::transform(calls, std::back_inserter(input_variables), &WindowCall::variable);
   }

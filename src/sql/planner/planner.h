@@ -55,6 +55,13 @@ class Planner {
   Operator plan_barrier(const FromItem& barrier, Conjuncts conjuncts, bool is_index_join);
   Operator plan_table(const FromItem& item, AccessChoice choice);
   Operator plan_inner_join(const FromItems& items, Conjuncts conjuncts);
+  Operator join_inputs(std::vector<JoinInput> inputs, VariableSet pending_variables,
+                       Conjuncts conjuncts);
+  bool join_group(Operator& plan, const JoinInput& source, std::vector<JoinInput>& inputs,
+                  Conjuncts& conjuncts, VariableSet& joined_variables,
+                  VariableSet& pending_variables);
+  Operator reset_results(Operator input, Conjuncts& conjuncts, const VariableSet& input_variables,
+                         const VariableSet& pending_variables);
   Operator plan_outer_join(const FromItem& join, Conjuncts conjuncts);
   Operator add_join(Operator left, const VariableSet& left_variables, const JoinInput& right,
                     Conjuncts conjuncts, JoinKind kind);

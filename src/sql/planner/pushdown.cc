@@ -6,6 +6,7 @@
 #include "sql/functions/function.h"
 #include "sql/planner/conditions.h"
 #include "sql/planner/infallible.h"
+#include "sql/planner/semi_joins.h"
 
 namespace walshift::sql {
 namespace {
@@ -93,8 +94,9 @@ bool substitute_variables(Expression& condition, const Definitions& definitions)
 
 // What happens to rows between the step that gets a condition and the step that it came from.
 struct SkippedSteps {
-  bool compares_rows = false;  // Grouping, DISTINCT or a window partition.
-  bool removes_rows = false;   // A condition that can fail must not see the removed values.
+  bool compares_rows = false;   // Grouping, DISTINCT or a window partition.
+  bool removes_rows = false;    // A condition that can fail must not see the removed values.
+  bool ignores_errors = false;  // Unless it is for a Prefilter.
 };
 
 // Returns those `conditions` that can be evaluated where `definitions` can.
@@ -106,7 +108,8 @@ Conditions translate_conditions(const Expressions& conditions, const Definitions
     runtime::yield_if_due();
     if (can_copy(*condition) && (!steps.compares_rows || respects_equality(*condition))) {
       Expression copy = *condition;
-      if (substitute_variables(copy, definitions) && (!steps.removes_rows || is_infallible(copy)) &&
+      if (substitute_variables(copy, definitions) &&
+          (!steps.removes_rows || steps.ignores_errors || is_infallible(copy)) &&
           (node_count += count_nodes(copy)) <= kMaxCopiedNodeCount) {
         result.push_back(std::move(copy));
         continue;
@@ -125,18 +128,22 @@ Expressions list_pointers(const Conditions& conditions) {
   return pointers;
 }
 
+void append_condition(std::optional<Expression>& clause, Expression condition) {
+  if (!clause || clause->kind != ExpressionKind::kAnd) {
+    Expression conjunction{ExpressionKind::kAnd, types::kBool};
+    if (clause) {
+      conjunction.arguments.push_back(*std::move(clause));
+    }
+    clause = std::move(conjunction);
+  }
+  clause->arguments.push_back(std::move(condition));
+}
+
 // `conditions` read the FROM clause of `query`.
 void add_input_conditions(Query& query, Conditions conditions) {
   for (Expression& condition : conditions) {
     std::optional<Expression>& clause = is_infallible(condition) ? query.where : query.late_filter;
-    if (!clause || clause->kind != ExpressionKind::kAnd) {
-      Expression conjunction{ExpressionKind::kAnd, types::kBool};
-      if (clause) {
-        conjunction.arguments.push_back(*std::move(clause));
-      }
-      clause = std::move(conjunction);
-    }
-    clause->arguments.push_back(std::move(condition));
+    append_condition(clause, std::move(condition));
   }
 }
 
@@ -165,6 +172,20 @@ bool can_filter_early(const Query& query, size_t index) {
          std::ranges::none_of(query.row_functions, is_read);
 }
 
+// Returns those `conditions` on the result of `query` that can precede its select list.
+Conditions translate_outputs(const Expressions& conditions, const Query& query,
+                             VariableRange variables, SkippedSteps steps) {
+  Definitions outputs;
+  for (uint32_t i = 0; i < variables.count; ++i) {
+    if (can_filter_early(query, i)) {
+      outputs[variables.first + i] = &query.outputs[i].expression;
+    }
+  }
+  steps.compares_rows |= !query.distinct_outputs.empty() || !query.windows.empty();
+  steps.removes_rows |= !query.row_functions.empty();
+  return translate_conditions(conditions, outputs, steps);
+}
+
 // `conditions` read the result of `query` from `variables`.
 void push_into_query(Query& query, VariableRange variables, const Expressions& conditions,
                      SkippedSteps steps) {
@@ -174,15 +195,7 @@ void push_into_query(Query& query, VariableRange variables, const Expressions& c
   if (query.limit || query.offset || locks_rows) {
     return;
   }
-  Definitions outputs;
-  for (uint32_t i = 0; i < variables.count; ++i) {
-    if (can_filter_early(query, i)) {
-      outputs[variables.first + i] = &query.outputs[i].expression;
-    }
-  }
-  steps.compares_rows |= !query.distinct_outputs.empty() || !query.windows.empty();
-  steps.removes_rows |= !query.row_functions.empty();
-  Conditions translated = translate_conditions(conditions, outputs, steps);
+  Conditions translated = translate_outputs(conditions, query, variables, steps);
   if (query.is_grouped) {
     push_below_grouping(query, list_pointers(translated), query.having.has_value());
 
@@ -216,21 +229,24 @@ bool rejects_nulls(const Expression& condition, const VariableSet& variables) {
          });
 }
 
-// Returns `b = 1` for `a = 1 AND a = b`, where `b` is one of `variables`.
-Conditions derive_conditions(const Expressions& conditions, VariableRange variables) {
+// Returns `b = 1` for `a = 1 AND a = b`, where `b` is a column of `item`.
+Conditions derive_conditions(const Expressions& conditions, const FromItem& item) {
+  VariableSet variables;
+  collect_variables(item, variables);
   Definitions equal_variables;
   for (const Expression* condition : conditions) {
     const std::vector<Expression>& operands = condition->arguments;
     if (is_comparison(*condition) && condition->function->name == "=" &&
         std::ranges::all_of(operands, is_variable) && operands[0].type == operands[1].type) {
       for (const size_t i : {0, 1}) {
-        if (operands[i].index - variables.first < variables.count) {
+        if (variables.contains(operands[i].index)) {
           equal_variables[operands[1 - i].index] = &operands[i];
         }
       }
     }
   }
-  return translate_conditions(conditions, equal_variables, {true, true});
+  return equal_variables.empty() ? Conditions()
+                                 : translate_conditions(conditions, equal_variables, {true, true});
 }
 
 // Flattens the conjunction `condition`, and applies order_conjuncts to it.
@@ -248,6 +264,29 @@ void move_guards_first(Expression* condition) {
   }
 }
 
+// Returns the equalities that `conditions` imply for the scan join.children[`index`], if they can
+// prevent an error or a volatile call. Other plans need none, since the join removes those rows.
+Conditions derive_guards(const FromItem& join, size_t index, const Expressions& conditions) {
+  const FromItem& scan = join.children[index];
+  if (join.kind != FromKind::kJoin || scan.kind == FromKind::kJoin ||
+      join.is_nullable_child(1 - index)) {
+    return {};
+  }
+  Conditions guards = derive_conditions(conditions, scan);
+  std::erase_if(guards, [](const Expression& guard) {
+    return !is_comparison(guard) || guard.function->name != "=";
+  });
+  const auto can_fail_in_scan = [&](const Expression* condition) {
+    return !is_infallible(*condition) &&
+           !Usage(*condition).is_correlated(make_variable_set(scan.variables));
+  };
+  if (guards.empty() || std::ranges::any_of(conditions, can_fail_in_scan) ||
+      has_volatile_lateral_item(join)) {
+    return guards;
+  }
+  return {};
+}
+
 // Any row of `item` that fails one of `conditions` has no effect on the result.
 void push_into_item(FromItem& item, Expressions conditions) {
   move_guards_first(item.condition ? &*item.condition : nullptr);
@@ -255,7 +294,7 @@ void push_into_item(FromItem& item, Expressions conditions) {
   // A subquery without FROM, such as the projection of a view, has no input to filter.
   if (!conditions.empty() && item.query && (is_set_operation || item.query->from)) {
     const bool is_union = item.set_operator == SetOperator::kUnion;
-    const Conditions derived = derive_conditions(conditions, item.variables);
+    const Conditions derived = derive_conditions(conditions, item);
     Expressions all_conditions = list_pointers(derived);
     all_conditions.insert(all_conditions.end(), conditions.begin(), conditions.end());
     for (Query* query : list_item_queries(item)) {
@@ -270,6 +309,7 @@ void push_into_item(FromItem& item, Expressions conditions) {
       return is_infallible(*each) ? allocates_value(*each) : !accepts_fallible;
     });
   }
+  Conditions guards;
   for (size_t i = 0; i < item.children.size(); ++i) {
     Expressions child_conditions = conditions;
     if (item.is_nullable_child(i)) {
@@ -281,11 +321,107 @@ void push_into_item(FromItem& item, Expressions conditions) {
     if (item.condition && !item.is_nullable_child(1 - i)) {
       std::ranges::copy(split_conjunction(*item.condition), std::back_inserter(child_conditions));
     }
+    std::ranges::move(derive_guards(item, i, child_conditions), std::back_inserter(guards));
     push_into_item(item.children[i], std::move(child_conditions));
+  }
+  for (Expression& guard : guards) {
+    append_condition(item.condition, std::move(guard));
   }
 }
 
+// Sets the condition of the volatile items of one FROM clause, and of its subqueries.
+class PrefilterBuilder {
+ public:
+  // The rows of `item` that fail a condition have no effect on the result. The planner applies the
+  // `early` ones before any call, and the `late` ones only after this FROM clause or view.
+  void add_item(FromItem& item, Expressions early, Expressions late) {
+    runtime::yield_if_due();
+    if (item.children.empty()) {
+      add_leaf(item, std::move(early), late);
+      return;
+    }
+    if (item.kind == FromKind::kBarrier) {
+      std::ranges::copy(std::exchange(early, {}), std::back_inserter(late));
+    }
+    Conditions projected;
+    if (item.join_kind == JoinKind::kInner) {
+      if (item.condition) {
+        std::ranges::copy(split_conjunction(*item.condition), std::back_inserter(early));
+      }
+      // The computed columns of a view.
+      if (const FromItem& last = item.children.back();
+          item.kind == FromKind::kJoin && last.kind == FromKind::kSubquery && !last.query->from &&
+          is_simple_query(*last.query)) {
+        Expressions conditions = early;
+        std::ranges::copy(late, std::back_inserter(conditions));
+        projected =
+            translate_outputs(conditions, *last.query, last.variables, {.ignores_errors = true});
+        std::ranges::copy(list_pointers(projected), std::back_inserter(late));
+      }
+    }
+    for (size_t i = 0; i < item.children.size() && item.join_kind != JoinKind::kFull; ++i) {
+      VariableSet nullable_variables;
+      if (item.is_nullable_child(i)) {
+        collect_variables(item.children[i], nullable_variables);
+      }
+      const auto select_conditions = [&](Expressions conditions) {
+        std::erase_if(conditions, [&](const Expression* each) {
+          return Usage(*each).reads_any(nullable_variables);
+        });
+        return conditions;
+      };
+      add_item(item.children[i], select_conditions(early), select_conditions(late));
+    }
+  }
+
+ private:
+  void add_leaf(FromItem& item, Expressions early, const Expressions& late) {
+    const Usage usage(item);
+    VariableSet source_variables;
+    for (const VariableSet& variables : leaf_variables_) {
+      if (usage.reads_any(variables)) {
+        source_variables.insert(variables.begin(), variables.end());
+      }
+    }
+    leaf_variables_.push_back(make_variable_set(item.variables));
+    if (!usage.is_volatile || item.common_table != nullptr) {
+      return;
+    }
+    for (const Expression* condition : late) {
+      // After an error, a WITH query cannot be read again.
+      if (const Usage condition_usage(*condition);
+          can_copy(*condition) && condition_usage.common_tables.empty() &&
+          !condition_usage.is_correlated(source_variables)) {
+        append_condition(item.condition, *condition);
+      }
+    }
+    std::ranges::copy(late, std::back_inserter(early));
+    if (item.kind != FromKind::kSubquery && !is_union_all(item)) {
+      return;
+    }
+    for (Query* query : list_item_queries(item)) {
+      if (query->from && !query->is_grouped && !query->limit && !query->offset &&
+          usage.row_locked_tables.empty() && !early.empty()) {
+        const Conditions translated =
+            translate_outputs(early, *query, item.variables, {.ignores_errors = true});
+        PrefilterBuilder().add_item(*query->from, {}, list_pointers(translated));
+      }
+    }
+  }
+
+  std::vector<VariableSet> leaf_variables_;
+};
+
 }  // namespace
+
+void add_prefilters(const QueryLevel& level) {
+  if (level.from != nullptr) {
+    const bool has_late_filter = level.query != nullptr && level.query->late_filter;
+    PrefilterBuilder().add_item(
+        *level.from, level.where != nullptr ? split_conjunction(*level.where) : Expressions(),
+        has_late_filter ? split_conjunction(*level.query->late_filter) : Expressions());
+  }
+}
 
 void push_down_conditions(const QueryLevel& level) {
   Expression* where = level.where;

@@ -2,11 +2,14 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "runtime/task.h"
+#include "sql/binder/equality.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/planner/access_path.h"
 #include "sql/planner/infallible.h"
 #include "sql/planner/pushdown.h"
 #include "sql/planner/query_copy.h"
+#include "sql/planner/semi_joins.h"
 #include "sql/planner/usage.h"
 
 namespace walshift::sql {
@@ -19,6 +22,8 @@ constexpr size_t kMaxCopiedNodeCount = 1024;
 constexpr size_t kMaxInlinedChainLength = 32;
 // Bounds the copies of NOT MATERIALIZED queries, which a chain of them doubles at each step.
 constexpr size_t kMaxCopiedQuerySize = size_t{256} << 10;
+// Bounds the joins that a statement gains from the computed outputs of one merged subquery.
+constexpr ptrdiff_t kMaxProjectionCount = 32;
 
 using ReadCounts = absl::flat_hash_map<VariableIndex, size_t>;
 
@@ -36,7 +41,7 @@ bool has_side_effects(const Usage& usage) {
 void record_lateral_references(const QueryLevel& level,
                                const std::vector<types::Type>& variable_types) {
   visit_leaf_items(level.from, [&](FromItem& item, bool) {
-    if (item.kind != FromKind::kSubquery) {
+    if (item.kind != FromKind::kSubquery || !item.lateral_references.empty()) {
       return;
     }
     const Usage usage(item);
@@ -290,36 +295,129 @@ bool compares_column(const Expression& where, const FromItem& item) {
   });
 }
 
-// True if `join` has the form (a LEFT JOIN volatile) JOIN table, and only filters the rows of `a`.
-bool can_precede_left_join(const FromItem& join) {
-  if (!is_join(join, JoinKind::kInner) || !is_join(join.children[0], JoinKind::kLeft) ||
-      !join.condition) {
-    return false;
-  }
-  const Usage nullable_usage(join.children[0].children[1]);
-  const Usage condition_usage(*join.condition);
-  return nullable_usage.is_volatile && !condition_usage.is_volatile &&
-         std::none_of(
-             condition_usage.read_variables.begin(), condition_usage.read_variables.end(),
-             [&](VariableIndex variable) { return nullable_usage.defines_variable(variable); }) &&
-         has_unique_match(join);
-}
-
-// Lets the joins that remove rows run before a volatile item, which a LEFT JOIN would prevent.
-void reorder_volatile_joins(FromItem& item, const Expression* where) {
+// Makes inner joins of the LEFT JOINs whose unmatched rows `where` rejects. Each part of their
+// conditions can then run before a volatile item.
+void reduce_volatile_joins(FromItem& item, const Expression& where) {
   if (!is_join(item, JoinKind::kInner) && !is_join(item, JoinKind::kLeft)) {
     return;
   }
-  reorder_volatile_joins(item.children[0], where);
-  if (item.join_kind == JoinKind::kLeft && where != nullptr &&
-      compares_column(*where, item.children[1]) && Usage(item.children[0]).is_volatile) {
+  reduce_volatile_joins(item.children[0], where);
+  if (item.join_kind == JoinKind::kLeft && compares_column(where, item.children[1]) &&
+      Usage(item.children).is_volatile) {
     item.join_kind = JoinKind::kInner;
   }
-  if (can_precede_left_join(item)) {
-    FromItem left_join = std::move(item.children[0]);
-    item.children[0] = std::move(left_join.children[0]);
-    left_join.children[0] = std::move(item);
-    item = std::move(left_join);
+}
+
+FromItem join_projection(FromItem input, Query projection, VariableIndex variable) {
+  projection.visible_count = projection.outputs.size();
+  const VariableRange variables{variable, static_cast<uint32_t>(projection.visible_count)};
+  FromItem join{.kind = FromKind::kJoin};
+  join.children.push_back(std::move(input));
+  join.children.push_back({.kind = FromKind::kSubquery,
+                           .variables = variables,
+                           .query = std::make_shared<Query>(std::move(projection))});
+  return join;
+}
+
+// Replaces each simple subquery below `item` that has a volatile lateral item with its FROM list,
+// so that the joins and conditions of `level` limit the calls. Views keep their barriers.
+void merge_volatile_subqueries(FromItem& item, const QueryLevel& level) {
+  if (item.kind == FromKind::kJoin) {
+    for (FromItem& child : item.children) {
+      merge_volatile_subqueries(child, level);
+    }
+  }
+  if (item.kind != FromKind::kSubquery) {
+    return;
+  }
+  Query& query = get_mutable_query(item.query);
+  if (!query.from || !is_simple_query(query) || !has_volatile_lateral_item(*query.from)) {
+    return;
+  }
+  const Usage from_usage(*query.from);
+  const auto is_column = [&](const Expression& node) {
+    return node.kind == ExpressionKind::kVariable && from_usage.defines_variable(node.index);
+  };
+  // Without a column, a volatile condition would run for the rows of `level`.
+  const auto can_move = [&](const Expression* condition) {
+    return !Usage(*condition).is_volatile || contains_node(*condition, is_column);
+  };
+  if (!from_usage.row_locked_tables.empty() || has_side_effects(Usage(query.outputs)) ||
+      (query.where && !std::ranges::all_of(split_conjunction(*query.where), can_move)) ||
+      std::ranges::count_if(query.outputs, std::not_fn(is_column), &OutputColumn::expression) >
+          kMaxProjectionCount) {
+    return;
+  }
+  const VariableRange variables = item.variables;
+  absl::flat_hash_map<VariableIndex, VariableIndex> columns;
+  FromItem merged = *std::move(query.from);
+  if (query.where) {
+    merged = join_projection(std::move(merged), {}, variables.first);
+    merged.condition = std::move(query.where);
+  }
+  // A computed output gets an item of its own, which depends only on the items that it reads.
+  for (uint32_t i = 0; i < variables.count; ++i) {
+    if (is_column(query.outputs[i].expression)) {
+      columns[variables.first + i] = query.outputs[i].expression.index;
+    } else {
+      merged =
+          join_projection(std::move(merged), {.outputs = {query.outputs[i]}}, variables.first + i);
+    }
+  }
+  item = std::move(merged);
+  visit_variables(level, [&](Expression& variable) {
+    if (const auto column = columns.find(variable.index); column != columns.end()) {
+      variable.index = column->second;
+    }
+  });
+}
+
+// Returns whether `root` had a node equal to `original`, outside its subqueries.
+bool replace_equal_nodes(Expression& root, const Expression& original,
+                         const Expression& replacement) {
+  if (are_expressions_equal(root, original)) {
+    root = replacement;
+    return true;
+  }
+  bool is_replaced = false;
+  for (Expression& argument : root.arguments) {
+    is_replaced |= replace_equal_nodes(argument, original, replacement);
+  }
+  return is_replaced;
+}
+
+// As in PostgreSQL, the outputs reuse the value of a volatile key of a window.
+// The key becomes a kLet, whose variable the window saves with each row.
+void share_window_keys(Query& query, std::vector<types::Type>& variable_types) {
+  for (WindowCall& window : query.windows) {
+    const WindowCall original = window;
+    const size_t variable_count = variable_types.size();
+    const auto share_key = [&](Expression& key) {
+      runtime::yield_if_due();
+      if (!Usage(key).is_volatile) {
+        return;
+      }
+      const Expression variable{.kind = ExpressionKind::kVariable,
+                                .type = key.type,
+                                .index = static_cast<VariableIndex>(variable_types.size())};
+      bool is_shared = false;
+      for (OutputColumn& output : query.outputs) {
+        is_shared |= replace_equal_nodes(output.expression, key, variable);
+      }
+      if (is_shared) {
+        variable_types.push_back(variable.type);
+        key = make_expression(ExpressionKind::kLet, variable.type, std::move(key), variable);
+        key.index = variable.index;
+      }
+    };
+    std::ranges::for_each(window.partition_by, share_key);
+    std::ranges::for_each(window.order_by, share_key, &SortKey::expression);
+    for (size_t i = 0; variable_types.size() > variable_count && i < query.windows.size(); ++i) {
+      if (WindowCall& other = query.windows[i]; have_equal_keys(other, original)) {
+        other.partition_by = window.partition_by;
+        other.order_by = window.order_by;
+      }
+    }
   }
 }
 
@@ -344,7 +442,16 @@ void remove_unused_results(const QueryLevel& level, bool is_volatile_statement) 
   };
   if (level.query != nullptr) {
     remove_unused_calls(level.query->windows);
-    remove_unused_calls(level.query->aggregates);
+    // Without any aggregate, a query that has no GROUP BY would not read its input.
+    if (!level.query->aggregates.empty()) {
+      const AggregateCall first = level.query->aggregates.front();
+      remove_unused_calls(level.query->aggregates);
+      if (level.query->aggregates.empty() && level.query->group_keys.empty() &&
+          has_side_effects(Usage(*level.query))) {
+        level.query->aggregates.push_back(
+            {.call = first.call, .filter = make_boolean(false), .variable = first.variable});
+      }
+    }
   }
   if (level.from != nullptr) {
     remove_unused_joins(*level.from, level, is_volatile_statement);
@@ -364,10 +471,17 @@ BoundStatement rewrite_statement(BoundStatement statement) {
   copy_common_tables(statement);
   const bool is_volatile_statement = Usage(statement).is_volatile;
   if (is_volatile_statement) {
-    visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
+    visit_levels(statement, LevelOrder::kInnerFirst, [&](const QueryLevel& level) {
+      if (level.query != nullptr) {
+        share_window_keys(*level.query, statement.variable_types);
+      }
+      if (level.from == nullptr) {
+        return;
+      }
+      merge_volatile_subqueries(*level.from, level);
       record_lateral_references(level, statement.variable_types);
-      if (level.from != nullptr) {
-        reorder_volatile_joins(*level.from, level.where);
+      if (level.where != nullptr) {
+        reduce_volatile_joins(*level.from, *level.where);
       }
     });
   }
@@ -383,6 +497,9 @@ BoundStatement rewrite_statement(BoundStatement statement) {
     remove_unused_results(level, is_volatile_statement);
     level.visit_roots(move_constant_operands_first);
     push_down_conditions(level);
+    if (is_volatile_statement) {
+      add_prefilters(level);
+    }
   });
   visit_levels(statement, LevelOrder::kInnerFirst,
                [](const QueryLevel& level) { visit_leaf_items(level.from, restore_common_table); });

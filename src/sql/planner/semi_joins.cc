@@ -14,11 +14,6 @@ bool is_plain_selection(const Query& query) {
          query.row_functions.empty() && query.order_by.empty() && !query.offset;
 }
 
-bool is_union_all(const FromItem& item) {
-  return item.kind == FromKind::kSetOperation && item.set_operator == SetOperator::kUnion &&
-         item.keeps_duplicates;
-}
-
 bool needs_saved_row(const FromItem& item);
 
 bool needs_saved_row(const Query& query) {
@@ -167,6 +162,11 @@ void find_subquery_joins(LockRows& step) {
     extract_from_joins(*item, step);
   }
   extract_semi_joins(*step.where, step);
+}
+
+bool is_union_all(const FromItem& item) {
+  return item.kind == FromKind::kSetOperation && item.set_operator == SetOperator::kUnion &&
+         item.keeps_duplicates;
 }
 
 bool is_simple_query(const Query& query) {

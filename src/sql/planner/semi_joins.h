@@ -10,6 +10,8 @@ namespace walshift::sql {
 // that PostgreSQL turns into joins.
 void find_subquery_joins(LockRows& step);
 
+bool is_union_all(const FromItem& item);
+
 // Returns whether the clauses of `query` let PostgreSQL merge it into an enclosing query.
 bool is_simple_query(const Query& query);
 

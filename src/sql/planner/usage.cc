@@ -169,6 +169,24 @@ void Usage::add_part(const BoundStatement& statement) {
   std::visit([&](const auto& body) { add_part(body); }, statement.body);
 }
 
+bool has_volatile_lateral_item(const FromItem& from) {
+  VariableSet variables;
+  for (std::vector<const FromItem*> items{&from}; !items.empty();) {
+    const FromItem& item = *items.back();
+    items.pop_back();
+    if (item.children.empty() && !variables.empty()) {
+      if (const Usage usage(item); usage.is_volatile && usage.reads_any(variables)) {
+        return true;
+      }
+    }
+    variables.merge(make_variable_set(item.variables));
+    for (size_t i = item.children.size(); i-- > 0;) {
+      items.push_back(&item.children[i]);
+    }
+  }
+  return false;
+}
+
 Usage analyze_candidates(const Expression& any_test) {
   return any_test.query ? Usage(*any_test.query) : Usage(any_test.arguments[0]);
 }

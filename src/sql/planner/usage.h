@@ -97,6 +97,9 @@ class Usage {
   std::vector<const CommonTable*> working_tables_;
 };
 
+// True if a volatile item of the join tree `from` reads another of its items.
+bool has_volatile_lateral_item(const FromItem& from);
+
 // Returns the usage of the array or subquery of a kAnyElement or kAnyRow.
 Usage analyze_candidates(const Expression& any_test);
 

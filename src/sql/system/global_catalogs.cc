@@ -57,6 +57,22 @@ void add_access_method_rows(const Catalog&, RowBuilder& rows) {
   rows.add_row({{"oid", kBtreeMethodOid}, {"amname", "btree"}, {"amtype", 'i'}});
 }
 
+void add_operator_class_rows(const Catalog&, RowBuilder& rows) {
+  for (const types::TypeInfo& type : types::get_all_types()) {
+    const bool is_polymorphic = type.oid == types::kAnyArray || type.oid == types::kAnyEnum;
+    const bool is_sortable = type.category != types::Category::kPseudo &&
+                             type.oid != types::kUnknown && type.oid != types::kJson &&
+                             type.oid != types::kXid;
+    if (is_polymorphic || (is_sortable && get_operator_class(type.oid) == type.oid)) {
+      const size_t prefix_size = is_polymorphic ? std::string_view("any").size() : 0;
+      rows.add_row({{"oid", type.oid},
+                    {"opcname", fmt::format("{}_ops", type.name.substr(prefix_size))},
+                    {"opcmethod", kBtreeMethodOid},
+                    {"opcintype", type.oid}});
+    }
+  }
+}
+
 void add_collation_rows(const Catalog&, RowBuilder& rows) {
   for (const types::CollationInfo& info : types::kCollations) {
     rows.add_row({{"oid", info.oid},
@@ -73,6 +89,16 @@ void add_database_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 }  // namespace
+
+Oid get_operator_class(Oid type) {
+  if (types::is_array_type(type)) {
+    return types::kAnyArray;
+  }
+  if (types::is_enum_type(type)) {
+    return types::kAnyEnum;
+  }
+  return type == types::kVarchar ? types::kText : type;
+}
 
 char get_type_storage(const types::TypeInfo& type) { return type.length == -1 ? 'x' : 'p'; }
 
@@ -112,7 +138,8 @@ void add_global_catalogs(VirtualTableRegistry& registry) {
            "oid:oid extname:name extowner:oid extnamespace:oid extversion:text"},
           {"pg_inherits", 2611, "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
           {"pg_opclass", 2616,
-           "oid:oid opcmethod:oid opcname:name opcnamespace:oid opcdefault:bool"},
+           "oid:oid opcmethod:oid opcname:name opcnamespace:oid=11 opcintype:oid opcdefault:bool=t",
+           add_operator_class_rows},
           {"pg_partitioned_table", 3350,
            "partrelid:oid partstrat:char partnatts:int2 partattrs:int2vector"},
           {"pg_policy", 3256,

@@ -108,6 +108,9 @@ types::Value make_grant_list(const catalog::Catalog& catalog, Oid object_oid);
 char get_type_storage(const types::TypeInfo& type);
 Oid get_type_collation(const types::TypeInfo& type);
 
+// Returns the default btree operator class for `type`, which has the OID of its input type.
+Oid get_operator_class(Oid type);
+
 // Returns the result of pg_get_indexdef.
 std::string format_index_definition(const catalog::Table& table, const catalog::Index& index,
                                     const DisplayOptions& options);

@@ -128,10 +128,12 @@ void add_index_rows(const Catalog& catalog, RowBuilder& rows) {
       const size_t column_count = index->columns.size();
       const Cell zeros(std::vector<int>(column_count), 0);
       std::vector<int> options;
+      std::vector<Oid> operator_classes;
       std::vector<std::string> expressions;
       for (size_t i = 0; i < column_count; ++i) {
         const types::KeyOrder order = index->get_order(i);
         options.push_back((order.is_descending ? 1 : 0) | (order.are_nulls_first ? 2 : 0));
+        operator_classes.push_back(get_operator_class(table->get_key_type(*index, i).oid));
         if (index->columns[i] == 0) {
           expressions.push_back(index->elements[i].expression);
         }
@@ -145,7 +147,7 @@ void add_index_rows(const Catalog& catalog, RowBuilder& rows) {
                     {"indisreplident", index->oid == table->replica_identity_index_oid},
                     {"indkey", Cell(list_all_columns(*index), 0)},
                     {"indcollation", zeros},
-                    {"indclass", zeros},
+                    {"indclass", Cell(operator_classes, 0)},
                     {"indoption", Cell(options, 0)},
                     {"indnullsnotdistinct", !index->are_nulls_distinct},
                     {"indisvalid", index->is_valid},

@@ -44,3 +44,5 @@ SELECT lastval()
 SELECT a + b, a - b, a * b, round(a, 1) FROM unnest('{0,-0.05,999999999999999999,-9999999999999999999,18446744073709551615,0.000000000000000001}'::numeric[]) a, unnest('{0,1,-0.5}'::numeric[]) b
 SELECT d + n FROM unnest('{4713-01-01 BC,0001-01-01,0999-12-31,2024-02-29,32767-01-01,32768-01-01,5874897-12-30}'::date[]) d, generate_series(-1, 1) n
 SELECT ('2024-01-31 23:59:59.' || f)::timestamptz FROM unnest('{0,5,05,000001,999999,0000015,9999999}'::text[]) f
+-- A constructed vector equals a stored one.
+SELECT ARRAY[25]::oidvector = '25'::oidvector, ARRAY['text'::regtype, 23]::oidvector = '25 23'::oidvector, ARRAY[25]::oidvector = '23'::oidvector

@@ -55,3 +55,7 @@ INSERT INTO iu VALUES (NULL, 1), (NULL, 2) ON CONFLICT (a) DO NOTHING
 SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'iu'::regclass
 DROP TABLE it, iu
 CREATE TABLE collated (a int COLLATE "C")
+-- Each key has the default operator class of its type.
+CREATE TABLE classified (a int, b varchar(9), c text[], d timestamptz, e numeric)
+CREATE INDEX ON classified (a, b, c, d, e, lower(b))
+SELECT n, opcname, opcdefault FROM pg_index, generate_series(0, 5) n, pg_opclass c WHERE c.oid = indclass[n] AND indrelid = 'classified'::regclass ORDER BY n

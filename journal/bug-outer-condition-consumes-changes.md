@@ -1,0 +1,18 @@
+# Bug: a condition outside a view consumes other slots' changes
+
+`SELECT * FROM changes WHERE slot_name LIKE 'search%'`, on a view or subquery with a lateral
+`pg_logical_slot_get_changes`, discarded the changes of all other slots.
+
+Found by an independent tester of the core (a model).
+
+**Cause.** A condition that can fail runs after a whole view or subquery, so that it sees no row that those hide.
+
+**Fix.** The rewriter copies it to each volatile item whose source rows decide it. The copy skips the call if it
+rejects the row. If it fails, the error is ignored and the original condition decides, so no error reveals a
+hidden row.
+
+**Cost.** Such a condition is evaluated twice. In such a view, its running time can depend on a row that the
+view hides only after the call.
+
+**Test.** `test_outer_condition_limits_the_consumed_slots` and `test_outer_condition_does_not_fail_on_a_hidden_row`
+in `tests/integration/test_volatile_calls.py`.
