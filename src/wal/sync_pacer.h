@@ -21,6 +21,9 @@ class SyncPacer {
     int64_t sync_count = 0;
   };
 
+  // Records a paced sync, and returns the time from its start to that of the next one.
+  Duration update_paced_interval(TimePoint start_time, TimePoint end_time);
+
   Cycle cycle_;
   size_t throttled_cycle_count_ = 0;  // Consecutive, apart from paced syncs between them.
   Duration interval_{};

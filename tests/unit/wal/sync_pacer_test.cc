@@ -17,6 +17,7 @@ class SyncPacerTest : public ::testing::Test {
     const TimePoint end_time = now + duration;
     now = std::max(end_time, pacer.record_sync(now, end_time, flush_lsn, insert_lsn));
     total_delay += now - end_time;
+    max_sync_duration = std::max(max_sync_duration, duration);
   }
 
   void run_fast_disk(Duration duration) {
@@ -53,12 +54,22 @@ class SyncPacerTest : public ::testing::Test {
   Lsn flush_lsn = kFirstLsn;
   Lsn insert_lsn = kFirstLsn;
   Duration total_delay{};
+  Duration max_sync_duration{};
 };
 
 TEST_F(SyncPacerTest, AvoidsTheStallsOfATokenBucketWhoseSizeChanges) {
   for (const int bucket_size : {15, 150, 30}) {
     run_token_bucket(35s, bucket_size, 800);
     EXPECT_LE(run_token_bucket(55s, bucket_size, 800), 2) << bucket_size;
+  }
+}
+
+TEST_F(SyncPacerTest, ProbesAnUnchangedLimitWithoutALongStall) {
+  for (const int bucket_size : {15, 150, 30}) {
+    run_token_bucket(35s, bucket_size, 800);
+    max_sync_duration = {};
+    run_token_bucket(300s, bucket_size, 800);
+    EXPECT_LT(max_sync_duration / 1ms, 45) << bucket_size;
   }
 }
 
