@@ -452,8 +452,11 @@ void StateMachine::restore_replicated_state(std::string_view bytes) {
 }
 
 std::string StateMachine::encode_local_state(const SlotSet& slots) const {
+  // Version 1 lacks the epoch, without which the next start would invalidate the valid slots.
+  const FormatVersion required_version =
+      local_history_epoch_ > 0 && slots.has_valid_slot() ? kFormatVersion2 : kFormatVersion1;
   return codec::encode(get_local_fields(*this, slots),
-                       std::max(cluster_version_, restored_local_version_));
+                       std::max({cluster_version_, restored_local_version_, required_version}));
 }
 
 std::optional<std::string> StateMachine::begin_local_save() {

@@ -107,6 +107,16 @@ TEST_F(StateMachineTest, SeedFromLaterEpochInvalidatesLocalSlots) {
   EXPECT_EQ(get_invalidation(Scope::kLocal, "a"), Invalidation::kHistoryLost);
 }
 
+TEST_F(StateMachineTest, LocalSlotFromAfterALossAtVersion1SurvivesARestart) {
+  start_term(1);
+  create_slot(Scope::kLocal, "a");
+  start_term(kForcedTerm);
+  create_slot(Scope::kLocal, "b");
+  restart_node(machine_->begin_local_save());
+  EXPECT_EQ(get_invalidation(Scope::kLocal, "a"), Invalidation::kRestored);
+  EXPECT_EQ(get_invalidation(Scope::kLocal, "b"), Invalidation::kNone);
+}
+
 TEST_F(StateMachineTest, LossAtVersion1IsLoggedBeforeOtherCommands) {
   start_term(1);
   create_slot(Scope::kCluster, "a");
