@@ -1,9 +1,20 @@
 # Bug: one node invalidates cluster slots
 
-Cluster slots are invalidated everywhere if a large transaction fills one standby's disk, or if only the primary
-lacks a segment.
+Found by a reader of the manual and the journal (a model). Cluster slots were invalidated everywhere if a large
+transaction filled one standby's disk, or if only the primary lacked a segment. Both were reproduced.
 
-Listed by a review (a model) of the project's manual, journal and earlier work.
+Cause: the primary knew nothing of its standbys' disks. It admitted a transaction by its own free space, and
+took its own oldest WAL for the cluster's.
 
-The bug is open. `test_slot_survives_a_segment_that_only_the_primary_lacks` in `tests/known_issues` shows the
-missing segment. The full standby has no test.
+Fix: each acknowledgment carries the standby's oldest LSN and usable space. A primary that lacks a slot's WAL
+hands over and reseeds if a standby has that WAL; until then its readers get 57P03. While a slot exists, a
+commit of 16 MiB or more gets 53100 before it takes a reachable standby to 1.5 times its reserve. Smaller ones
+are exempt, because a slot is invalidated only from a lag of 32 MiB, and one full standby must not fail orders.
+
+Rejected: handing over without asking the standbys. If every node lacked the segment, each would reseed in turn.
+
+Tests: `test_slot_survives_a_segment_that_only_the_primary_lacks` in `tests/integration/test_slot_recovery.py`,
+and `test_large_transaction_does_not_fill_a_standby_that_retains_a_slot` in `test_slot_resources.py`.
+
+Cost: two more fields in each acknowledgment of version 3, and the smallest disk now limits a large transaction.
+A standby whose disk fills with the backlog of a slot still invalidates it, which is the documented protection.

@@ -8,9 +8,16 @@ helped existing subscriptions.
 
 Fix: a replication login on a standby waits for a new WAL record, and so for every earlier commit. After 5 s
 it gets 57P03, unless the node has a local slot. An independent tester of that fix (a model) showed that the
-bug remains on such a node, if it is cut off or lags by more than 5 s. Refusing there too would stop the
-consumers of local slots, which need no quorum. Left to try: admit the session, and refuse its catalog
-queries.
+bug remained on such a node, if it was cut off or lagged by more than 5 s. Refusing there too would stop the
+consumers of local slots, which need no quorum. So that node admits the session, but its reads of publications
+get 57P03.
 
-Test: `test_replication_login_on_a_standby_sees_earlier_commits` in
-`tests/integration/test_late_slot_commands.py`. Cost: one WAL record and one quorum round trip per such login.
+The consumers of cluster slots also stayed on such a node, because libpq tries the next host only after a
+refused login, and a login does not name its slot. An isolated node now refuses one login for each such
+consumer that it has ended.
+
+Tests: `test_replication_login_on_a_standby_sees_earlier_commits` and
+`test_isolated_node_serves_only_its_local_slots` in `tests/integration/test_late_slot_commands.py`.
+
+Cost: one WAL record and one quorum round trip per such login. On an isolated node, the consumer of a local slot
+can get the refusal that was meant for another one, and must try again.

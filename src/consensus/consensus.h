@@ -71,6 +71,7 @@ class Environment {
   virtual TimePoint get_read_wait_start() const { return kNoDeadline; }
   virtual bool is_disk_full() const { return false; }
   virtual LinkQuality get_link_quality(NodeId /*peer_id*/) const { return LinkQuality::kUnknown; }
+  virtual DiskReport get_disk_report() const { return {}; }
   virtual ReplayProgress get_replay_progress() const = 0;
 
   // Returns whether the writers are ready for a requested transfer. Is called until they are.

@@ -84,6 +84,14 @@ struct Heartbeat {
   }
 };
 
+// What the primary needs to know of a standby's disk to keep the slots valid.
+struct DiskReport {
+  Lsn oldest_lsn = kMaxLsn;
+  uint64_t usable_size = UINT64_MAX;  // For large transactions, in bytes.
+
+  auto get_fields() { return std::tie(oldest_lsn, usable_size); }
+};
+
 // A standby sends one for each heartbeat and each flush.
 struct Acknowledgment {
   Term term = 0;
@@ -96,11 +104,12 @@ struct Acknowledgment {
   bool has_full_disk = false;   // As the primary, the sender would refuse writes.
   bool has_lossy_primary_link = false;
   bool has_lossless_links = false;  // To the other standbys.
+  DiskReport disk;
 
   auto get_fields() {
     return std::tie(term, heartbeat_sent_at, flush_position, upstream_id, is_voter, applied_lsn,
                     codec::kSinceVersion2, has_slow_reads, codec::kSinceVersion3, has_full_disk,
-                    has_lossy_primary_link, has_lossless_links);
+                    has_lossy_primary_link, has_lossless_links, disk);
   }
 };
 

@@ -106,7 +106,8 @@ void Consensus::send_acknowledgment() {
       primary_id_,
       Acknowledgment{state_.term, heartbeat_sent_at_, witness_.flush_position, get_source_id(),
                      is_voter_, environment_.get_replay_progress().applied_lsn, has_slow_reads_,
-                     environment_.is_disk_full(), has_lossy_primary_link_, has_lossless_links_});
+                     environment_.is_disk_full(), has_lossy_primary_link_, has_lossless_links_,
+                     environment_.get_disk_report()});
 }
 
 void Consensus::request_leadership() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/arithmetic.h"
 #include "common/file.h"
 
 namespace walshift::node {
@@ -11,6 +12,11 @@ struct DiskSpace {
 
   // A flush that runs out of space waits for it, and cannot be cancelled.
   bool can_take_checkpoint() const { return available_size > reserve_size / 8; }
+
+  // A large transaction fails well before the node would invalidate slots to free space.
+  uint64_t get_usable_size() const {
+    return subtract_saturating(available_size, reserve_size * 3 / 2);
+  }
 };
 
 // Returns the space of the file system, or of the process's user or group quota if that is less.

@@ -134,10 +134,11 @@ Node::~Node() { stop(); }
 transaction::SpillOptions Node::make_spill_options() const {
   transaction::SpillOptions options = options_.spill;
   options.directory = options_.directory / "spill";
-  // A large transaction fails well before the node would invalidate slots to free space.
   options.get_usable_disk_size = [this] {
-    const DiskSpace space = get_disk_space(options_.directory);
-    return subtract_saturating(space.available_size, space.reserve_size * 3 / 2);
+    return get_disk_space(options_.directory).get_usable_size();
+  };
+  options.check_standby_disk_space = [this](uint64_t size) {
+    slot_service_.check_standby_disk_space(size);
   };
   return options;
 }

@@ -322,13 +322,16 @@ void SlotService::synchronize_slots() {
 }
 
 // A subscriber reads the published tables once, and would silently omit one that this node lacks.
-void SlotService::admit_consumer() {
+bool SlotService::admit_consumer() {
   if (replicator_.has_lease() ||
       (!is_isolated() && wait_for_primary(make_deadline(kLoginTimeout)))) {
-    return;
+    return true;
   }
-  if (const std::lock_guard lock(mutex_);
-      state_machine_.get_slot_set(Scope::kLocal).get_slots().empty()) {
+  const std::lock_guard lock(mutex_);
+  // A login does not name its slot, so the node refuses one login for each consumer that it has
+  // sent away. If another client gets that refusal, both try again.
+  const bool is_redirected = redirected_consumer_count_ > 0 && redirected_consumer_count_-- > 0;
+  if (is_redirected || state_machine_.get_slot_set(Scope::kLocal).get_slots().empty()) {
     throw Error(sql_state::kCannotConnectNow,
                 "cannot accept a replication connection: this node has no primary or lags behind "
                 "it, so it may lack commits")
@@ -336,6 +339,7 @@ void SlotService::admit_consumer() {
             "Connect to another node. To save what this one has, stop it and run walshift backup "
             "create --node-directory.");
   }
+  return false;
 }
 
 void SlotService::end_session(int32_t process_id) {
@@ -409,6 +413,7 @@ SlotService::Acquisition::Acquisition(SlotService& service, SlotUser user, const
     // No record orders the acquisition after an LSN that its client has from another node.
     service_.wait_for_current_state();
   }
+  check_primary_contact();
   slot::Result result;
   do {
     try {
@@ -497,6 +502,7 @@ void SlotService::Acquisition::check_validity() {
 
 void SlotService::Acquisition::check_primary_contact() const {
   if (slot_.scope == Scope::kCluster && service_.is_isolated()) {
+    ++service_.redirected_consumer_count_;
     throw Error(sql_state::kCannotConnectNow,
                 "this session can no longer use replication slot \"{}\"", slot_.name)
         .with_detail("This node has no primary, so other nodes may have later commits.")
@@ -506,6 +512,12 @@ void SlotService::Acquisition::check_primary_contact() const {
 }
 
 void SlotService::Acquisition::report_read_error(const Error& error) {
+  if (error.get_state() == sql_state::kUndefinedFile && service_.has_standby_with_slot_wal()) {
+    throw Error(sql_state::kCannotConnectNow, "this node lacks WAL of replication slot \"{}\"",
+                slot_.name)
+        .with_hint("Start the consumer again, on another node.")
+        .mark_fatal();
+  }
   const bool is_unreadable =
       error.get_state() == sql_state::kUndefinedFile ||
       (error.get_state() == sql_state::kDataCorrupted && has_checksum_failure() &&

@@ -53,6 +53,7 @@ SlotService::SlotService(SlotServiceOptions options, wal::Wal& wal, transaction:
     state_machine_.restore_local_slots(*bytes, retention_hold_->get_lsn());
   }
   is_rich_ = state_machine_.is_rich();
+  replicator_.set_disk_report({retention_hold_->get_lsn()});
 }
 
 SlotService::~SlotService() = default;
@@ -200,11 +201,13 @@ void SlotService::on_checkpoint_durable() { save_local_slots(); }
 void SlotService::run_maintenance() {
   if (has_primary(replicator_.get_status().leadership)) {
     isolation_time_ = kNoDeadline;
+    redirected_consumer_count_ = 0;
   } else {
     isolation_time_ = std::min(isolation_time_.load(), make_deadline(kIsolationTimeout));
     last_outage_time_ = get_monotonic_time();
   }
   const DiskSpace space = get_disk_space(options_.directory);
+  replicator_.set_disk_report({wal_.get_retention().get_oldest_lsn(), space.get_usable_size()});
   const slot::Limits limits = compute_limits(space);
   {
     const std::lock_guard lock(mutex_);
@@ -277,7 +280,11 @@ bool SlotService::has_primary(const replication::Leadership& leadership) const {
   return leadership.is_primary ? replicator_.has_lease() : leadership.primary_id != kNoNode;
 }
 
-bool SlotService::is_isolated() const { return get_monotonic_time() >= isolation_time_.load(); }
+bool SlotService::is_isolated() const {
+  // The maintenance notices a new primary only at its next run.
+  return get_monotonic_time() >= isolation_time_.load() &&
+         !has_primary(replicator_.get_status().leadership);
+}
 
 // Returns for how long consumers have been able to use the slots.
 Duration SlotService::update_available_duration(const replication::Leadership& leadership) {
@@ -301,14 +308,52 @@ bool SlotService::lacks_slot_wal() const {
          wal_.get_retention().get_oldest_lsn();
 }
 
-// Returns false if the slots must be invalidated instead. A standby reseeds only once, and only for
-// a slot that the primary keeps, because a reseed of every standby would stop all commits.
+bool SlotService::has_standby_with_slot_wal() const {
+  const replication::Status status = replicator_.get_status();
+  const std::lock_guard lock(mutex_);
+  const Lsn oldest_lsn = wal_.get_retention().get_oldest_lsn();
+  Lsn standby_lsn = kMaxLsn;
+  for (const replication::PeerStatus& peer : status.peers) {
+    if (peer.is_reachable) {
+      standby_lsn = std::min(standby_lsn, peer.disk.oldest_lsn);
+    }
+  }
+  return std::ranges::any_of(
+      state_machine_.get_slot_set(slot::Scope::kCluster).get_slots(), [&](const auto& entry) {
+        const slot::Slot& slot = entry.second;
+        return slot.needs_wal() && slot.restart_lsn >= standby_lsn && slot.restart_lsn < oldest_lsn;
+      });
+}
+
+// A standby below its reserve invalidates the cluster slots for every node.
+void SlotService::check_standby_disk_space(uint64_t logged_size) const {
+  if (!is_rich_ || logged_size < kMinimumReclaimableSize / 2) {
+    return;
+  }
+  const Lsn end_lsn = wal_.get_insert_watermark().get_lsn();
+  for (const replication::PeerStatus& peer : replicator_.get_status().peers) {
+    // The standby has yet to log and to stage this part.
+    const uint64_t pending_size =
+        std::min(logged_size, subtract_saturating(end_lsn, peer.flush_lsn));
+    if (peer.is_reachable && logged_size + (2 * pending_size) >= peer.disk.usable_size) {
+      throw Error(sql_state::kDiskFull,
+                  "not enough disk space on node {} for a large transaction: {} bytes are usable",
+                  peer.id, peer.disk.usable_size)
+          .with_detail("That node would invalidate replication slots to free space.")
+          .with_hint("Free disk space there, or divide the changes among several transactions.");
+    }
+  }
+}
+
+// Returns false if the slots must be invalidated instead. A node reseeds only once, and a standby
+// only for a slot that the primary keeps, because a reseed of every standby would stop all commits.
 bool SlotService::try_restore_slot_wal(const replication::Leadership& leadership,
                                        Duration available_duration) {
-  if (leadership.is_primary || options_.is_seeded) {
+  if (options_.is_seeded || (leadership.is_primary && !has_standby_with_slot_wal())) {
     return false;
   }
-  if (available_duration >= kReseedDelay && !has_requested_reseed_.exchange(true)) {
+  if ((leadership.is_primary || available_duration >= kReseedDelay) &&
+      !has_requested_reseed_.exchange(true)) {
     log_warning("a slot needs WAL before {}, which is missing; the node will copy it from a peer",
                 format_lsn(wal_.get_retention().get_oldest_lsn()));
     replicator_.request_reseed();

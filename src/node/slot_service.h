@@ -124,6 +124,7 @@ class SlotService final : private slot::Environment {
     void release_wal();
 
     // Invalidates the slot if `error`, from a read of its WAL, means that no peer will restore it.
+    // Throws a fatal 57P03 if this node is about to copy that WAL from a standby.
     void report_read_error(const Error& error);
 
     // Sets the positions of the next advance. `restart_lsn` is a record boundary. For
@@ -200,6 +201,10 @@ class SlotService final : private slot::Environment {
   // Returns true while the node lacks WAL of a valid cluster slot. Usually lock-free.
   bool lacks_slot_wal() const;
 
+  // For the primary: throws 53100 if a commit that has logged `logged_size` bytes would take a
+  // standby so near its reserve that slots are at risk.
+  void check_standby_disk_space(uint64_t logged_size) const;
+
   // Returns true if effective_wal_level is logical. Lock-free.
   bool is_rich() const { return is_rich_; }
   std::string_view get_effective_wal_level() const { return is_rich_ ? "logical" : "replica"; }
@@ -242,8 +247,9 @@ class SlotService final : private slot::Environment {
   void synchronize_slots();
 
   // For the login of a replication connection: waits until this node has applied every earlier
-  // commit. Throws 57P03 if that fails and the node has no local slot, so that clients try another.
-  void admit_consumer();
+  // commit. If that fails, returns false if the client may want a local slot, and otherwise throws
+  // 57P03, so that it tries another node.
+  bool admit_consumer();
 
   // Drops the temporary slots of the session. Does not block.
   void end_session(int32_t process_id);
@@ -283,6 +289,7 @@ class SlotService final : private slot::Environment {
   bool has_primary(const replication::Leadership& leadership) const;
   bool is_isolated() const;
   Duration update_available_duration(const replication::Leadership& leadership);
+  bool has_standby_with_slot_wal() const;
   bool try_restore_slot_wal(const replication::Leadership& leadership, Duration available_duration);
   void remove_unused_counters_unlocked();
   void expire_reader_holds_unlocked(bool is_disk_short);
@@ -300,6 +307,8 @@ class SlotService final : private slot::Environment {
   std::atomic<bool> has_timed_out_ = false;  // A command has, and no record was applied since.
   std::atomic<TimePoint> isolation_time_ = kNoDeadline;  // Set while there is no primary.
   std::atomic<TimePoint> last_outage_time_;              // When the node last had no primary.
+  // The consumers of cluster slots that this node has ended for its isolation, and not refused yet.
+  std::atomic<int64_t> redirected_consumer_count_ = 0;
   std::atomic<uint64_t> version_ = 1;  // Changes with each event that can end an acquisition.
 
   std::mutex file_mutex_;  // Guards local_file_. Taken before mutex_.

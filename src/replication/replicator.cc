@@ -117,6 +117,9 @@ class Replicator::Implementation final : private consensus::Environment {
   consensus::LinkQuality get_link_quality(NodeId peer_id) const override {
     return network_.get_link_quality(peer_id);
   }
+  consensus::DiskReport get_disk_report() const override {
+    return {oldest_lsn_, usable_disk_size_};
+  }
   consensus::ReplayProgress get_replay_progress() const override {
     return listener_.get_replay_progress();
   }
@@ -511,7 +514,8 @@ class Replicator::Implementation final : private consensus::Environment {
             peer_incarnations_[id],
             report.flush_position.lsn,
             report.upstream_id,
-            member.version};
+            member.version,
+            report.disk};
   }
 
   void update_contacts() {
@@ -557,6 +561,8 @@ class Replicator::Implementation final : private consensus::Environment {
   // Published to other threads. The loop writes status_ under mutex_ and reads it without.
   runtime::Watermark commit_watermark_;
   std::atomic<Lsn> catch_up_lsn_ = kInvalidLsn;
+  std::atomic<Lsn> oldest_lsn_ = kMaxLsn;
+  std::atomic<uint64_t> usable_disk_size_ = UINT64_MAX;
   std::atomic<TimePoint> lease_expiry_ = consensus::kNever;
   std::mutex mutex_;
   runtime::WaitQueue status_changed_;
@@ -639,6 +645,11 @@ void Replicator::continue_transfer() {
     state.consensus_.continue_transfer(get_monotonic_time());
     state.publish_changes();
   });
+}
+
+void Replicator::set_disk_report(const consensus::DiskReport& report) {
+  implementation_->oldest_lsn_ = report.oldest_lsn;
+  implementation_->usable_disk_size_ = report.usable_size;
 }
 
 void Replicator::release_peer_wal() {

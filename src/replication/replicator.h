@@ -49,6 +49,9 @@ class Replicator {
   // Gives up leadership and downloads a seed. The node keeps voting meanwhile.
   void request_reseed();
 
+  // Sets what this node's next acknowledgments report. Lock-free.
+  void set_disk_report(const consensus::DiskReport& report);
+
   // Stops retaining the WAL of members that lag far behind, to free disk space. They will reseed.
   void release_peer_wal();
 

@@ -2,6 +2,7 @@
 
 #include "common/problem.h"
 #include "consensus/membership.h"
+#include "consensus/messages.h"
 
 namespace walshift::replication {
 
@@ -24,6 +25,7 @@ struct PeerStatus {
   Lsn flush_lsn = kInvalidLsn;
   NodeId upstream_id = kNoNode;
   FormatVersion version = kFormatVersion1;  // Negotiated by the latest connection.
+  consensus::DiskReport disk;               // From the latest report.
   std::string client_address;               // Empty until the peer has announced it.
 };
 

@@ -208,7 +208,7 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
   if (options.is_replication) {
     // libpq tries the next host only if the refusal precedes AuthenticationOk.
     std::string authentication_result = std::exchange(connection.get_output(), {});
-    server.node.get_slot_service().admit_consumer();
+    options.may_lack_commits = !server.node.get_slot_service().admit_consumer();
     connection.get_output() = std::move(authentication_result);
   }
   if (link == nullptr) {

@@ -76,6 +76,9 @@ class SessionContext {
 
   virtual void send_notice(NoticeSeverity severity, const Error& notice) = 0;
 
+  // Throws if the client relies on current publications, and this node's may be outdated.
+  virtual void check_publications_are_current() const {}
+
   SequenceValues& get_sequence_values() { return sequence_values_; }
   // Whoever ends the transaction runs and clears these.
   DeferredChecks& get_deferred_checks() { return deferred_checks_; }

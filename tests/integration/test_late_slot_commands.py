@@ -10,10 +10,10 @@ import pytest
 
 from bench.system import wait_until
 from tests.fault.testbed import ProcessFaults
-from tests.integration.slot_support import (CREATE_SLOT, CREATE_TABLE, DROP_SLOT, SUCCESS,
-                                            capture_sql_state, create_slot, get_slot_column,
-                                            hold_injection_point, insert_items, list_slots,
-                                            open_cursor, open_stream, peek_item_ids)
+from tests.integration.slot_support import (CREATE_SLOT, CREATE_TABLE, DROP_SLOT, PEEK_CHANGES,
+                                            SUCCESS, capture_sql_state, create_slot,
+                                            get_slot_column, hold_injection_point, insert_items,
+                                            list_slots, open_cursor, open_stream, peek_item_ids)
 from tests.known_issues.support import CREATE_FILLER, launch_node, try_remove_first_segment
 
 SYNCHRONIZE = "SELECT pg_sync_replication_slots()"
@@ -196,3 +196,24 @@ def test_lean_mode_returns_two_checkpoints_after_a_creator_fails(start_cluster, 
         for _ in range(2):
             primary.execute("CHECKPOINT")
         assert primary.get_wal_level() == "replica"
+
+
+def test_isolated_node_serves_only_its_local_slots(start_cluster):
+    cluster = start_cluster(3)
+    primary, node = cluster.get_primary(), cluster.get_standbys()[0]
+    primary.execute(f"{CREATE_TABLE}; CREATE PUBLICATION feed FOR TABLE items")
+    create_slot(node, "orders")
+    create_slot(node, "audit", "local")
+    cluster.kill([other for other in cluster.nodes if other is not node])
+    for relation in "pg_publication", "pg_publication_tables", "pg_get_publication_tables('feed')":
+        with pytest.raises(psycopg2.Error, match="cannot read publications"):
+            with open_cursor(node) as cursor:
+                cursor.execute(f"SELECT * FROM {relation}")
+    with pytest.raises(psycopg2.OperationalError), open_stream(node):
+        pass
+    # Only a refused login makes libpq try the next host.
+    with pytest.raises(psycopg2.OperationalError, match="cannot accept a replication connection"):
+        psycopg2.connect(node.dsn, replication="database")
+    with open_cursor(node) as cursor:
+        cursor.execute(PEEK_CHANGES, ["audit"])
+        assert cursor.fetchall() == []

@@ -9,7 +9,7 @@ import pytest
 
 from bench.system import wait_until
 from tests.integration.slot_support import (CREATE_SLOT, CREATE_TABLE, DROP_SLOT, PEEK_CHANGES,
-                                            both_scopes, capture_sql_state, create_slot,
+                                            SUCCESS, both_scopes, capture_sql_state, create_slot,
                                             get_slot_column, insert_items, open_stream,
                                             peek_item_ids)
 
@@ -88,6 +88,21 @@ def test_standby_restores_a_missing_segment_from_a_peer(start_cluster):
     standby.start()
     cluster.wait_for_recovery()
     assert peek_item_ids(standby, "orders") == [0, 1]
+
+
+def test_slot_survives_a_segment_that_only_the_primary_lacks(start_cluster):
+    cluster = start_cluster(3)
+    fill_segments(cluster)
+    primary, [standby, other_standby] = cluster.get_primary(), cluster.get_standbys()
+    standby.stop()
+    insert_items(primary, 2)  # The longer log wins the next election.
+    cluster.kill([primary, other_standby])
+    list_segments(primary)[0].unlink()
+    primary.start()
+    standby.start()
+    for node in standby, primary:
+        wait_until(lambda: capture_sql_state(node, PEEK_CHANGES, ["orders"]) in (SUCCESS, "55000"))
+        assert peek_item_ids(node, "orders") == [0, 1, 2]
 
 
 def test_segment_that_every_node_lacks_invalidates_its_slot(start_cluster):

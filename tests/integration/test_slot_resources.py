@@ -8,8 +8,8 @@ import pytest
 
 from bench.memory import read_peak_memory
 from bench.system import read_cpu_seconds, wait_until
-from tests.integration.slot_support import (DROP_SLOT, PEEK_CHANGES, create_slot, get_slot_column,
-                                            open_cursor)
+from tests.integration.slot_support import (DROP_SLOT, PEEK_CHANGES, capture_sql_state, create_slot,
+                                            get_slot_column, open_cursor)
 from tests.known_issues.support import fill_disk, restart_on_small_disk
 
 SETTINGS = {"memory_budget": "64MB"}
@@ -97,3 +97,16 @@ def test_invalidated_local_slot_frees_a_full_disk(node):
     wait_until(lambda: shutil.disk_usage(directory).free > 32 << 20, "the removal of WAL", 20)
     assert get_slot_column(node, "orders", "invalidation_reason") == "wal_removed"
     node.execute(DROP_SLOT, ["orders"])
+
+
+def test_large_transaction_does_not_fill_a_standby_that_retains_a_slot(start_cluster):
+    cluster = start_cluster(3)
+    primary, standby = cluster.get_primary(), cluster.get_standbys()[-1]
+    restart_on_small_disk(standby, 150)
+    primary.execute("CREATE TABLE notes (body text)")
+    create_slot(primary, "orders")
+    insert = "INSERT INTO notes SELECT repeat('x', 100000) FROM generate_series(1, %s)"
+    assert capture_sql_state(primary, insert, [1500]) == "53100"
+    primary.execute(insert, [1])
+    cluster.wait_for_replay()
+    assert len(standby.execute(PEEK_CHANGES, ["orders"])) == 3

@@ -13,10 +13,9 @@ from bench.system import wait_until
 from tests.integration.slot_support import (CREATE_SLOT, CREATE_TABLE, DROP_SLOT, SUCCESS,
                                             capture_sql_state, create_slot, get_slot_column,
                                             hold_injection_point, insert_items, list_slots,
-                                            open_cursor, open_stream, peek_item_ids)
+                                            open_stream, peek_item_ids)
 from tests.integration.test_history_loss import restore_backup
-from tests.integration.test_slot_recovery import fill_segments, list_segments
-from tests.known_issues.support import (HUNG_DELAY_MS, fill_disk, list_open_bugs, mark_open_bug,
+from tests.known_issues.support import (fill_disk, list_open_bugs, mark_open_bug,
                                         poll_condition, poll_response, restart_on_small_disk,
                                         try_remove_first_segment)
 
@@ -108,21 +107,6 @@ def test_terminated_stream_ends_between_transactions(node):
     assert payload.startswith("COMMIT")
 
 
-@mark_open_bug("one-node-invalidates-cluster-slots")
-def test_slot_survives_a_segment_that_only_the_primary_lacks(start_cluster, connect):
-    cluster = start_cluster(2)
-    fill_segments(cluster)
-    primary, [standby] = cluster.get_primary(), cluster.get_standbys()
-    session, old_lsn = connect(primary), primary.get_status()["flush_lsn"]
-    standby.kill()
-    session.pgconn.send_query(b"INSERT INTO items VALUES (2)")  # The longer log wins the election.
-    wait_until(lambda: primary.get_status()["flush_lsn"] != old_lsn, "the record's sync")
-    primary.kill()
-    list_segments(primary)[0].unlink()  # Trigger.
-    cluster.start()
-    assert not poll_condition(lambda: is_slot_lost(standby), 10)
-
-
 @mark_open_bug("local-slot-drop-on-full-disk", is_race=True)
 def test_local_slot_is_dropped_on_a_full_disk(node):
     directory = restart_on_small_disk(node, 64)
@@ -171,18 +155,3 @@ def test_unacknowledged_creation_leaves_no_slot_after_a_restart(node, connect):
         node.kill()
     node.start()
     assert poll_condition(lambda: not list_slots(node), 1)
-
-
-@mark_open_bug("refresh-publication-omits-table")
-def test_replication_login_beside_a_local_slot_is_current(start_cluster, restart_with_faults):
-    cluster = start_cluster(3)
-    primary, standby = cluster.get_primary(), cluster.get_standbys()[0]
-    faults = restart_with_faults(standby)
-    create_slot(primary, "activation")
-    cluster.wait_for_replay()
-    create_slot(standby, "unrelated", "local")  # Trigger.
-    faults.write_delay_ms = HUNG_DELAY_MS
-    primary.execute(f"{CREATE_TABLE}; CREATE PUBLICATION feed FOR TABLE items")
-    with contextlib.suppress(psycopg2.OperationalError), open_cursor(standby) as cursor:
-        cursor.execute("SELECT tablename FROM pg_publication_tables")
-        assert cursor.fetchall() == [("items",)]

@@ -18,6 +18,7 @@ Session::Session(const ServerContext& server, protocol::Connection& connection,
   status_.transport = &connection.get_transport();
   status_.connection = &connection;
   is_relayed_by_node_ = options.is_relayed_by_node;
+  may_lack_commits_ = options.may_lack_commits;
   password_digest_ = std::move(options.password_digest);
   status_.user_oid = options.user_oid;
   status_.cancel_key = std::move(options.cancel_key);
@@ -180,6 +181,16 @@ void Session::import_settings(std::string_view bytes) {
   settings_.end_transaction(/*is_committed=*/true);
   transaction_block_.rollback();
   apply_settings();
+}
+
+// A node that lags admits replication connections only for the sake of its local slots.
+void Session::check_publications_are_current() const {
+  if (may_lack_commits_) {
+    throw Error(sql_state::kCannotConnectNow,
+                "cannot read publications: this node had no primary or lagged behind it when this "
+                "replication connection began")
+        .with_hint("Connect again, or to another node.");
+  }
 }
 
 void Session::wait_for_lease() {

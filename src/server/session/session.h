@@ -48,7 +48,8 @@ struct SessionOptions {
   Settings settings;
   Oid user_oid = kInvalidOid;
   std::string cancel_key;
-  std::string password_digest;  // See SessionIdentity.
+  std::string password_digest;    // See SessionIdentity.
+  bool may_lack_commits = false;  // See Session::check_publications_are_current.
   // These are set for a session that began on another node.
   int32_t cancel_process_id = 0;
   std::optional<runtime::Address> client_address;
@@ -191,6 +192,7 @@ class Session final : public sql::SessionContext {
   WallTime get_transaction_start_time() const override { return status_.transaction_start_time; }
   WallTime get_statement_start_time() const override { return status_.statement_start_time; }
   void send_notice(sql::NoticeSeverity severity, const Error& notice) override;
+  void check_publications_are_current() const override;
 
   // Like send_notice, into another buffer.
   void write_notice(std::string& output, sql::NoticeSeverity severity, const Error& notice) const;
@@ -225,6 +227,7 @@ class Session final : public sql::SessionContext {
   bool has_created_temporary_slot_ = false;
   bool has_used_local_slot_ = false;
   bool is_relayed_by_node_ = false;
+  bool may_lack_commits_ = false;
   SessionRelay* relay_ = nullptr;
   std::string password_digest_;
 

@@ -38,8 +38,13 @@ std::vector<PublishedTable> list_published_tables(const Catalog& catalog,
   return tables;
 }
 
+const auto& get_current_publications(const Catalog& catalog, const RowBuilder& rows) {
+  rows.get_session().check_publications_are_current();
+  return catalog.get_publications();
+}
+
 void add_publication_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, publication] : catalog.get_publications()) {
+  for (const auto& [oid, publication] : get_current_publications(catalog, rows)) {
     const catalog::PublishedActions& actions = publication->actions;
     rows.add_row({{"oid", oid},
                   {"pubname", publication->name},
@@ -54,7 +59,7 @@ void add_publication_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_member_table_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, publication] : catalog.get_publications()) {
+  for (const auto& [oid, publication] : get_current_publications(catalog, rows)) {
     for (const catalog::PublicationTable& entry : publication->tables) {
       rows.add_row({{"oid", entry.oid},
                     {"prpubid", oid},
@@ -66,7 +71,7 @@ void add_member_table_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_member_schema_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, publication] : catalog.get_publications()) {
+  for (const auto& [oid, publication] : get_current_publications(catalog, rows)) {
     for (const Oid schema_oid : publication->schema_oids) {
       rows.add_row({{"pnpubid", oid}, {"pnnspid", schema_oid}});
     }
@@ -74,7 +79,7 @@ void add_member_schema_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_published_table_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, publication] : catalog.get_publications()) {
+  for (const auto& [oid, publication] : get_current_publications(catalog, rows)) {
     for (const auto& [table, columns, row_filter] : list_published_tables(catalog, *publication)) {
       rows.add_row({{"pubname", publication->name},
                     {"schemaname", catalog.find_schema(table->schema_oid)->name},
@@ -90,6 +95,7 @@ void add_published_table_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 RowGenerator generate_published_tables(const FunctionCall& call) {
+  call.session.check_publications_are_current();
   const Catalog& catalog = get_session_catalog(call.session);
   std::vector<types::Row> rows;
   for (const types::Value& name : call.arguments) {

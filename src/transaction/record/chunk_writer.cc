@@ -54,7 +54,8 @@ class ChunkWriter {
     // The drain writes the staged mutations once more, when it is too late to abort.
     appended_size_ += payload.size();
     if (appended_size_ >= checked_size_ + kDiskCheckIntervalSize) {
-      runtime::run_blocking([&] { state_.get_spill_directory().check_disk_space(appended_size_); });
+      runtime::run_blocking(
+          [&] { state_.get_spill_directory().check_commit_disk_space(appended_size_); });
       checked_size_ = appended_size_;
     }
     const Lsn end_lsn = *state_.append_record(wal::RecordType::kChunk, payload);
