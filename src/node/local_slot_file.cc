@@ -5,12 +5,13 @@
 
 namespace walshift::node {
 
-std::optional<std::string> LocalSlotFile::load_slots() const {
+std::optional<std::string> LocalSlotFile::load_slots() {
+  std::vector<std::string> intact_files;
   std::string cause;
   for (const Path& path : {path_, fallback_path_}) {
     try {
       if (auto bytes = read_state_file(path, kNewestFormatVersion)) {
-        return bytes;
+        intact_files.push_back(std::move(*bytes));
       }
     } catch (const Error& error) {
       if (error.get_state() != sql_state::kDataCorrupted) {
@@ -19,6 +20,10 @@ std::optional<std::string> LocalSlotFile::load_slots() const {
       cause = error.get_message();
       log_warning("{}", cause);
     }
+  }
+  has_lost_file_ = intact_files.size() == 1;
+  if (!intact_files.empty()) {
+    return std::move(intact_files.front());
   }
   // Without the slots, a consumer could create its slot again and miss the changes in between.
   if (!cause.empty()) {

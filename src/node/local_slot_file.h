@@ -15,7 +15,10 @@ class LocalSlotFile {
       : path_(directory / "local_slots"), fallback_path_(directory / "local_slot_names") {}
 
   // Returns nullopt if nothing was ever saved. Throws 55000 if the fallback is needed and lost too.
-  std::optional<std::string> load_slots() const;
+  std::optional<std::string> load_slots();
+
+  // Returns whether load_slots has found only one of the two files intact.
+  bool has_lost_file() const { return has_lost_file_; }
 
   // Returns once both files are durable.
   void save_slots(std::string_view bytes, std::string_view fallback_bytes);
@@ -24,6 +27,7 @@ class LocalSlotFile {
   const Path path_;
   const Path fallback_path_;
   std::optional<std::string> saved_fallback_bytes_;
+  bool has_lost_file_ = false;
 };
 
 }  // namespace walshift::node

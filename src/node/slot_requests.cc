@@ -20,7 +20,8 @@ constexpr Duration kCommitTimeout = 10s;
 constexpr Duration kQuorumProbeInterval = 1s;
 
 // How long the login of a replication connection waits for the node to catch up.
-constexpr Duration kLoginTimeout = 5s;
+constexpr Duration kLoginTimeout = 10s;
+constexpr Duration kSnapshotAnnouncementTimeout = 5s;
 
 // How long a session waits for a release, which takes effect later if there is no quorum now.
 constexpr Duration kReleaseTimeout = 5s;
@@ -219,17 +220,21 @@ void SlotService::roll_back_creation(slot::SessionId session, const slot::Slot& 
 void SlotService::drop_slot(SlotUser user, const std::string& name, bool wait_if_active,
                             const runtime::Transport& client) {
   const slot::SessionId session{options_.node_id, user.process_id};
+  // Once the drop has waited for a slot, it applies to no later one of that name.
+  Lsn creation_limit_lsn = kInvalidLsn;
   while (true) {
     const Scope scope = resolve_scope(user, name);
     runtime::check_interrupts();
     const TimePoint start_time = get_monotonic_time();
     const Term term = replicator_.get_status().leadership.term;
-    const slot::Result result =
-        commit_command(scope, {.operation = Operation::kDrop, .session = session, .name = name});
+    const slot::Result result = commit_command(scope, {.operation = Operation::kDrop,
+                                                       .session = session,
+                                                       .name = name,
+                                                       .confirmed_lsn = creation_limit_lsn});
     if (result.outcome == Outcome::kOutdated) {
       // After a fault, the client may have given up on this drop and created the slot itself.
-      if (last_outage_time_.load() >= start_time || client.is_closed_by_peer() ||
-          replicator_.get_status().leadership.term != term) {
+      if (creation_limit_lsn != kInvalidLsn || last_outage_time_.load() >= start_time ||
+          client.is_closed_by_peer() || replicator_.get_status().leadership.term != term) {
         throw Error(sql_state::kSerializationFailure,
                     "replication slot \"{}\" was created while its drop was delayed", name)
             .with_hint("Repeat the drop if it should remove the new slot.");
@@ -239,6 +244,11 @@ void SlotService::drop_slot(SlotUser user, const std::string& name, bool wait_if
     if (result.slot.holder == session || !wait_for_release(result, wait_if_active)) {
       slot::unwrap_result(result);
       return;
+    }
+    runtime::pause_at_injection_point("drop_after_wait");
+    creation_limit_lsn = result.slot.create_record_lsn + 1;
+    if (client.is_closed_by_peer()) {
+      throw Error(sql_state::kConnectionFailure, "client closed the connection").mark_fatal();
     }
   }
 }
@@ -315,6 +325,18 @@ bool SlotService::signal_active_session(int32_t process_id, const slot::Slot& sl
 bool SlotService::wait_for_primary(TimePoint deadline) {
   return submit_command(Scope::kCluster, {.operation = Operation::kSync})
       ->wait_for_completion(deadline);
+}
+
+// A local slot needs no quorum, so its creation continues after a timeout.
+void SlotService::announce_local_snapshot(const std::string& name) {
+  const replication::Leadership leadership = replicator_.get_status().leadership;
+  if (leadership.is_primary) {
+    database_.announce_slot_creation(leadership.term);
+  } else if (has_primary(leadership)) {
+    slot::check_slot_name_length(name);
+    submit_command(Scope::kCluster, {.operation = Operation::kSync, .name = name})
+        ->wait_for_completion(make_deadline(kSnapshotAnnouncementTimeout));
+  }
 }
 
 void SlotService::synchronize_slots() {

@@ -52,6 +52,9 @@ SlotService::SlotService(SlotServiceOptions options, wal::Wal& wal, transaction:
   if (const auto bytes = local_file_.load_slots()) {
     state_machine_.restore_local_slots(*bytes, retention_hold_->get_lsn());
   }
+  if (local_file_.has_lost_file()) {
+    state_machine_.request_local_save();
+  }
   is_rich_ = state_machine_.is_rich();
   replicator_.set_disk_report({retention_hold_->get_lsn()});
 }
@@ -399,7 +402,9 @@ std::optional<Lsn> SlotService::append_status_record(Term term, bool is_on) {
 }
 
 std::optional<Lsn> SlotService::append_slot_record(Term term, std::string_view payload) {
-  if (slot::decode_command(payload).operation == slot::Operation::kCreate) {
+  if (const slot::Command command = slot::decode_command(payload);
+      command.operation == slot::Operation::kCreate ||
+      (command.operation == slot::Operation::kSync && !command.name.empty())) {
     database_.announce_slot_creation(term);
   }
   return get_end_lsn(wal_.append(wal::RecordType::kSlot, payload, term));

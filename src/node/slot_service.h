@@ -217,6 +217,9 @@ class SlotService final : private slot::Environment {
   std::vector<slot::Slot> list_slots();
   slot::Slot get_slot(SlotUser user, const std::string& name);  // Throws 42704.
 
+  // Returns the scope in which `user` means `name`. Throws 55000 if that is ambiguous.
+  slot::Scope resolve_scope(SlotUser user, const std::string& name) const;
+
   // Returns the applied LSN, and the restart_lsn of a slot that is confirmed up to it.
   slot::SlotPosition get_applied_position();
   // Returns the applied LSN without the slot records that end there.
@@ -242,6 +245,9 @@ class SlotService final : private slot::Environment {
   // Sends `signal`, which is kCancel or kTerminate, to the active session of the cluster slot
   // `slot`. Returns false if that session no longer uses the slot.
   bool signal_active_session(int32_t process_id, const slot::Slot& slot, slot::Operation signal);
+
+  // Tells the primary's open writers that the local slot `name` will have a snapshot without them.
+  void announce_local_snapshot(const std::string& name);
 
   // Waits until this node has applied every slot change that was committed before the call.
   void synchronize_slots();
@@ -278,7 +284,6 @@ class SlotService final : private slot::Environment {
   void release_slot(slot::Scope scope, slot::SessionId session, const std::string& name,
                     Duration timeout);
   void roll_back_creation(slot::SessionId session, const slot::Slot& slot);
-  slot::Scope resolve_scope(SlotUser user, const std::string& name) const;
   bool wait_for_release(const slot::Result& result, bool is_unlimited);
   bool wait_for_primary(TimePoint deadline);
   void wait_for_remote_creations(TimePoint deadline);

@@ -33,7 +33,7 @@ constexpr bool is_defined(Operation operation, FormatVersion version) {
 struct Command {
   Operation operation = Operation::kSync;
   SessionId session;
-  std::string name;
+  std::string name;  // kSync: a local slot that is about to take a snapshot, if any.
   std::string plugin;
   std::string source_name;
   bool is_temporary = false;

@@ -78,7 +78,7 @@ void StateMachine::submit_command(Scope scope, Command command, Completion compl
   command.session.node_id = node_id_;
   command.time = environment_.get_current_time();
   if (command.operation == Operation::kSync ||
-      (command.operation == Operation::kDrop && !command.is_rollback)) {
+      (command.operation == Operation::kDrop && command.confirmed_lsn == kInvalidLsn)) {
     command.confirmed_lsn = applied_lsn_;
   }
   Request request{scope, command, std::move(completion)};

@@ -105,6 +105,9 @@ class StateMachine {
   // may have filled the disk; restore_local_slots invalidates a stored slot without its WAL.
   void abort_local_save();
 
+  // Makes begin_local_save return the slots even if they have not changed.
+  void request_local_save() { saved_local_slots_.clear(); }
+
   // Call after restore_replicated_state. Invalidates the slots that start before `oldest_wal_lsn`.
   void restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn);
 

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg2
@@ -82,6 +83,31 @@ def test_drop_of_a_client_that_has_left_keeps_a_newer_slot(start_cluster):
     assert list_slots(primary) == {"activation", "orders"}
 
 
+def test_waiting_drop_keeps_a_newer_slot(start_cluster):
+    cluster = start_cluster(3)
+    primary, standby = cluster.get_primary(), cluster.get_standbys()[0]
+    create_slot(standby, "orders")
+    with open_cursor(standby) as cursor, ThreadPoolExecutor() as executor:
+        with hold_injection_point(standby, "drop_after_wait") as wait_for_hits:
+            with open_stream(primary):
+                lsn = cluster.get_wal_lsn()
+                drop = executor.submit(cursor.execute, "DROP_REPLICATION_SLOT orders WAIT")
+                wait_until(lambda: cluster.get_wal_lsn() > lsn, "the drop's record")
+            wait_for_hits()
+            primary.execute(DROP_SLOT, ["orders"])
+            create_slot(standby, "orders")
+        assert isinstance(drop.exception(), psycopg2.errors.SerializationFailure)
+    assert list_slots(primary) == {"orders"}
+
+
+def test_statement_is_cancelled_after_an_empty_poll(node):
+    create_slot(node, "orders")
+    with node.connect() as session:
+        assert capture_sql_state(
+            session, "SELECT count(*), pg_cancel_backend(pg_backend_pid()), pg_sleep(5)"
+            " FROM pg_logical_slot_get_changes('orders', NULL, NULL)") == "57014"
+
+
 @pytest.mark.parametrize("is_used", [False, True])
 def test_creation_with_an_unknown_outcome_is_undone_unless_used(start_cluster, is_used):
     cluster = start_cluster(3)
@@ -148,6 +174,18 @@ def test_replication_login_on_a_standby_sees_earlier_commits(start_cluster):
             tables = executor.submit(list_published_tables)
             wait_until(lambda: tables.done() or cluster.get_wal_lsn() > lsn, "the login")
         assert tables.result() == [("items",)]
+
+
+def test_backup_waits_for_a_standby_that_lags_by_six_seconds(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    standby = cluster.get_standbys()[0]
+    with hold_injection_point(standby, "replay_before_slot") as wait_for_hits:
+        backup = subprocess.Popen([cluster.binary, "backup", "create", "--dsn", standby.dsn,
+                                   "--output-directory", tmp_path / "backup"])
+        wait_for_hits()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            backup.wait(6)
+    assert backup.wait() == 0
 
 
 @pytest.mark.parametrize("role", ["primary", "standby"])

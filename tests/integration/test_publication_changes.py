@@ -9,7 +9,7 @@ import pytest
 
 from bench.system import wait_until
 from tests.integration.slot_support import (both_scopes, collect_notices, connect_with_scope,
-                                            hold_injection_point)
+                                            hold_injection_point, open_cursor)
 from tests.integration.sql_outcome import capture_outcome
 from tests.integration.test_decoding import normalize_pgoutput, peek_changes
 from tests.integration.test_pgoutput_streams import open_stream, read_transaction
@@ -177,6 +177,22 @@ def test_slot_creation_takes_no_row_from_an_older_slot(publisher, scope, change,
             messages.append(bytes(message[0] for message in peek_changes(admin, name, OPTIONS)))
             admin.execute("SELECT pg_drop_replication_slot(%s)", [name])
     assert messages == [old_messages, old_messages, new_messages]
+
+
+@pytest.mark.parametrize("role", ["primary", "standby"])
+def test_cluster_slot_has_the_row_that_a_local_snapshot_lacks(start_cluster, role):
+    cluster = start_cluster(2)
+    primary = cluster.get_primary()
+    node = primary if role == "primary" else cluster.get_standbys()[0]
+    primary.execute(f"{SCHEMA}; CREATE PUBLICATION p")
+    with node.connect() as consumer, open_cursor(node) as copier:
+        consumer.execute(CREATE_SLOT.format("older"))
+        with primary.connect(autocommit=False) as writer:
+            writer.execute("INSERT INTO shop.t VALUES (1, 0)")
+            primary.execute("ALTER PUBLICATION p ADD TABLE shop.t")
+            copier.execute("SET logical_slot_scope = 'local'")
+            copier.execute("CREATE_REPLICATION_SLOT copy LOGICAL pgoutput EXPORT_SNAPSHOT")
+        assert bytes(message[0] for message in peek_changes(consumer, "older", OPTIONS)) == b"BRIC"
 
 
 def test_slot_of_a_standby_is_older_than_a_write_on_a_primary_that_lags(start_cluster):

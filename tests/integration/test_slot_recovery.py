@@ -1,5 +1,6 @@
 """After a loss of history or of files, a slot either decodes or is invalidated."""
 
+import itertools
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -149,6 +150,17 @@ def test_lost_file_of_local_slots_leaves_them_invalidated(node, damage):
         check_invalidation(node, "orders", "state_corrupted")
         assert capture_sql_state(node, PEEK_CHANGES, ["dropped"]) == "42704"
         node.stop()
+
+
+@pytest.mark.parametrize("names", itertools.permutations(["local_slots", "local_slot_names"]))
+def test_corrupt_file_of_local_slots_is_repaired_from_the_other(node, names):
+    create_slot(node, "orders", "local")
+    for name in names:
+        node.stop()
+        (node.directory / name).write_bytes(b"")
+        node.start()
+        node.execute("CHECKPOINT")
+    check_invalidation(node, "orders", "state_corrupted")
 
 
 def test_node_does_not_start_without_any_record_of_its_local_slots(node):

@@ -132,6 +132,22 @@ def test_local_slot_needs_rich_mode_and_an_unambiguous_name(cluster):
     assert get_slot_column(primary, "orders", "failover")
 
 
+def test_request_does_not_mix_up_two_slots_of_one_name(cluster):
+    primary = cluster.get_primary()
+    primary.execute(CREATE_TABLE)
+    create_slot(primary, "orders", "local")
+    create_slot(cluster.get_standbys()[0], "orders")
+    insert_items(primary, 1)
+    insert_items(primary, 2)
+    with connect_with_scope(primary, "local") as connection:
+        sql_state = capture_sql_state(
+            connection, "SELECT pg_logical_slot_get_changes('orders', NULL, 1);"
+            "SET LOCAL logical_slot_scope = 'cluster';"
+            "SELECT pg_replication_slot_advance('orders', pg_current_wal_lsn())")
+        assert parse_item_ids(connection.execute(PEEK_CHANGES, ["orders"])) == [1, 2]
+    assert sql_state == "55006"
+
+
 @both_scopes
 @pytest.mark.parametrize("settings, reason", [
     ({"max_slot_wal_keep_size": "1MB"}, "wal_removed"),

@@ -24,6 +24,9 @@ slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOption
     session.record_local_slot();
     // A deposed primary would start the slot before acknowledged commits.
     session.wait_for_lease();
+    if (creation.before_persist) {
+      session.get_node().get_slot_service().announce_local_snapshot(creation.name);
+    }
   }
   check_slot_options(creation.scope, creation.is_temporary, options);
   decoding::check_plugin_exists(creation.plugin);

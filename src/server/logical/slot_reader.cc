@@ -158,6 +158,7 @@ Lsn advance_slot(Session& session, const std::string& slot_name, Lsn target_lsn)
   }
   session.get_deferred_advances().advance_slot(acquisition, {target_lsn, restart_lsn},
                                                /*is_caught_up=*/false, /*has_rows=*/false);
+  session.disable_cancellation();
   return target_lsn;
 }
 

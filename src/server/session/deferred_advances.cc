@@ -16,13 +16,20 @@ DeferredAdvances::~DeferredAdvances() {
 
 DeferredAdvances::AcquisitionPtr DeferredAdvances::acquire_slot(const std::string& name) {
   undo_calls_of_closed_portals();
-  // While an unfinished function call shares the acquisition, a new one fails with 55006.
-  if (const auto entry = acquisitions_.find(name);
-      entry != acquisitions_.end() && entry->second.use_count() == 1) {
-    return entry->second;
+  node::SlotService& service = session_.get_node().get_slot_service();
+  if (const auto entry = acquisitions_.find(name); entry != acquisitions_.end()) {
+    if (entry->second->get_slot().scope != service.resolve_scope(session_.get_slot_user(), name)) {
+      throw Error(sql_state::kObjectInUse,
+                  "this session is still consuming replication slot \"{}\" of the other scope",
+                  name)
+          .with_hint("Use the two slots in separate requests and transactions.");
+    }
+    // While an unfinished function call shares the acquisition, a new one fails with 55006.
+    if (entry->second.use_count() == 1) {
+      return entry->second;
+    }
   }
-  return std::make_shared<node::SlotService::Acquisition>(session_.get_node().get_slot_service(),
-                                                          session_.get_slot_user(), name);
+  return std::make_shared<node::SlotService::Acquisition>(service, session_.get_slot_user(), name);
 }
 
 void DeferredAdvances::advance_slot(const AcquisitionPtr& acquisition, slot::SlotPosition position,
@@ -45,7 +52,6 @@ void DeferredAdvances::advance_slot(const AcquisitionPtr& acquisition, slot::Slo
         session_.get_settings().get_duration(Setting::kWalSenderTimeout));
   } else if (list_calls(name).empty()) {
     acquisition->commit_advance();
-    session_.disable_cancellation();
   }
 }
 
@@ -59,7 +65,7 @@ std::vector<DeferredAdvances::Call> DeferredAdvances::list_calls(const std::stri
 Lsn DeferredAdvances::copy_advances(const std::string& source_name, const slot::Slot& copy) {
   undo_calls_of_closed_portals();
   std::vector<Call> calls = list_calls(source_name);
-  if (calls.empty()) {
+  if (calls.empty() || calls.front().previous_slot.scope != copy.scope) {
     return copy.confirmed_lsn;
   }
   const AcquisitionPtr acquisition = acquire_slot(copy.name);

@@ -1,0 +1,11 @@
+# Bug: a backup is refused on a lagging standby
+
+Found by an independent tester of the operator's tools (a model). `backup create` failed on a standby that lagged
+by 7 s, where 0.2.0 waits for 10 s. No release has this bug.
+
+Cause: the command uses a replication connection, and the [wait of such a login](bug-refresh-publication-omits-table.md)
+ended after 5 s.
+
+Fix: it lasts 10 s. Cost: a consumer leaves a lagging node 5 s later.
+
+Test: `test_backup_waits_for_a_standby_that_lags_by_six_seconds` in `tests/integration/test_late_slot_commands.py`.

@@ -1,0 +1,13 @@
+# Bug: a request advances the slot of the wrong scope
+
+Found by an independent tester of the slots (a model). A request consumed from a local slot, selected the cluster
+scope, and advanced the cluster slot of the same name. The local slot skipped its unread transactions instead.
+
+Cause: a session keeps its unfinished consumptions by name alone. A copy of the other slot took their positions too.
+
+Fix: the second use gets 55006, and a copy compares the scope. Cost: such a request has to be split.
+
+Test: `test_request_does_not_mix_up_two_slots_of_one_name` in `tests/integration/test_slots.py`.
+
+Not changed: if only one slot has the name, a session uses it whatever its `logical_slot_scope`. The tester noted
+that a repeated drop then removes the other slot. Programs for 0.2.0 can rely on that rule.
