@@ -7,6 +7,27 @@ namespace {
 
 constexpr size_t kRecentCatalogCount = 8;
 
+std::string encode_change(const Change& change) {
+  std::string encoded;
+  ByteWriter writer(encoded);
+  encode_changes({&change, 1}, kNewestFormatVersion, writer);
+  return encoded;
+}
+
+// Otherwise each rebuilt catalog would have its own copy of every table that is newer than its
+// base.
+void share_equal_tables(std::vector<Change>& changes, const Catalog& later_catalog) {
+  for (Change& change : changes) {
+    if (std::holds_alternative<TablePtr>(change.object) &&
+        later_catalog.find_table(change.oid) != nullptr) {
+      Change shared{change.oid, later_catalog.share_table(change.oid)};
+      if (encode_change(shared) == encode_change(change)) {
+        change = std::move(shared);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 History::History() { reset_entries(kInvalidLsn, Catalog::create_initial()); }
@@ -65,15 +86,20 @@ std::pair<Lsn, CatalogPtr> History::get_entry_at(Lsn lsn) const {
     if (missing_lsns.empty()) {
       return {entry->first, catalog};
     }
+    CatalogPtr later_catalog;
+    while (later_catalog == nullptr) {  // The latest catalog is always in memory.
+      later_catalog = (++entry)->second.lock();
+    }
     lock.unlock();
-    if ((catalog = rebuild_catalog(std::move(catalog), missing_lsns))) {
+    if ((catalog = rebuild_catalog(std::move(catalog), missing_lsns, *later_catalog))) {
       return {missing_lsns.back(), catalog};
     }
   }
 }
 
 // Returns null if a concurrent discard has removed some of the changes.
-CatalogPtr History::rebuild_catalog(CatalogPtr catalog, std::span<const Lsn> end_lsns) const {
+CatalogPtr History::rebuild_catalog(CatalogPtr catalog, std::span<const Lsn> end_lsns,
+                                    const Catalog& later_catalog) const {
   for (const Lsn end_lsn : end_lsns) {
     const std::optional<std::string> changes = read_changes_(end_lsn);
     if (!changes && end_lsn <= get_oldest_lsn()) {
@@ -84,7 +110,9 @@ CatalogPtr History::rebuild_catalog(CatalogPtr catalog, std::span<const Lsn> end
                   format_lsn(end_lsn));
     }
     for (ByteReader reader(*changes); !reader.is_at_end();) {
-      catalog = catalog->apply_changes(decode_changes(reader));
+      std::vector<Change> decoded_changes = decode_changes(reader);
+      share_equal_tables(decoded_changes, later_catalog);
+      catalog = catalog->apply_changes(decoded_changes);
     }
   }
   const std::lock_guard lock(mutex_);

@@ -52,7 +52,8 @@ class History {
  private:
   std::pair<Lsn, CatalogPtr> get_entry_at(Lsn lsn) const;
   Lsn get_oldest_lsn() const;
-  CatalogPtr rebuild_catalog(CatalogPtr catalog, std::span<const Lsn> end_lsns) const;
+  CatalogPtr rebuild_catalog(CatalogPtr catalog, std::span<const Lsn> end_lsns,
+                             const Catalog& later_catalog) const;
   void reset_entries(Lsn end_lsn, CatalogPtr catalog);
   void remove_expired_catalogs_unlocked() const;
 

@@ -1,5 +1,6 @@
 """Slots that lag, or are many, stay within a node's memory, disk space and time."""
 
+import contextlib
 import json
 import select
 import shutil
@@ -110,3 +111,26 @@ def test_large_transaction_does_not_fill_a_standby_that_retains_a_slot(start_clu
     primary.execute(insert, [1])
     cluster.wait_for_replay()
     assert len(standby.execute(PEEK_CHANGES, ["orders"])) == 3
+
+
+def test_lagging_consumers_share_the_tables_of_their_catalogs(node):
+    create_slot(node, "oldest")
+    columns = ", ".join(f"c{index} text" for index in range(1000))
+    for index in range(50):
+        node.execute(f"CREATE TABLE t{index} ({columns})")
+    names = [f"s{index}" for index in range(20)]
+    with node.connect() as session:
+        for name in names:
+            create_slot(node, name)
+            session.execute("SELECT pg_logical_emit_message(false, 'filler', repeat('x', 500000))"
+                            " FROM generate_series(1, 20)")
+            session.execute(f"CREATE SCHEMA {name}")
+    node.execute("CHECKPOINT")
+    node.restart()
+    idle_peak = read_peak_memory(node.pid)
+    with contextlib.ExitStack() as stack:
+        for name in reversed(names):
+            stream = stack.enter_context(open_cursor(node))
+            stream.start_replication(name)
+            wait_until(stream.read_message, "the first message")
+        assert read_peak_memory(node.pid) - idle_peak < 48 << 20
