@@ -19,4 +19,4 @@ Listed by a review (a model) of the project's manual, journal and earlier work.
 - A `NOT MATERIALIZED` query with several references is computed whole if it is correlated or reads a stored
   `WITH` query.
 - A date after the year 294276 cannot be compared with a timestamp.
-- Some views show their old definition after a rename.
+- The definition of some views gets 0A000 after a rename.

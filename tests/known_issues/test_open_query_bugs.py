@@ -3,13 +3,36 @@
 import psycopg
 import pytest
 
+from bench.system import wait_until
 from tests.integration.slot_support import hold_injection_point
 from tests.known_issues.support import list_open_bugs, mark_open_bug, poll_response
 
 ITEMS = ["CREATE TABLE items AS SELECT generate_series(1, 3) AS id", "CREATE SEQUENCE numbers"]
+SLOTS = ["CREATE TABLE consumers (slot_name name PRIMARY KEY)",
+         "CREATE VIEW changes AS SELECT slot_name, data FROM pg_replication_slots,"
+         " pg_logical_slot_get_changes(slot_name, NULL, NULL)",
+         "SELECT pg_create_logical_replication_slot(name, 'test_decoding')"
+         " FROM (VALUES ('audit'), ('search')) v (name)", "INSERT INTO consumers VALUES ('audit')"]
+COUNT_CHANGES = "SELECT count(*) FROM pg_logical_slot_peek_changes('search', NULL, NULL)"
 
 # Maps a bug to its setup statements, a query, and the query's correct value.
 CASES = {
+    "lateral-call-beside-left-join": (
+        [*SLOTS, "SELECT data FROM changes JOIN consumers USING (slot_name)"], COUNT_CHANGES, 3),
+    "outer-condition-consumes-changes": (
+        [*SLOTS, "SELECT data FROM changes WHERE slot_name IN (TABLE consumers)"],
+        COUNT_CHANGES, 3),
+    "valid-queries-fail/not-materialized": (
+        ITEMS, "WITH a AS MATERIALIZED (TABLE items),"
+        " b AS NOT MATERIALIZED (SELECT id, 1 / (id - 1) AS ratio FROM a)"
+        " SELECT x.ratio + y.ratio FROM b x, b y WHERE x.id = 2 AND y.id = 2", 2),
+    "valid-queries-fail/renamed-column": (
+        [*ITEMS, "CREATE VIEW pairs AS SELECT * FROM items a JOIN items b USING (id)",
+         "ALTER TABLE items RENAME id TO code"], "SELECT pg_get_viewdef('pairs') <> ''", True),
+    "input-values-stored-wrongly/at-time-zone": (
+        ["SET TimeZone = 'Asia/Shanghai'", "CREATE TABLE events AS SELECT"
+         " timestamptz '2020-07-01 04:00 UTC' AT TIME ZONE 'CST' AS event_time"],
+        "SELECT event_time::text FROM events", "2020-07-01 12:00:00"),
     "uncorrelated-subquery-runs-repeatedly": (
         [*ITEMS, "SELECT id FROM items a WHERE id IN (SELECT id FROM items b WHERE id IN"
          " (SELECT n FROM (SELECT nextval('numbers') AS n) s WHERE b.id = a.id))"],
@@ -29,7 +52,7 @@ def test_query_returns_expected_value(node, statements, query, expected):
             connection.execute(statement)
     try:
         actual = node.fetch_value(query)
-    except (psycopg.DataError, psycopg.ProgrammingError) as error:
+    except (psycopg.DataError, psycopg.NotSupportedError, psycopg.ProgrammingError) as error:
         actual = error.sqlstate
     assert actual == expected
 
@@ -45,3 +68,18 @@ def test_update_does_not_reveal_an_unconfirmed_divisor(node, connect):
         wait_for_hits()
         observer.pgconn.send_query(b"UPDATE stock SET amount = 1 / amount WHERE id = 1")
         assert not poll_response(observer, 2) or not observer.pgconn.get_result().command_tuples
+
+
+@mark_open_bug("for-update-stale-lateral-values")
+def test_lock_wait_rechecks_a_union_that_is_not_lateral(node, connect):
+    node.execute("CREATE TABLE orders (id int PRIMARY KEY, state text);"
+                 " INSERT INTO orders VALUES (1, 'open')")
+    writer, reader = connect(node), connect(node)
+    with writer.transaction():
+        writer.execute("UPDATE orders SET state = 'closed'")
+        reader.pgconn.send_query(
+            b"SELECT o.state FROM orders o, (SELECT 'open' AS state UNION ALL SELECT 'closed') s"
+            b" WHERE s.state = o.state FOR UPDATE OF o")
+        wait_until(lambda: node.execute(
+            "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'"), "the lock wait")
+    assert reader.pgconn.get_result().ntuples == 1
