@@ -7,6 +7,10 @@ Listed by a review (a model) of the project's manual, journal and earlier work.
 
 **Fixed.** A pattern above 64 KiB is compiled on another thread, and an interrupt ends the wait for it.
 `test_compilation_of_a_pattern_obeys_statement_timeout` in `tests/integration/test_expansion_limits.py` shows it.
+A commit's wait for row memory ignored all but fatal interrupts, although it precedes the commit record. A
+cancellation now rolls the transaction back (`test_commit_that_waits_for_row_memory_can_be_cancelled` in
+`tests/integration/test_session_memory.py`).
 
 **Still open.** RE2 and libpg_query have no way to stop a call, so a cancelled search keeps its thread and
-parsing overruns a timeout. The waits for memory are unchanged.
+parsing overruns a timeout. A large client message waits for memory before it is read, and no statement runs
+then. A cancellation would have to discard the unread message, which was not tried.

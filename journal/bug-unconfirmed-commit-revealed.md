@@ -19,6 +19,8 @@ asserted the old behavior and is gone.
 
 **Cost.** Those statements wait for up to one commit.
 
-**Still open.** An `UPDATE` that succeeds shows that its expressions and checks did not fail on the unconfirmed
-version. Closing that needs a wait in nearly every update of a contended row, which is the end of early lock
-release. The write itself counts only if its `COMMIT` succeeds, and then the earlier commit is confirmed.
+**The success of an update** also showed that its expressions and constraints did not fail on the unconfirmed
+version. A wait in each such update would end early lock release. So the update evaluates them on the confirmed
+version too, and waits if they fail there. It waits without that test if it assigns a column of an index or
+foreign key, if an expression cannot run twice, or if the row is its own transaction's write. The cost is that
+wait, or one read of the store; it was not measured. Seven more cases of the same test show it.

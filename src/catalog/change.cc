@@ -54,7 +54,8 @@ static auto get_fields(Index& object) {
   return std::tie(object.oid, object.name, object.storage_id, object.columns, object.is_unique,
                   object.constraint_oid, object.elements, object.predicate,
                   object.expression_columns, object.included_columns, object.are_nulls_distinct,
-                  object.is_valid, codec::kSinceVersion2, object.replaced_oid);
+                  object.is_valid, codec::kSinceVersion2, object.replaced_oid,
+                  codec::kSinceVersion3, object.has_verified_keys);
 }
 
 static auto get_fields(IndexElement& object) {

@@ -75,6 +75,7 @@ struct Index {
   bool is_valid = true;  // False until a concurrent build is complete.
   // Set for a copy of that index which uses Unicode rules before the catalog does.
   Oid replaced_oid = kInvalidOid;
+  bool has_verified_keys = false;  // If false, release 0.1.0 can have computed some of its keys.
 
   bool is_primary_key() const { return storage_id == 0; }
   // True for a partial index or an index on an expression.

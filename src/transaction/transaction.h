@@ -186,6 +186,10 @@ class Transaction {
   // Records that the statement's result tells the client something about the values of `row`.
   void reveal_row(const LockedRow& row);
 
+  // If `row` is the unconfirmed version of another transaction, returns its newest confirmed one.
+  std::optional<RowValues> read_confirmed_version(const catalog::Table& table,
+                                                  const LockedRow& row);
+
   // For ON CONFLICT: finds the newest row that equals `values` in the unique `index`. If there is
   // none, that key stays locked, so that insert_row cannot conflict on `index`.
   bool has_conflicting_row(const catalog::Table& table, const catalog::Index& index,
@@ -327,7 +331,10 @@ class Transaction {
   // transaction_rows.cc
   LockedKey prepare_row_write(const LockedRow& row);
   LockedKey allocate_row_id_key(const catalog::Table& table);
-  void add_row(const catalog::Table& table, const RowValues& values, EntryType type);
+  void add_row(const catalog::Table& table, const RowValues& values,
+               const catalog::Table* old_table);
+  static void check_key_size(std::string_view key,
+                             std::initializer_list<std::string_view> stored_keys);
   bool add_index_entry(const IndexEntry& entry);
   void remove_index_entry(const IndexEntry& entry);
   IndexEntry search_index_entry(const catalog::Table& table, const catalog::Index& index,

@@ -32,8 +32,10 @@ void Transaction::build_index(const catalog::Table& table, const catalog::Index&
   const auto scan = open_latest_scan(table);
   for (TableRow row; scan->read_row(row);) {
     workspace_->spill_if_due();
-    if (!add_index_entry(
-            make_index_entry(table, index, row.values, row.key, options_.index_evaluator))) {
+    const IndexEntry entry =
+        make_index_entry(table, index, row.values, row.key, options_.index_evaluator);
+    check_key_size(entry.key, {row.key});
+    if (!add_index_entry(entry)) {
       throw_unique_violation(*this, table, index, row.values, /*is_index_build=*/true);
     }
   }
@@ -79,6 +81,9 @@ std::optional<std::string> Transaction::backfill_index(const catalog::Table& tab
         continue;
       }
     }
+    if (index.replaced_oid == kInvalidOid) {
+      check_key_size(entry.key, {row.key});
+    }
     if (!add_index_entry(entry) && !skips_conflicts) {
       throw_unique_violation(*this, table, index, row.values, /*is_index_build=*/true);
     }
@@ -117,7 +122,7 @@ void Transaction::rewrite_table(const catalog::Table& old_table, const catalog::
   const auto scan = open_latest_scan(old_table);
   for (TableRow row; scan->read_row(row);) {
     convert_row(row.values);
-    add_row(new_table, row.values, EntryType::kPut);
+    add_row(new_table, row.values, &old_table);
   }
   view_.write_count = workspace_->get_write_set().get_write_count();
 }

@@ -125,6 +125,19 @@ void Transaction::reveal_row(const LockedRow& row) {
   revealed_lsn_ = std::max(revealed_lsn_, row.dependency_lsn);
 }
 
+std::optional<RowValues> Transaction::read_confirmed_version(const catalog::Table& table,
+                                                             const LockedRow& row) {
+  std::string& buffer = workspace_->get_value_buffer();
+  if (row.dependency_lsn <= database_.applied_watermark_.get_lsn() ||
+      workspace_->get_write_set().find_write(row.key) != nullptr ||
+      !database_.read_newest_value(row.key, buffer)) {
+    return std::nullopt;
+  }
+  RowValues values;
+  table.decode_row(buffer, values);
+  return values;
+}
+
 bool Transaction::is_in_snapshot(std::string_view key) {
   return read_value(database_.store_, *view_.snapshot, key, workspace_->get_value_buffer())
       .has_value();

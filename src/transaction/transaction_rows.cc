@@ -21,17 +21,6 @@ bool has_changed_inputs(const catalog::Index& index, const RowValues& old_values
          std::ranges::any_of(index.expression_columns, has_changed);
 }
 
-// The store keeps some keys in memory, and copies them many times. Only new keys are checked, so
-// that the longer ones of earlier releases can be removed.
-void check_key_size(std::string_view key) {
-  constexpr size_t kMaxKeySize = size_t{64} << 10;
-  if (key.size() > kMaxKeySize) {
-    throw Error(sql_state::kProgramLimitExceeded, "index row size {} exceeds maximum {}",
-                key.size(), kMaxKeySize)
-        .with_hint("Index a hash or a prefix of the value.");
-  }
-}
-
 std::string_view encode_row(Workspace& workspace, const RowValues& values) {
   std::string& buffer = workspace.get_value_buffer();
   buffer.clear();
@@ -41,12 +30,24 @@ std::string_view encode_row(Workspace& workspace, const RowValues& values) {
 
 }  // namespace
 
+// The store keeps some keys in memory, and copies them many times. Earlier releases had no limit,
+// so `key` is exempt if one of the `stored_keys` of its row exceeds it too.
+void Transaction::check_key_size(std::string_view key,
+                                 std::initializer_list<std::string_view> stored_keys) {
+  static constexpr size_t kMaxKeySize = size_t{64} << 10;
+  const auto is_too_long = [](std::string_view bytes) { return bytes.size() > kMaxKeySize; };
+  if (is_too_long(key) && std::ranges::none_of(stored_keys, is_too_long)) {
+    throw Error(sql_state::kProgramLimitExceeded, "index row size {} exceeds maximum {}",
+                key.size(), kMaxKeySize)
+        .with_hint("Index a hash or a prefix of the value.");
+  }
+}
+
 // Returns false for a duplicate. Only a unique key needs a lock; the row's lock covers the others.
 bool Transaction::add_index_entry(const IndexEntry& entry) {
   if (entry.key.empty()) {
     return true;
   }
-  check_key_size(entry.key);
   Workspace& workspace = get_workspace();
   const LockedKey locked =
       entry.is_unique() ? lock_new_key(entry.key) : LockedKey{workspace.copy_bytes(entry.key)};
@@ -98,21 +99,32 @@ Transaction::LockedKey Transaction::allocate_row_id_key(const catalog::Table& ta
              : LockedKey{get_workspace().copy_bytes(key)};
 }
 
-void Transaction::add_row(const catalog::Table& table, const RowValues& values, EntryType type) {
+// `old_table` is set for a rewrite.
+void Transaction::add_row(const catalog::Table& table, const RowValues& values,
+                          const catalog::Table* old_table) {
   get_workspace().spill_if_due();
-  const bool is_rewrite = type == EntryType::kPut;
+  const bool is_rewrite = old_table != nullptr;
+  const auto is_new_key = [&](const catalog::Index& index) {
+    return !is_rewrite || old_table->find_index(index.oid) == nullptr;
+  };
   const LockedKey locked = table.primary_key
                                ? lock_new_key(make_index_key(table, *table.primary_key, values))
                                : allocate_row_id_key(table);
-  check_key_size(locked.key);
+  if (table.primary_key && is_new_key(*table.primary_key)) {
+    check_key_size(locked.key, {});
+  }
   if (locked.value) {
     throw_unique_violation(*this, table, table.primary_key.value(), values, is_rewrite);
   }
-  workspace_->get_write_set().add_write(
-      {type, table.oid, locked.key, encode_row(*workspace_, values)});
+  workspace_->get_write_set().add_write({is_rewrite ? EntryType::kPut : EntryType::kInsert,
+                                         table.oid, locked.key, encode_row(*workspace_, values)});
   for (const catalog::Index& index : table.indexes) {
-    if (!add_index_entry(
-            make_index_entry(table, index, values, locked.key, options_.index_evaluator))) {
+    const IndexEntry entry =
+        make_index_entry(table, index, values, locked.key, options_.index_evaluator);
+    if (is_new_key(index)) {
+      check_key_size(entry.key, {locked.key});
+    }
+    if (!add_index_entry(entry)) {
       throw_unique_violation(*this, table, index, values, is_rewrite);
     }
   }
@@ -121,7 +133,7 @@ void Transaction::add_row(const catalog::Table& table, const RowValues& values, 
 void Transaction::insert_row(const catalog::Table& table, const RowValues& values) {
   check_writable("INSERT");
   track_publications();
-  add_row(table, values, EntryType::kInsert);
+  add_row(table, values, /*old_table=*/nullptr);
 }
 
 // Returns the key and the value of `row` in the memory of the current write set.
@@ -153,7 +165,7 @@ void Transaction::update_row(const catalog::Table& table, const LockedRow& row,
     }
     write_set.add_write({EntryType::kUpdate, table.oid, old.key, new_row, old.value});
   } else {
-    check_key_size(new_key);
+    check_key_size(new_key, {row.key});
     reveal_row(row);  // Later statements can test for the new key.
     upgrade_row_lock(row.key);
     const LockedKey locked = lock_key(new_key);
@@ -179,6 +191,7 @@ void Transaction::update_row(const catalog::Table& table, const LockedRow& row,
     if (!new_entry || old_entry == new_entry) {
       continue;
     }
+    check_key_size(new_entry->key, {row.key, old_entry ? std::string_view(old_entry->key) : ""});
     if (index.is_unique) {
       reveal_row(row);
     }

@@ -9,6 +9,7 @@ import pytest
 
 from bench.system import wait_until
 from tests.formats.test_formats import restore_archive
+from tests.integration.slot_support import hold_injection_point
 
 REPAIR = ("DELETE FROM names WHERE id = 2; UPDATE names SET code = 'Ö' WHERE id = 3;"
           "DELETE FROM amounts WHERE amount = '7 ł'")
@@ -79,6 +80,17 @@ def test_no_copy_outlives_its_index_or_check(old_node, has_c_collation):
                      "ALTER TABLE names DROP CONSTRAINT names_code_check")
     assert old_node.execute("INSERT INTO names VALUES (7, 'Ada', 'a') ON CONFLICT DO NOTHING "
                             "RETURNING id") == [(7,)]
+
+
+@pytest.mark.parametrize("drop", ["DROP INDEX unique_names", "DROP TABLE names"])
+def test_drop_during_the_backfill_blocks_no_migration(old_node, drop):
+    old_node.execute("DROP TABLE amounts")
+    wait_until(lambda: "7 ł" not in get_problem(old_node))
+    with hold_injection_point(old_node, "index_build_before_step") as wait_for_hits:
+        wait_for_hits()
+        old_node.execute(f"DELETE FROM names; {drop}")
+    wait_until(lambda: has_unicode_rules(old_node))
+    assert "concurrently dropped" not in old_node.read_log()
 
 
 def test_indexes_and_checks_follow_the_new_rules_after_a_repair(old_node):

@@ -97,3 +97,23 @@ def test_owner_needs_no_usage_of_the_schema(connection):
             INSERT INTO shop.orders VALUES (1), (2); INSERT INTO shop.items VALUES (1), (2);
             DELETE FROM shop.orders WHERE id = 1""")
         assert connection.execute("TABLE shop.items").fetchall() == [(2,)]
+
+
+def test_row_that_two_cascades_update_is_checked_in_its_final_state(shared_node, postgres):
+    """PostgreSQL checks `next_id` before its own cascade, unless that check is deferred."""
+    setup = """
+        CREATE TABLE accounts (id int PRIMARY KEY);
+        CREATE TABLE profiles (
+            id int PRIMARY KEY REFERENCES accounts ON UPDATE CASCADE,
+            owner_id int REFERENCES accounts ON UPDATE CASCADE,
+            next_id int REFERENCES profiles ON UPDATE CASCADE DEFERRABLE);
+        INSERT INTO accounts VALUES (1), (2);
+        INSERT INTO profiles VALUES (1, 1, 2), (2, 2, NULL)"""
+    update, query = "UPDATE accounts SET id = id + 10", "SELECT * FROM profiles ORDER BY id"
+    for server in shared_node, postgres:
+        server.execute(setup)
+    with pytest.raises(errors.ForeignKeyViolation):
+        postgres.execute(update)
+    postgres.execute(f"BEGIN; SET CONSTRAINTS ALL DEFERRED; {update}; COMMIT")
+    shared_node.execute(update)
+    assert shared_node.execute(query) == postgres.execute(query) == [(11, 11, 12), (12, 12, None)]

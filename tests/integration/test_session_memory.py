@@ -202,3 +202,19 @@ def test_size_of_an_index_entry_is_limited(node, connect, index):
     for statement in ("INSERT INTO scans VALUES (2, repeat('x', 66000))",
                       "UPDATE scans SET note = repeat('x', 66000)"):
         assert capture_outcome(session, statement) == "54000"
+
+
+def test_commit_that_waits_for_row_memory_can_be_cancelled(node, connect):
+    insert = "INSERT INTO scans VALUES ({}, repeat('x', 900000))"
+    writer, blocker, reader = connect(), connect(), connect()
+    writer.execute(f"BEGIN; {insert.format(1)}")
+    blocker.execute("SELECT pg_advisory_lock(1)")
+    reader.execute("SET statement_timeout = '1s'")
+    for _ in range(16):
+        connect().pgconn.send_query(
+            f"{insert.format(2)} RETURNING pg_advisory_xact_lock(1)".encode())
+    wait_until(lambda: capture_outcome(reader, insert.format(3)) == "57014")
+    writer.execute("SET LOCAL statement_timeout = '500ms'")
+    assert capture_outcome(writer, "COMMIT") == "57014"
+    blocker.close()
+    assert writer.execute("SELECT id FROM scans WHERE id = 1").fetchall() == []

@@ -50,7 +50,8 @@ def test_primary_has_what_a_standby_has_shown(replicas, statement, query, expect
         assert reader.execute(query).statusmessage == expected_tag
 
 
-@pytest.mark.parametrize("statement", ["CHECKPOINT", "ALTER SYSTEM RESET max_connections"])
+@pytest.mark.parametrize("statement", ["CHECKPOINT", "ALTER SYSTEM RESET max_connections",
+                                       "SHOW data_directory"])
 def test_revoked_superuser_cannot_administer(replicas, statement):
     replicas[0].execute("DROP ROLE IF EXISTS operator; CREATE ROLE operator SUPERUSER")
     with replicas[0].connect() as session:

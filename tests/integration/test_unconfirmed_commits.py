@@ -8,7 +8,8 @@ from slot_support import hold_injection_point
 
 SETUP = """
     DROP TABLE IF EXISTS items, notes;
-    CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE, amount int, label text);
+    CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE, amount int, label text,
+                        parent_id int REFERENCES items, used int CHECK (used < amount));
     CREATE TABLE notes (id serial PRIMARY KEY, item_id int REFERENCES items);
     INSERT INTO items VALUES (1, 1, 10), (2, 2, 20), (4, 4, 40);
     SELECT nextval('notes_id_seq'), pg_current_xact_id()"""
@@ -69,6 +70,15 @@ def session(connection):
      "UPDATE 1"),
     (["INSERT INTO items VALUES (1) ON CONFLICT (id) DO UPDATE SET label = "
       "CASE items.amount WHEN 11 THEN nextval('notes_id_seq') END"], "INSERT 0 1"),
+    # These fail on the confirmed version.
+    (["UPDATE items SET amount = 1 / (amount - 10) WHERE id = 1"], "UPDATE 1"),
+    (["UPDATE items SET label = random() / (amount - 10) WHERE id = 1"], "UPDATE 1"),
+    ([INCREMENT, "UPDATE items SET amount = 1 / (amount - 11) WHERE id = 1"], "UPDATE 1"),
+    (["UPDATE items SET used = 10 WHERE id = 1"], "UPDATE 1"),
+    (["UPDATE items SET parent_id = amount * 4 - 40 WHERE id = 1"], "UPDATE 1"),
+    (["UPDATE items SET code = 34 - 3 * amount WHERE id = 1"], "UPDATE 1"),
+    (["INSERT INTO items VALUES (1) ON CONFLICT (id) DO UPDATE SET amount = "
+      "1 / (items.amount - 10)"], "INSERT 0 1"),
 ])
 def test_result_that_reveals_a_commit_waits_for_it(shared_node, session, executor, statements,
                                                    expected_tag):

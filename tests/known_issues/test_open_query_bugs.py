@@ -4,8 +4,7 @@ import psycopg
 import pytest
 
 from bench.system import wait_until
-from tests.integration.slot_support import hold_injection_point
-from tests.known_issues.support import list_open_bugs, mark_open_bug, poll_response
+from tests.known_issues.support import list_open_bugs, mark_open_bug
 
 ITEMS = ["CREATE TABLE items AS SELECT generate_series(1, 3) AS id", "CREATE SEQUENCE numbers"]
 SLOTS = ["CREATE TABLE consumers (slot_name name PRIMARY KEY)",
@@ -55,19 +54,6 @@ def test_query_returns_expected_value(node, statements, query, expected):
     except (psycopg.DataError, psycopg.NotSupportedError, psycopg.ProgrammingError) as error:
         actual = error.sqlstate
     assert actual == expected
-
-
-@mark_open_bug("unconfirmed-commit-revealed", is_race=True)
-def test_update_does_not_reveal_an_unconfirmed_divisor(node, connect):
-    node.execute("CREATE TABLE stock (id int PRIMARY KEY, amount int);"
-                 " INSERT INTO stock VALUES (1, 0)")
-    writer, observer = connect(node), connect(node)
-    observer.execute("BEGIN; UPDATE stock SET amount = 0 WHERE id = 2")
-    with hold_injection_point(node, "wal_before_sync") as wait_for_hits:
-        writer.pgconn.send_query(b"UPDATE stock SET amount = 1 WHERE id = 1")
-        wait_for_hits()
-        observer.pgconn.send_query(b"UPDATE stock SET amount = 1 / amount WHERE id = 1")
-        assert not poll_response(observer, 2) or not observer.pgconn.get_result().command_tuples
 
 
 @mark_open_bug("for-update-stale-lateral-values")

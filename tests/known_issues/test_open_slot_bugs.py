@@ -65,20 +65,6 @@ def test_changes_that_only_a_proxy_received_are_delivered_again(node, stack, con
     assert peek_item_ids(node, "orders") == [1]
 
 
-@mark_open_bug("message-lsn-is-lower-bound")
-def test_transactional_message_has_the_returned_lsn(node, connect):
-    node.execute(CREATE_TABLE)
-    create_slot(node, "orders")
-    session = connect(node, autocommit=False)
-    [(lsn,)] = session.execute("SELECT pg_logical_emit_message(true, 'marker', 'x')")
-    insert_items(node, 1, 2, 3)  # Trigger.
-    session.commit()
-    earlier_commits = node.execute(
-        "SELECT lsn FROM pg_logical_slot_peek_changes('orders', NULL, NULL)"
-        " WHERE data LIKE 'COMMIT%%' AND lsn >= %s", [lsn])[:-1]
-    assert not earlier_commits
-
-
 @mark_open_bug("invalidation-inside-transaction")
 def test_invalidated_slot_releases_wal_inside_a_transaction(node):
     create_slot(node, "orders")

@@ -19,9 +19,20 @@ bool is_transaction_exit(const sql::Node& statement) {
   return kind == "TRANS_STMT_COMMIT" || kind.starts_with("TRANS_STMT_ROLLBACK");
 }
 
+bool shows_privileged_setting(const sql::Node& statement) {
+  if (!statement.has_type("VariableShowStmt")) {
+    return false;
+  }
+  const std::string& name = statement["name"].get_string();
+  const std::optional<Setting> setting = find_setting(name);
+  return name == "all" ||
+         (setting && (is_superuser_only(*setting) || setting == Setting::kIsSuperuser));
+}
+
 // True for the utility statements that resolve names or check attributes of roles outside a plan.
 bool reads_catalog(const sql::Node& statement, const Session& session) {
-  if (statement.has_type("CheckPointStmt") || statement.has_type("AlterSystemStmt")) {
+  if (statement.has_type("CheckPointStmt") || statement.has_type("AlterSystemStmt") ||
+      shows_privileged_setting(statement)) {
     return session.get_role_oid() != sql::kInitialRoleOid;
   }
   return (statement.has_type("PrepareStmt") && statement["argtypes"]) ||

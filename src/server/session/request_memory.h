@@ -30,10 +30,7 @@ class RequestMemory final : public runtime::RowAdmission {
   // A commit copies the transaction's rows again.
   void reserve_for_commit() {
     if (max_row_size_ != 0) [[unlikely]] {
-      reserve_for_row({.size = max_row_size_,
-                       .holds_locks = true,
-                       .interrupts = runtime::Interrupts::kFatalOnly,
-                       .is_optional = true});
+      reserve_for_row({.size = max_row_size_, .holds_locks = true, .is_optional = true});
     }
   }
   void end_transaction() {

@@ -89,9 +89,7 @@ bool Session::is_superuser() const {
 }
 
 bool Session::can_read_setting(Setting setting) const {
-  return (setting != Setting::kDataDirectory && setting != Setting::kSslCertFile &&
-          setting != Setting::kSslKeyFile) ||
-         is_superuser();
+  return !is_superuser_only(setting) || is_superuser();
 }
 
 void Session::refresh_primary_term() { set_primary_term(get_node().get_writable_term()); }

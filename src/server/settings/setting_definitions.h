@@ -93,6 +93,12 @@ inline const SettingDefinition& get_definition(Setting setting) {
   return get_setting_definitions()[static_cast<size_t>(setting)];
 }
 
+// Returns whether only a superuser may read `setting`.
+inline bool is_superuser_only(Setting setting) {
+  return setting == Setting::kDataDirectory || setting == Setting::kSslCertFile ||
+         setting == Setting::kSslKeyFile;
+}
+
 // Names are case-insensitive.
 std::optional<Setting> find_setting(std::string_view name);
 

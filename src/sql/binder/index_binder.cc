@@ -68,8 +68,8 @@ BoundIndexes bind_indexes(const catalog::Table& table, const std::vector<OutputC
       Scope scope(state);
       scope.add_relation({.name = table.name, .columns = columns});
       BoundIndex bound = bind_index(table, index, scope);
-      // The migration to Unicode rules also rebuilds these.
-      if (state.environment.catalog.has_unicode_rules() ||
+      // The migration verifies or rebuilds the others.
+      if (index.has_verified_keys ||
           !(std::ranges::any_of(bound.keys, has_cast_to_seconds) ||
             (bound.predicate && has_cast_to_seconds(*bound.predicate)))) {
         indexes.push_back(std::move(bound));

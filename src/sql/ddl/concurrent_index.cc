@@ -5,7 +5,8 @@
 namespace walshift::sql::ddl {
 namespace {
 
-// Commits, and returns the table with a lock in the next transaction.
+// Commits, and returns the table with a lock in the next transaction, or null if the index was
+// dropped.
 catalog::TablePtr begin_step(Oid table_oid, Oid index_oid, LockMode mode,
                              transaction::Transaction& transaction) {
   transaction.commit_and_restart();
@@ -14,10 +15,7 @@ catalog::TablePtr begin_step(Oid table_oid, Oid index_oid, LockMode mode,
   transaction.begin_statement();
   transaction.lock_table(table_oid, mode);
   catalog::TablePtr table = transaction.get_catalog()->share_table(table_oid);
-  if (table == nullptr || table->find_index(index_oid) == nullptr) {
-    throw Error(sql_state::kUndefinedObject, "index {} was concurrently dropped", index_oid);
-  }
-  return table;
+  return table != nullptr && table->find_index(index_oid) != nullptr ? table : nullptr;
 }
 
 }  // namespace
@@ -36,14 +34,21 @@ void backfill_index(Oid table_oid, Oid index_oid, transaction::Transaction& tran
   for (std::optional<std::string> key = ""; key;) {
     const catalog::TablePtr table =
         begin_step(table_oid, index_oid, LockMode::kRowExclusive, transaction);
+    if (table == nullptr) {
+      return;
+    }
     key = transaction.backfill_index(*table, *table->find_index(index_oid), *key, skips_conflicts);
   }
 }
 
 void build_index_concurrently(Oid table_oid, Oid index_oid, Context& context) {
   backfill_index(table_oid, index_oid, context.get_transaction());
-  catalog::Table table =
-      *begin_step(table_oid, index_oid, LockMode::kShareUpdateExclusive, context.get_transaction());
+  const catalog::TablePtr locked_table =
+      begin_step(table_oid, index_oid, LockMode::kShareUpdateExclusive, context.get_transaction());
+  if (locked_table == nullptr) {
+    throw Error(sql_state::kUndefinedObject, "index {} was concurrently dropped", index_oid);
+  }
+  catalog::Table table = *locked_table;
   std::ranges::find(table.indexes, index_oid, &catalog::Index::oid)->is_valid = true;
   context.put_object(std::move(table));
 }

@@ -15,6 +15,7 @@ inline transaction::WaitPolicy choose_wait_policy(bool is_concurrent) {
 void check_outside_transaction_block(std::string_view command, Context& context);
 
 // The part of build_index_concurrently that commits the index and adds the existing rows.
+// Ends early if the index is dropped.
 void backfill_index(Oid table_oid, Oid index_oid, transaction::Transaction& transaction,
                     bool skips_conflicts = false);
 

@@ -126,6 +126,7 @@ void TableEditor::assign_index_identifiers(catalog::Index& index, std::string_vi
   const bool is_primary_key = label == "pkey";
   index.oid = context_.allocate_oid();
   index.storage_id = is_primary_key ? 0 : context_.allocate_oid();
+  index.has_verified_keys = true;
   if (index.name.empty()) {
     index.name = context_.generate_relation_name(
         table_, is_primary_key ? "" : absl::StrJoin(list_index_column_names(table_, index), "_"),

@@ -157,7 +157,7 @@ void add_duplicate_rows(ConflictList& list, const Table& table, const catalog::I
 
 bool may_have_outdated_keys(const Table& table, const catalog::Index& index,
                             SessionContext& session) {
-  return has_expression(index, [&](const std::string& text) {
+  return !index.has_verified_keys && has_expression(index, [&](const std::string& text) {
     return text.find("interval") != std::string::npos &&
            has_cast_to_seconds(
                bind_with_unicode_rules(*parse_expression(text), table, session).expression);

@@ -7,6 +7,7 @@
 #include "runtime/task.h"
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/unicode_conflicts.h"
+#include "transaction/database.h"
 
 namespace walshift::sql::ddl {
 namespace {
@@ -58,10 +59,23 @@ class Migration {
         const catalog::Index* index = table != nullptr ? table->find_index(candidate.oid) : nullptr;
         if (index != nullptr && !transaction_.verify_index(*table, *index)) {
           outdated_index_oids_.insert(index->oid);
+        } else if (index != nullptr &&
+                   transaction_.get_database().get_cluster_version() >= kFormatVersion3) {
+          transaction_.commit_and_restart();  // A lock upgrade could deadlock with DDL.
+          mark_index_verified(*table, index->oid);
         }
         transaction_.commit_and_restart();
       }
     }
+  }
+
+  void mark_index_verified(const Table& original, Oid index_oid) {
+    edit_table(original, [&](Table& table) {
+      for (catalog::Index& index : table.indexes) {
+        index.has_verified_keys |= index.oid == index_oid;
+      }
+      return true;
+    });
   }
 
   bool needs_replacement(const Table& table, const auto& object) {
@@ -195,6 +209,7 @@ class Migration {
         return false;
       }
       index.storage_id = replacement->storage_id;
+      index.has_verified_keys = true;
     }
     for (const catalog::CheckConstraint& check : table.checks) {
       const bool is_complete = std::ranges::count(table.checks, check.oid,

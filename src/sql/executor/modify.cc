@@ -1,5 +1,7 @@
 #include "sql/executor/modify.h"
 
+#include <algorithm>
+
 #include "runtime/task.h"
 #include "sql/executor/evaluator.h"
 #include "types/format.h"
@@ -15,6 +17,29 @@ std::string format_detail_value(const types::Value& value, Oid type,
   const std::string text = value.is_null() ? "null" : types::format_text(value, type, options);
   return std::string(types::get_byte_prefix(text, kMaxSize)) +
          (text.size() > kMaxSize ? "..." : "");
+}
+
+bool is_in_index_or_foreign_key(const catalog::Table& table, catalog::AttributeNumber number) {
+  const auto has_column = [&](const auto& columns) {
+    return std::ranges::count(columns, number) > 0;
+  };
+  const auto reads_column = [&](const catalog::Index& index) {
+    return has_column(index.columns) || has_column(index.expression_columns);
+  };
+  return (table.primary_key && reads_column(*table.primary_key)) ||
+         std::ranges::any_of(table.indexes, reads_column) ||
+         std::ranges::any_of(table.foreign_keys, has_column, &catalog::ForeignKey::columns);
+}
+
+bool may_read_row(const Expression& expression) {
+  return contains_node(expression, [](const Expression& node) {
+    return node.kind == ExpressionKind::kVariable || node.query != nullptr;
+  });
+}
+
+bool is_repeatable(const Expression& expression) {
+  return !is_volatile(expression) &&
+         !contains_node(expression, [](const Expression& node) { return node.query != nullptr; });
 }
 
 }  // namespace
@@ -129,14 +154,66 @@ bool TableWriter::resolve_conflict(const OnConflict& on_conflict) {
 
 void TableWriter::update_row(const transaction::LockedRow& row,
                              const std::vector<Assignment>& assignments) {
-  new_values_ = row.values;
+  if (row.dependency_lsn != kInvalidLsn && may_reveal_version(row, assignments)) {
+    transaction_.reveal_row(row);
+  }
+  compute_new_values(row.values, assignments);
+  transaction_.update_row(table_, row, new_values_);
+  record_key_change(row.values, new_values_);
+  finish_row();
+}
+
+// The frame must have `old_values`.
+void TableWriter::compute_new_values(const types::Row& old_values,
+                                     const std::vector<Assignment>& assignments) {
+  new_values_ = old_values;
   for (const Assignment& assignment : assignments) {
     new_values_[assignment.column_index] = evaluate_expression(assignment.expression, execution_);
   }
   check_constraints();
-  transaction_.update_row(table_, row, new_values_);
-  record_key_change(row.values, new_values_);
-  finish_row();
+}
+
+// Returns false if an update that succeeds on `row` would also succeed on its confirmed version.
+bool TableWriter::may_reveal_version(const transaction::LockedRow& row,
+                                     const std::vector<Assignment>& assignments) {
+  if (std::ranges::any_of(assignments, [&](const Assignment& assignment) {
+        return is_in_index_or_foreign_key(table_, table_.columns[assignment.column_index].number);
+      })) {
+    return true;
+  }
+  // Every version satisfies a validated check of the other columns.
+  const auto can_fail = [&](const catalog::CheckConstraint& check) {
+    return !check.is_validated || std::ranges::any_of(check.columns, [&](auto number) {
+      return std::ranges::count(assignments, number - 1U, &Assignment::column_index) > 0;
+    });
+  };
+  if (std::ranges::none_of(table_.checks, can_fail) &&
+      std::ranges::none_of(assignments, may_read_row, &Assignment::expression)) {
+    return false;
+  }
+  if (!std::ranges::all_of(assignments, is_repeatable, &Assignment::expression) ||
+      !std::ranges::all_of(target_.checks, is_repeatable, &BoundCheck::expression)) {
+    return true;
+  }
+  const std::optional<types::Row> confirmed_values =
+      transaction_.read_confirmed_version(table_, row);
+  if (!confirmed_values) {
+    return true;
+  }
+  bool has_failed = false;
+  execution_.copy_to_variables(target_.old_row, *confirmed_values);
+  try {
+    compute_new_values(*confirmed_values, assignments);
+  } catch (const Error& error) {
+    // Data exceptions, unsupported values, violations and limits. Interrupts have other classes.
+    constexpr std::array<std::string_view, 4> kValueErrorClasses = {"22", "0A", "23", "54"};
+    if (std::ranges::count(kValueErrorClasses, error.get_state().substr(0, 2)) == 0) {
+      throw;
+    }
+    has_failed = true;
+  }
+  execution_.copy_to_variables(target_.old_row, row.values);
+  return has_failed;
 }
 
 // Also stores new_values_ in the frame if an expression reads it there.

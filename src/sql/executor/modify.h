@@ -35,6 +35,9 @@ class TableWriter {
  private:
   void insert_row(const Insert& insert, const std::vector<Expression>& expressions);
   bool resolve_conflict(const OnConflict& on_conflict);
+  void compute_new_values(const types::Row& old_values, const std::vector<Assignment>& assignments);
+  bool may_reveal_version(const transaction::LockedRow& row,
+                          const std::vector<Assignment>& assignments);
   void check_constraints();
   Error describe_violation(Error error) const;
   void record_key_change(const types::Row& old_row, const types::Row& new_row);

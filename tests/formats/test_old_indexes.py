@@ -1,0 +1,53 @@
+"""Indexes whose keys this release would not write.
+
+Walshift 0.1.0 wrote the archives, through generate_fixture.py --script long_keys.sql and
+interval_conflict.sql. 0.2.0 has migrated the second.
+"""
+
+import pytest
+
+from bench.system import wait_until
+from tests.formats.test_formats import restore_archive
+from tests.formats.test_unicode_migration import get_problem, has_unicode_rules
+from tests.integration.slot_support import capture_sql_state
+
+
+@pytest.mark.parametrize("table", ["notes", "pages"])
+def test_row_with_a_key_above_the_limit_stays_writable(node, tmp_path, table):
+    restore_archive("long_keys.tar.xz", node, tmp_path)
+    for statement in [
+            "UPDATE {} SET rank = rank + 10", "UPDATE {} SET id = id + 10",
+            "UPDATE {} SET body = body || 'x'", "CREATE INDEX ON {} (rank, id)",
+            "CREATE INDEX CONCURRENTLY ON {} (id, rank)", "ALTER TABLE {} ADD number serial",
+            "ALTER TABLE {} ALTER id TYPE bigint, ALTER rank TYPE bigint",
+            "ALTER TABLE {} ALTER body TYPE varchar(50000)"]:
+        node.execute(statement.format(table))
+    assert node.execute(f"SELECT id, length(body) FROM {table} WHERE rank = 11") == [(11, 40001)]
+    for statement in ["INSERT INTO {} VALUES (3, 3, repeat('Ä', 40000))",
+                      "UPDATE {} SET body = repeat('Ä', 40000) WHERE id = 12"]:
+        assert capture_sql_state(node, statement.format(table)) == "54000"
+
+
+def test_key_above_the_limit_does_not_block_the_migration(node, tmp_path):
+    restore_archive("long_keys.tar.xz", node, tmp_path)
+    wait_until(lambda: has_unicode_rules(node) or get_problem(node))
+    assert node.execute("SELECT id FROM notes WHERE lower(body) = repeat('ö', 40000)") == [(1,)]
+
+
+def test_interval_index_is_read_only_after_its_verification(node, tmp_path):
+    def uses_index(query, index_name):
+        return index_name in str(node.execute(f"EXPLAIN {query}"))
+
+    scan_query = "SELECT id FROM scans WHERE host = 1 AND duration::interval second > '4 s'"
+    pause_query = "SELECT id FROM pauses WHERE duration::interval second = '4 s'"
+    restore_archive("migrated_interval_conflict.tar.xz", node, tmp_path)
+    wait_until(lambda: get_problem(node))
+    assert sorted(node.execute(scan_query)) == [(1,), (2,)]
+    node.execute("DELETE FROM scans WHERE id = 2")
+    wait_until(lambda: uses_index(scan_query, "slow_hosts"))
+    wait_until(lambda: uses_index(pause_query, "pause_durations"))
+    node.restart()
+    assert uses_index(scan_query, "slow_hosts") and node.execute(scan_query) == [(1,)]
+    node.execute("DROP INDEX pause_durations;"
+                 "CREATE INDEX new_durations ON pauses ((duration::interval second))")
+    assert uses_index(pause_query, "new_durations")
