@@ -344,7 +344,7 @@ class QueryProcessor {
   void report_error(Error error) {
     if (!error.is_fatal()) {
       try {
-        block_.fail();
+        block_.fail(error);
       } catch (const Error& dependency_error) {
         // The original error may derive from a row version that is not committed.
         error = dependency_error;

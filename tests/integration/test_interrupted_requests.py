@@ -6,6 +6,8 @@ import signal
 
 import pytest
 from relay_support import RawSession, read_sql_states
+from slot_support import hold_injection_point
+from test_former_primaries import wait_for_sessions
 from test_link_failures import (BLOCKED_ROWS, INSERT, block_requests, move_sessions,
                                 wait_for_lock_wait)
 from test_session_resumption import start_proxied_gateway
@@ -126,3 +128,22 @@ def test_request_that_exhausts_the_memory_of_a_killed_primary_is_not_repeated(
         wait_until(lambda: len(proxy.node_output) > output_size, "the next status")
     primary.kill()
     assert read_outcome(session) == ["40001", "I"]
+
+
+def test_interrupt_ends_the_wait_for_an_unconfirmed_commit(start_cluster, stack):
+    cluster = start_cluster(2)
+    primary, [standby] = cluster.get_primary(), cluster.get_standbys()
+    primary.execute("CREATE TABLE items (id int PRIMARY KEY, amount int);"
+                    "INSERT INTO items VALUES (0, 0), (1, 0)")
+    writer, canceled_session, demoted_session = (RawSession(stack, primary) for _ in range(3))
+    writer.exchange_messages("BEGIN; UPDATE items SET amount = 1")
+    for index, session in enumerate([canceled_session, demoted_session]):
+        session.send_request(f"BEGIN; UPDATE items SET amount = 2 WHERE id = {index} RETURNING id")
+    wait_for_sessions(primary, "wait_event_type = 'Lock'", 2)
+    with hold_injection_point(standby, "wal_before_sync"):
+        writer.send_request("COMMIT")
+        wait_for_sessions(primary, "wait_event_type = 'Lock'", 0)
+        standby.kill()
+    canceled_session.connection.cancel()
+    assert read_outcome(canceled_session) == ["57014", "E"]
+    assert read_outcome(demoted_session) == ["40001", "E"]

@@ -39,7 +39,7 @@ TransactionBlock::TransactionBlock(Session& session)
 
 void TransactionBlock::restore_lost_block(bool is_reported, std::optional<TransactionModes> modes) {
   begin();
-  fail();
+  fail(make_lost_transaction_error());
   is_lost_ = true;
   has_unreported_loss_ = !is_reported;
   lost_modes_ = std::move(modes);
@@ -146,12 +146,20 @@ void TransactionBlock::begin() {
   state_ = State::kExplicit;
 }
 
+// An interrupt derives from no row, and no second one would end the wait.
+void TransactionBlock::wait_for_error_dependencies(const Error& error) {
+  if (error.get_state() != sql_state::kQueryCanceled &&
+      error.get_message() != make_lost_transaction_error().get_message()) {
+    transaction_->wait_for_dependencies();
+  }
+}
+
 void TransactionBlock::run_deferred_checks() {
   try {
     sql::check_deferred_violations(session_, /*is_commit=*/true);
-  } catch (const Error&) {
+  } catch (const Error& error) {
     transaction_->rollback();
-    transaction_->wait_for_dependencies();
+    wait_for_error_dependencies(error);
     throw;
   }
 }
@@ -218,7 +226,7 @@ void TransactionBlock::end_transaction(bool is_committed) {
   session_.apply_settings();
 }
 
-void TransactionBlock::fail() {
+void TransactionBlock::fail(const Error& error) {
   has_unreported_loss_ = false;
   if (state_ == State::kIdle || state_ == State::kFailed) {
     return;
@@ -238,7 +246,7 @@ void TransactionBlock::fail() {
   } else {
     rollback_to_savepoint(savepoints_.back().name);
   }
-  transaction_->wait_for_dependencies();
+  wait_for_error_dependencies(error);
 }
 
 void TransactionBlock::create_savepoint(std::string name) {

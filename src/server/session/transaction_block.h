@@ -79,7 +79,7 @@ class TransactionBlock {
 
   // Handles an error: an explicit block becomes failed, and an implicit transaction rolls back.
   // Returns when the error may be sent to the client.
-  void fail();
+  void fail(const Error& error);
 
   // The last two throw 3B001 for an unknown name.
   void create_savepoint(std::string name);
@@ -102,6 +102,7 @@ class TransactionBlock {
   transaction::TransactionOptions get_options() const;
   size_t find_savepoint_index(std::string_view name) const;
   void release_savepoints_from(size_t index);
+  void wait_for_error_dependencies(const Error& error);
   void run_deferred_checks();
   void end_transaction(bool is_committed);
 
