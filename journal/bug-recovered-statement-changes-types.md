@@ -18,3 +18,7 @@ statement would have put texts with passwords into the WAL.
 
 **Cost.** 13 bytes and the parameter types for each relayed Parse, also in its commit record. It needs cluster
 version 3 and a gateway of this release.
+
+**A first version** of the fix sent the logged types on to the client when a node recovered a response for its own
+direct session. A pipeline fuzzer showed that. Recovery now removes them
+(`test_node_recovers_the_response_of_a_session_that_it_takes_back`).

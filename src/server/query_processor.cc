@@ -75,14 +75,17 @@ bool is_copy_message(FrontendType type) {
          type == FrontendType::kCopyFail;
 }
 
+std::pair<BackendType, std::string_view> read_backend_message(MessageReader& output) {
+  const auto type = output.read_fixed<BackendType>();
+  return {type, output.read_bytes(output.read_big_endian<uint32_t>() - sizeof(uint32_t))};
+}
+
 // Consumes `output` through its next ParseComplete. Returns the types that precede it from
 // version 3.
 std::optional<std::string_view> read_statement_types(MessageReader& output) {
   std::optional<std::string_view> types;
   while (!output.is_at_end()) {
-    const auto type = output.read_fixed<BackendType>();
-    const std::string_view body =
-        output.read_bytes(output.read_big_endian<uint32_t>() - sizeof(uint32_t));
+    const auto [type, body] = read_backend_message(output);
     if (type == BackendType::kParseComplete) {
       break;
     }
@@ -254,7 +257,13 @@ class QueryProcessor {
     } catch (const Error& error) {
       throw make_unknown_outcome_error(error.get_message());
     }
-    connection_.get_output() += commit.response->output;
+    for (MessageReader output(commit.response->output); !output.is_at_end();) {
+      // A session that this node has taken back has no relay that would remove the types.
+      if (const auto [type, body] = read_backend_message(output);
+          type != BackendType::kStatementTypes) {
+        protocol::MessageWriter(connection_.get_output(), type).write_bytes(body);
+      }
+    }
     if (commit.response->ends_request) {
       session_.send_ready_for_query();
     }

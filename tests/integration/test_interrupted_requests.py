@@ -147,3 +147,18 @@ def test_interrupt_ends_the_wait_for_an_unconfirmed_commit(start_cluster, stack)
     canceled_session.connection.cancel()
     assert read_outcome(canceled_session) == ["57014", "E"]
     assert read_outcome(demoted_session) == ["40001", "E"]
+
+
+def test_node_recovers_the_response_of_a_session_that_it_takes_back(start_cluster, stack):
+    cluster = start_cluster(2)
+    first_node, [second_node] = cluster.get_primary(), cluster.get_standbys()
+    session = RawSession(stack, first_node)
+    session.exchange_messages("CREATE TABLE items (id int)")
+    expected = session.exchange_messages(request := encode_statement(INSERT) + SYNC)
+    cluster.switch_primary(second_node)
+    with hold_injection_point(second_node, "commit_before_response") as wait_for_hits:
+        session.send_request(request)
+        wait_for_hits()
+        cluster.switch_primary(first_node)
+        assert session.read_response() == expected
+    assert first_node.fetch_value("SELECT count(*) FROM items") == 2
