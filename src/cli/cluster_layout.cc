@@ -302,10 +302,8 @@ std::vector<NodeLayout> load_nodes(const Path& data_directory) {
 }
 
 std::vector<NodeLayout> select_nodes(std::vector<NodeLayout> nodes, std::string_view name) {
-  std::erase_if(nodes, [&](const NodeLayout& node) {
-    return !name.empty() && name != node.configuration.node_name &&
-           name != node.get_qualified_name();
-  });
+  std::erase_if(nodes,
+                [&](const NodeLayout& node) { return !name.empty() && !node.has_name(name); });
   if (nodes.empty()) {
     throw Error(sql_state::kUndefinedObject, "node \"{}\" does not exist", name)
         .with_hint("walshift cluster status lists the nodes.");

@@ -35,6 +35,9 @@ struct NodeLayout {
 
   // Returns "CLUSTER/NODE".
   std::string get_qualified_name() const;
+  bool has_name(std::string_view name) const {
+    return name == configuration.node_name || name == get_qualified_name();
+  }
 
   std::string get_host() const;
 

@@ -127,7 +127,7 @@ Json list_problems(const Json& nodes, const std::vector<std::string>& primary_na
   if (const auto names = list_unknown_members(nodes); !names.empty()) {
     add_problem(nullptr, "stale_configuration",
                 fmt::format("this copy of the cluster's directory has no configuration for member "
-                            "{}; copy the files from the machine that added it",
+                            "{}; copy the files from the machine that added it, or remove it",
                             fmt::join(names, ", ")));
   }
   for (const Json& node : nodes) {

@@ -233,6 +233,40 @@ SqlConnection reserve_standby(const Path& data_directory, const Nodes& cluster,
   }
 }
 
+// Removes the member `name` from the cluster of `node`.
+void remove_member(const Path& data_directory, SqlConnection& primary, const NodeLayout& node,
+                   const std::string& name) {
+  const DirectoryLock lock(data_directory);
+  primary.execute_query(
+      "SELECT walshift_remove_node(name) FROM pg_catalog.walshift_members WHERE name = $1", {name});
+  save_members(select_cluster_members(load_nodes(data_directory), {node}), fetch_members(primary));
+}
+
+// A forced start can undo a removal, and an interrupted addition can leave no file. Returns false
+// if `node_name` has a file, or no primary has such a member.
+bool try_remove_member_without_file(const Path& data_directory, std::string_view node_name) {
+  const Nodes nodes = load_nodes(data_directory);
+  if (std::ranges::any_of(nodes,
+                          [&](const NodeLayout& node) { return node.has_name(node_name); })) {
+    return false;
+  }
+  for (const NodeLayout& node : select_by_role(nodes, {"primary"})) {
+    const Nodes cluster = select_cluster_members(nodes, {node});
+    SqlConnection primary = acquire_maintenance_lock(cluster);
+    for (const MemberConfiguration& member : fetch_members(primary).entries) {
+      const std::string qualified_name = make_node_layout(node, member).get_qualified_name();
+      if (node_name == qualified_name ||
+          (node_name == member.name && cluster.size() == nodes.size())) {
+        check_file_owners(cluster);
+        remove_member(data_directory, primary, node, member.name);
+        fmt::print("{} is removed.\n", qualified_name);
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void add_node(const Path& data_directory, const NodeAddition& addition) {
@@ -294,16 +328,15 @@ void add_node(const Path& data_directory, const NodeAddition& addition) {
 }
 
 void remove_node(const Path& data_directory, std::string_view node_name) {
+  if (try_remove_member_without_file(data_directory, node_name)) {
+    return;
+  }
   const NodeLayout node = select_one_node(data_directory, node_name);
-  const std::string& name = node.configuration.node_name;
   const Nodes cluster = select_cluster_members(load_nodes(data_directory), {node});
   check_file_owners(cluster);
   // The primary itself refuses a removal that would leave no responsive majority.
   SqlConnection primary = reserve_standby(data_directory, cluster, node, [](SqlConnection&) {});
-  const DirectoryLock lock(data_directory);
-  primary.execute_query(
-      "SELECT walshift_remove_node(name) FROM pg_catalog.walshift_members WHERE name = $1", {name});
-  save_members(select_cluster_members(load_nodes(data_directory), {node}), fetch_members(primary));
+  remove_member(data_directory, primary, node, node.configuration.node_name);
   fmt::print("{} is removed. Its directory \"{}\" can be deleted.\n", node.get_qualified_name(),
              node.configuration.data_directory.native());
 }

@@ -60,7 +60,11 @@ void Consensus::process_message(MemberState& sender, const ProbeReply& reply, Ti
   if (detect_unrelated_log(reply.membership, now)) {
     return;
   }
-  observe_term(reply.term, now);
+  // A node that may not create the cluster reports term 1. That alone prevents the first election,
+  // and adopting the term would still prevent it after that node has got the permission.
+  if (reply.term != 1 || !reply.is_recovering || reply.membership.version != 0) {
+    observe_term(reply.term, now);
+  }
   observe_membership(reply.membership);
   // Committed WAL is never truncated, so a shorter log means an older disk. A node that has caught
   // up since it started has everything, unless its machine has resumed from a memory snapshot. It

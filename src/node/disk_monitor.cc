@@ -1,5 +1,6 @@
 #include "node/disk_monitor.h"
 
+#include "common/arithmetic.h"
 #include "common/corruption.h"
 #include "common/log.h"
 #include "node/disk_space.h"
@@ -9,6 +10,8 @@
 namespace walshift::node {
 
 constexpr Duration kDiskCheckInterval = 200ms;
+// Covers a checkpoint and the removal of its WAL.
+constexpr Duration kMaxStreamPause = 10s;
 
 DiskMonitor::DiskMonitor(const NodeOptions& options, Node& node, const storage::Store& store,
                          const Replayer& replayer, Checkpointer& checkpointer)
@@ -22,6 +25,7 @@ DiskMonitor::DiskMonitor(const NodeOptions& options, Node& node, const storage::
 void DiskMonitor::run_checks() {
   bool has_recovered = false;
   while (true) {
+    limit_backlog();
     check_free_space();
     check_store_files();
     check_corruption();
@@ -32,6 +36,21 @@ void DiskMonitor::run_checks() {
     }
     runtime::sleep_for(kDiskCheckInterval);
   }
+}
+
+// A standby that catches up receives WAL faster than checkpoints remove it, and they need space.
+void DiskMonitor::limit_backlog() {
+  wal::Wal& wal = node_.get_wal();
+  const Lsn flush_lsn = wal.get_flush_watermark().get_lsn();
+  const DiskSpace space = get_disk_space(options_.directory);
+  const uint64_t usable_size = subtract_saturating(space.available_size, space.reserve_size / 2);
+  if (usable_size > 0) {
+    pause_deadline_ = make_deadline(kMaxStreamPause);
+  }
+  const bool can_free_space =
+      get_monotonic_time() < pause_deadline_ && space.can_take_checkpoint() &&
+      flush_lsn > wal.get_retention().get_oldest_lsn() + 2 * wal::WalOptions().segment_size;
+  node_.set_backlog_limit(usable_size > 0 || can_free_space ? flush_lsn + usable_size : kMaxLsn);
 }
 
 void DiskMonitor::check_free_space() {

@@ -19,6 +19,7 @@ class DiskMonitor {
 
  private:
   void run_checks();
+  void limit_backlog();
   void check_free_space();
   void check_store_files();
   void check_corruption();
@@ -29,6 +30,7 @@ class DiskMonitor {
   const Replayer& replayer_;
   Checkpointer& checkpointer_;
   bool is_space_exhausted_ = false;
+  TimePoint pause_deadline_;  // After it, a lack of space no longer pauses the WAL stream.
   bool has_requested_reseed_ = false;
   TimePoint next_file_check_time_;
   runtime::Worker worker_;

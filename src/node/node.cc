@@ -328,6 +328,11 @@ void Node::export_seed(const Path& output_directory, NodeId recipient_id) {
   store_->export_checkpoint(get_store_directory(output_directory));
 }
 
+bool Node::should_pause_stream() {
+  const Lsn end_lsn = wal_.get_insert_watermark().get_lsn();
+  return end_lsn > backlog_limit_ && replicator_.get_commit_watermark().get_lsn() >= end_lsn;
+}
+
 Lsn Node::find_seed_start(Lsn corrupt_lsn) {
   Lsn start_lsn = directory_.load_checkpoint().redo_lsn;
   if (start_lsn <= corrupt_lsn) {

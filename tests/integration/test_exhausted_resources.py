@@ -9,8 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from bench.server import parse_lsn
 from bench.system import is_process_running, run_command, wait_until
 from tests.integration.test_backup import format_create_command
+from tests.known_issues.support import restart_on_small_disk
 
 
 def list_problems(node):
@@ -63,6 +65,20 @@ def test_very_slow_table_writes_move_the_primary(start_cluster, restart_with_fau
             wait_until(lambda: cluster.get_primary() is not slow_node, "another primary", 90)
         finally:
             faults.table_write_delay_ms = 0
+
+
+def test_standby_catches_up_with_a_backlog_larger_than_its_disk(start_cluster):
+    cluster = start_cluster(3)
+    standby = cluster.get_standbys()[0]
+    restart_on_small_disk(standby, 100)
+    primary = cluster.get_primary()
+    primary.execute("CREATE TABLE notes AS SELECT '' AS body")
+    standby.pause()
+    for index in range(200):
+        primary.execute(f"UPDATE notes SET body = repeat('{index % 10}', 1000000)")
+    standby.resume()
+    end_lsn = cluster.get_wal_lsn()
+    wait_until(lambda: parse_lsn(standby.get_status()["applied_lsn"]) >= end_lsn, "replay", 40)
 
 
 def test_reads_continue_while_a_commit_waits_for_space(cluster, restart_with_faults):

@@ -358,3 +358,15 @@ def test_new_configuration_without_its_data_and_marker_starts_no_cluster(node):
     shutil.rmtree(node.directory)
     node.directory.with_suffix(".initialized").unlink()
     assert_refusal(node.cluster.run_command("up", check=False), "Mount the volume")
+
+
+def test_member_without_a_configuration_file_is_removed(start_cluster):
+    cluster = start_cluster(3)
+    standby = cluster.get_standbys()[0]
+    standby.kill()
+    standby.directory.with_suffix(".toml").unlink()
+    cluster.nodes.remove(standby)
+    assert_refusal(cluster.run_command("remove-node", "--node=node9", check=False), "not exist")
+    cluster.run_command("remove-node", "--node", standby.name)
+    assert cluster.get_primary().execute("SELECT name FROM walshift_members ORDER BY 1") == [
+        (node.name,) for node in cluster.nodes]

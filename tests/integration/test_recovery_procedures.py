@@ -225,14 +225,41 @@ def test_old_configuration_without_data_starts_no_cluster(node, is_generated):
             process.terminate()
 
 
-def test_create_cluster_works_after_a_start_without_it(start_cluster):
-    cluster = start_cluster(2)
+def reset_to_old_configuration(cluster):
     cluster.stop()
     for node in cluster.nodes:
         shutil.rmtree(node.directory)
         node.remove_witness()
         node.directory.with_suffix(".initialized").unlink()
         node.directory.with_name("created_at").write_text(f"{int(time.time()) - 90000}\n")
+
+
+def test_nodes_get_create_cluster_one_at_a_time(start_cluster):
+    cluster = start_cluster(2)
+    reset_to_old_configuration(cluster)
+    with contextlib.ExitStack() as stack:
+        def start_node(node, *arguments):
+            process = stack.enter_context(subprocess.Popen(
+                [cluster.binary, "serve", "--config", f"{node.directory}.toml", *arguments]))
+            stack.callback(process.terminate)
+            return process
+
+        def are_connected():
+            return all(sum(member["is_reachable"] for member in status.get("members") or []) == 2
+                       for status in cluster.get_status().values())
+
+        for node, process in [(node, start_node(node)) for node in cluster.nodes]:
+            wait_until(are_connected, "the connection", 20)
+            process.terminate()
+            process.wait()
+            start_node(node, "--create-cluster")
+        wait_until(lambda: any(status.get("role") == "primary"
+                               for status in cluster.get_status().values()), "a primary", 20)
+
+
+def test_create_cluster_works_after_a_start_without_it(start_cluster):
+    cluster = start_cluster(2)
+    reset_to_old_configuration(cluster)
     for arguments, is_ready in [
             ([], lambda: all((node.directory / "vote").exists() for node in cluster.nodes)),
             (["--create-cluster"], lambda: any(status.get("role") == "primary"

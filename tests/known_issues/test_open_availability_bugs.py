@@ -5,28 +5,12 @@ import signal
 
 import psycopg2
 
-from bench.server import parse_lsn
 from bench.system import wait_until
 from tests.integration.node_support import flip_bit
 from tests.integration.slot_support import (CREATE_TABLE, SUCCESS, capture_sql_state, create_slot,
                                             get_slot_column, insert_items, open_stream)
 from tests.known_issues.support import (MIB, capture_abort, fill_disk, launch_node, mark_open_bug,
                                         poll_condition, restart_on_small_disk)
-
-
-@mark_open_bug("backlog-fills-standby-disk", is_race=True)
-def test_standby_catches_up_with_a_backlog_larger_than_its_disk(start_cluster, connect):
-    cluster = start_cluster(3)
-    standby = cluster.get_standbys()[0]
-    restart_on_small_disk(standby, 100)
-    session = connect(cluster.get_primary())
-    session.execute("CREATE TABLE notes AS SELECT '' AS body")
-    os.kill(standby.pid, signal.SIGSTOP)  # Trigger.
-    for index in range(200):
-        session.execute(f"UPDATE notes SET body = repeat('{index % 10}', 1000000)")
-    os.kill(standby.pid, signal.SIGCONT)
-    end_lsn = cluster.get_wal_lsn()
-    assert poll_condition(lambda: parse_lsn(standby.get_status()["applied_lsn"]) >= end_lsn, 10)
 
 
 @mark_open_bug("short-outage-ends-stream", is_race=True)
