@@ -9,7 +9,7 @@ Found by an independent tester of the core (a model).
 
 **Fix.** The rewriter copies it to each volatile item whose source rows decide it. The copy skips the call if it
 rejects the row. If it fails, the error is ignored and the original condition decides, so no error reveals a
-hidden row.
+hidden row. A subquery whose stored rows such an error has cut short raises it again for the next reader.
 
 **Cost.** Such a condition is evaluated twice. In such a view, its running time can depend on a row that the
 view hides only after the call.

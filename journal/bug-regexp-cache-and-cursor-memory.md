@@ -15,3 +15,5 @@ patterns up to its share of a sixteenth of `memory_budget`, but at least 8 MiB.
 **Cost.** A short pattern with thousands of states reaches RE2's slower search earlier.
 
 **Still open.** The current row and the scan blocks of a suspended cursor are not charged.
+Charging the row when a cursor is suspended was considered but not tried: a `FETCH` of a wide row would then get
+53200 whenever other sessions hold the work memory, and the scan's blocks would remain uncharged.

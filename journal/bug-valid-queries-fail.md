@@ -8,6 +8,8 @@ Listed by a review (a model) of the project's manual, journal and earlier work.
 - `1 / b = 1 OR true`: an operand that reads no column and cannot fail is evaluated first.
 - A failing condition of a `LEFT JOIN` on a unique key whose columns are unused: the join is removed.
 - Unused rows of a `NOT MATERIALIZED` query with several references: each reference gets a copy.
+- A date after the year 294276 beside a timestamp: in a comparison, its implicit cast yields a value above all
+  finite timestamps (`tests/integration/sql_cases/evaluation.sql`).
 - Rare zone abbreviations: input accepts PostgreSQL's default set.
 - An empty `int2vector` or `oidvector` has one dimension in its binary form. That of an infinite `numeric` was
   already right (`test_binary_form_matches_postgresql`).
@@ -18,5 +20,4 @@ Listed by a review (a model) of the project's manual, journal and earlier work.
 **Still open.**
 - A `NOT MATERIALIZED` query with several references is computed whole if it is correlated or reads a stored
   `WITH` query.
-- A date after the year 294276 cannot be compared with a timestamp.
 - The definition of some views gets 0A000 after a rename.

@@ -40,3 +40,9 @@ def test_numeric_arithmetic_matches_postgresql(connection, postgres):
         for is_binary in False, True:
             assert (read_outcome(connection, query, is_ordered=True, is_binary=is_binary)["rows"]
                     == read_outcome(reference, query, is_ordered=True, is_binary=is_binary)["rows"])
+
+
+def test_recursive_join_does_not_run_without_working_rows(connection):
+    query = ("WITH RECURSIVE tree (id) AS (SELECT 1 WHERE false UNION ALL SELECT id + 1"
+             " FROM unnest(ARRAY['none']) parent JOIN tree ON parent::int = id) TABLE tree")
+    assert connection.execute(query).fetchall() == []

@@ -207,11 +207,14 @@ def test_condition_drops_only_the_selected_slots(backlog, clauses):
     assert backlog.execute("SELECT slot_name FROM pg_replication_slots").fetchall() == [("other",)]
 
 
-@pytest.mark.parametrize("source", [
-    "changes", "labeled_changes", "sorted_changes", "nested_changes", "united_changes",
-    "(TABLE changes UNION ALL SELECT 'none', '') u",
-    "(SELECT slot_name, data FROM changes GROUP BY 1, 2) g"])
-def test_outer_condition_limits_the_consumed_slots(backlog, source):
+@pytest.mark.parametrize("source, condition", [
+    *((source, "slot_name LIKE 'fe%'") for source in [
+        "changes", "labeled_changes", "sorted_changes", "nested_changes", "united_changes",
+        "(TABLE changes UNION ALL SELECT 'none', '') u",
+        "(SELECT slot_name, data FROM changes GROUP BY 1, 2) g"]),
+    ("changes", "slot_name IN (SELECT slot FROM routes)"),
+    ("changes", "EXISTS (SELECT FROM routes WHERE slot = slot_name)")])
+def test_outer_condition_limits_the_consumed_slots(backlog, source, condition):
     rows = f"FROM pg_replication_slots s, {CHANGES} c"
     try:
         backlog.execute(f"""
@@ -221,7 +224,7 @@ def test_outer_condition_limits_the_consumed_slots(backlog, source):
             CREATE VIEW nested_changes AS SELECT * FROM (SELECT * {rows}) x WHERE data <> '';
             CREATE VIEW united_changes AS SELECT 'feed' AS slot_name, data FROM {FEED}
               UNION ALL SELECT 'other', data FROM {FEED.replace("feed", "other")}""")
-        query = f"SELECT count(*) FROM {source} WHERE data LIKE 'table%' AND slot_name LIKE 'fe%'"
+        query = f"SELECT count(*) FROM {source} WHERE data LIKE 'table%' AND {condition}"
         assert backlog.execute(query).fetchall() == [(3,)]
         assert backlog.execute("SELECT count(*) FROM pg_logical_slot_peek_changes('other', NULL,"
                                " NULL) WHERE data LIKE 'table%'").fetchall() == [(3,)]
@@ -235,6 +238,8 @@ def test_outer_condition_does_not_fail_on_a_hidden_row(connection):
         connection.execute("CREATE VIEW divisors AS SELECT n FROM generate_series(0, 2) n,"
                            " floor(n + random()) r WHERE r > 0")
         assert connection.execute("SELECT n FROM divisors WHERE 2 / n = 1").fetchall() == [(2,)]
+        query = "SELECT n FROM divisors WHERE n IN (SELECT 2 / i FROM generate_series(-1, 1) i)"
+        assert capture_outcome(connection, query) == "22012"
 
 
 def test_stored_result_of_a_function_spills(connection):

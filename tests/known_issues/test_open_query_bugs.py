@@ -18,9 +18,6 @@ COUNT_CHANGES = "SELECT count(*) FROM pg_logical_slot_peek_changes('search', NUL
 CASES = {
     "lateral-call-beside-left-join": (
         [*SLOTS, "SELECT data FROM changes JOIN consumers USING (slot_name)"], COUNT_CHANGES, 3),
-    "outer-condition-consumes-changes": (
-        [*SLOTS, "SELECT data FROM changes WHERE slot_name IN (TABLE consumers)"],
-        COUNT_CHANGES, 3),
     "valid-queries-fail/not-materialized": (
         ITEMS, "WITH a AS MATERIALIZED (TABLE items),"
         " b AS NOT MATERIALIZED (SELECT id, 1 / (id - 1) AS ratio FROM a)"
@@ -39,8 +36,6 @@ CASES = {
     "input-values-stored-wrongly": (
         [], "SELECT set_config('TimeZone', 'Asia/Jakarta', false) <> ''"
         " AND ('2020-07-01 12:00 ' || 'WIB')::timestamp = '2020-07-01 12:00'", True),
-    "valid-queries-fail/late-date": (
-        [], "SELECT date '300000-01-01' > timestamp '2000-01-01'", True),
 }
 
 

@@ -62,6 +62,8 @@ struct Expression {
   std::vector<Expression> arguments;
   uint32_t index = 0;
   bool is_explicit = false;
+  // kCast of a compared date: one beyond the timestamp range yields a value above all finite ones.
+  bool is_saturating = false;
   // Unless one of these is set, the collation follows from the operands (collation.h).
   types::Collation collation = types::Collation::kDefault;
   bool has_collate_clause = false;

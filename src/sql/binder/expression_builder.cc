@@ -194,9 +194,17 @@ Expression make_call(const ResolvedFunction& resolved, std::vector<Expression> a
 }
 
 Expression make_operator(std::string_view name, std::vector<Expression> operands, Scope& scope) {
+  const auto operand_types = list_types(operands);
   const ResolvedFunction resolved =
-      scope.state.environment.functions.resolve_operator(name, list_types(operands));
-  return make_call(resolved, std::move(operands), scope);
+      scope.state.environment.functions.resolve_operator(name, operand_types);
+  Expression call = make_call(resolved, std::move(operands), scope);
+  for (size_t i = 0; i < operand_types.size() && call.type.oid == types::kBool; ++i) {
+    if (Expression& operand = call.arguments[i]; operand_types[i].oid == types::kDate) {
+      operand.is_saturating =
+          operand.kind == ExpressionKind::kCast && operand.type.oid != types::kDate;
+    }
+  }
+  return call;
 }
 
 void coerce_expression(Expression& expression, types::Type type, Scope& scope,

@@ -10,6 +10,7 @@
 #include "sql/executor/subquery.h"
 #include "types/cast.h"
 #include "types/compare.h"
+#include "types/datetime.h"
 #include "types/input_memory.h"
 
 namespace walshift::sql {
@@ -85,6 +86,11 @@ template <typename Compute>
 [[gnu::noinline]] Value evaluate_cast(const Expression& expression, Execution& execution) {
   const Expression& source = expression.arguments[0];
   const Value value = evaluate_expression(source, execution);
+  constexpr int64_t kLastTimestampDate = absl::CivilDay(294276, 12, 31) - types::kEpochDay;
+  if (expression.is_saturating && !value.is_null() && value.get_integer() > kLastTimestampDate &&
+      types::is_finite_date(value.get_integer())) {
+    return Value::from_integer(INT64_MAX - 1);
+  }
   return compute_value(value.get_shared_size(), [&] {
     return types::cast_value(
         value, source.type.oid, expression.type,

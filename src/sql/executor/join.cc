@@ -14,12 +14,13 @@ struct LookupState {
   size_t scan_count = 0;
   std::optional<JoinTable> table;
   std::optional<RowStream> unhashed_rows;  // Set while `table` is incomplete.
+  bool has_failed = false;  // A Prefilter can ignore the error, and the table then lacks rows.
 
   bool is_complete() const { return table && !unhashed_rows; }
 
   void hash_rows(size_t max_row_count) {
     while (unhashed_rows && max_row_count-- > 0) {
-      if (table->is_too_large()) {
+      if (has_failed || table->is_too_large()) {
         table.reset();
         unhashed_rows.reset();
       } else if (unhashed_rows->advance()) {
@@ -50,7 +51,12 @@ const LookupState& advance_lookup_state(const CachedLookup& lookup, Execution& e
     state.table.emplace(lookup.keys, lookup.saved_variables, execution, lookup.defers_key_errors);
     state.unhashed_rows = lookup.input.open_stream(execution);
   }
-  state.hash_rows(lookup.index_lookup ? kHashedRowsPerLookup : SIZE_MAX);
+  try {
+    state.hash_rows(lookup.index_lookup ? kHashedRowsPerLookup : SIZE_MAX);
+  } catch (const Error&) {
+    state.has_failed = true;
+    throw;
+  }
   return state;
 }
 

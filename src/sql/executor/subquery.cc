@@ -1,5 +1,7 @@
 #include "sql/executor/subquery.h"
 
+#include <exception>
+
 #include "runtime/task.h"
 #include "sql/executor/buffers.h"
 #include "sql/executor/evaluator.h"
@@ -62,12 +64,24 @@ struct Spool {
   // For a recursive WITH query: the rows of the previous iteration.
   size_t working_begin = 0;
   size_t working_end = 0;
+  std::exception_ptr error;  // It has ended `source`, but a Prefilter may have ignored it.
 
   // Returns whether rows[index] exists. Readers proceed in order, so index <= rows.size().
   bool fill_row(size_t index, VariableRange source_outputs, Execution& execution) {
     runtime::yield_if_due();
-    if (index == rows.size() && source.advance()) {
-      rows.add_row(execution.get_variables(source_outputs));
+    if (index < rows.size()) {
+      return true;
+    }
+    if (error) {
+      std::rethrow_exception(error);
+    }
+    try {
+      if (source.advance()) {
+        rows.add_row(execution.get_variables(source_outputs));
+      }
+    } catch (const Error&) {
+      error = std::current_exception();
+      throw;
     }
     return index < rows.size();
   }
@@ -155,6 +169,24 @@ std::optional<Value> probe_candidates(const Expression& expression, const Hashed
 
 Spool& get_common_table_spool(const CommonTable& table, Execution& execution);
 
+bool needs_working_row(const Query& query, const CommonTable& table);
+
+// True if `item` has no rows while the working table of `table` is empty.
+bool needs_working_row(const FromItem& item, const CommonTable& table) {
+  for (size_t i = 0; i < item.children.size(); ++i) {
+    if (!item.is_nullable_child(i) && needs_working_row(item.children[i], table)) {
+      return true;
+    }
+  }
+  return item.kind == FromKind::kSubquery
+             ? needs_working_row(*item.query, table)
+             : item.kind == FromKind::kWorkingTable && item.common_table == &table;
+}
+
+bool needs_working_row(const Query& query, const CommonTable& table) {
+  return query.from && !query.is_grouped && needs_working_row(*query.from, table);
+}
+
 RowStream open_recursive_stream(const CommonTable& table, const CommonTablePlan& plan,
                                 Execution& execution) {
   Spool& spool = get_common_table_spool(table, execution);
@@ -162,8 +194,9 @@ RowStream open_recursive_stream(const CommonTable& table, const CommonTablePlan&
   KeySet seen_keys(execution);
   std::string key;
   const Operator* term = &plan.root;
-  // The recursive term can return rows for an empty working table, so it runs at least once.
-  for (int step = 0; step < 2 || spool.working_begin < spool.working_end;
+  // A recursive term that can return rows for an empty working table runs at least once.
+  const int min_step_count = needs_working_row(*table.recursive_query, table) ? 1 : 2;
+  for (int step = 0; step < min_step_count || spool.working_begin < spool.working_end;
        step = std::min(step + 1, 2)) {
     for (RowStream rows = term->open_stream(execution); rows.advance();) {
       if (!table.is_distinct || seen_keys.insert_key(encode_key(columns, execution, key)).second) {

@@ -388,9 +388,9 @@ class PrefilterBuilder {
       return;
     }
     for (const Expression* condition : late) {
-      // After an error, a WITH query cannot be read again.
       if (const Usage condition_usage(*condition);
-          can_copy(*condition) && condition_usage.common_tables.empty() &&
+          !condition_usage.is_volatile && condition_usage.row_locked_tables.empty() &&
+          condition_usage.expression_size <= kMaxCopiedNodeCount * sizeof(Expression) &&
           !condition_usage.is_correlated(source_variables)) {
         append_condition(item.condition, *condition);
       }

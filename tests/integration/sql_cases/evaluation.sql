@@ -46,3 +46,7 @@ SELECT d + n FROM unnest('{4713-01-01 BC,0001-01-01,0999-12-31,2024-02-29,32767-
 SELECT ('2024-01-31 23:59:59.' || f)::timestamptz FROM unnest('{0,5,05,000001,999999,0000015,9999999}'::text[]) f
 -- A constructed vector equals a stored one.
 SELECT ARRAY[25]::oidvector = '25'::oidvector, ARRAY['text'::regtype, 23]::oidvector = '25 23'::oidvector, ARRAY[25]::oidvector = '23'::oidvector
+-- A date beyond the range of timestamps can be compared with one, but not cast.
+SELECT date '300000-01-01' > timestamp '2000-01-01', now() < date '300000-01-01'
+SELECT d::text, d > timestamp '294276-12-31 23:59:59', d = timestamp 'infinity', d BETWEEN now() AND timestamptz 'infinity' FROM (VALUES (date '294276-12-31'), ('294277-01-01'), ('5000000-01-01'), ('infinity'), (NULL)) v (d)
+SELECT d::timestamp > timestamp '2000-01-01' FROM (VALUES (date '300000-01-01')) v (d)
