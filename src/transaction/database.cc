@@ -145,6 +145,22 @@ catalog::CatalogPtr Database::wait_for_committed_catalog() const {
   return get_catalog();
 }
 
+std::set<Oid> Database::list_formerly_filtered_tables() const {
+  const std::lock_guard guard(mutex_);
+  return formerly_filtered_table_oids_;
+}
+
+void Database::add_formerly_filtered_tables(const catalog::Catalog& catalog) {
+  const std::lock_guard guard(mutex_);
+  for (const auto& [oid, publication] : catalog.get_publications()) {
+    for (const catalog::PublicationTable& entry : publication->tables) {
+      if (!entry.row_filter.empty()) {
+        formerly_filtered_table_oids_.insert(entry.table_oid);
+      }
+    }
+  }
+}
+
 uint64_t Database::estimate_storage_size(catalog::StorageId storage_id) const {
   return store_.estimate_size(storage::make_prefix_range(make_storage_prefix(storage_id)));
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 
 #include "catalog/history.h"
@@ -89,6 +90,10 @@ class Database {
   // Returns the approximate bytes that a table or index has on disk and in memtables.
   uint64_t estimate_storage_size(catalog::StorageId storage_id) const;
 
+  // Returns the tables that had a row filter with ASCII rules when this process changed the
+  // publications. Their open writers can still have that filter.
+  std::set<Oid> list_formerly_filtered_tables() const;
+
   const catalog::History& get_catalog_history() const { return catalog_history_; }
 
   // Lets a later publish discard the catalogs that no WAL from `lsn` onward needs.
@@ -108,6 +113,7 @@ class Database {
 
   // Returns null unless `term` is that of the last published record.
   std::shared_ptr<PrimaryState> find_primary_state(Term term) const;
+  void add_formerly_filtered_tables(const catalog::Catalog& catalog);
 
   void replace_snapshot(Lsn lsn);
   void change_term(Term term);
@@ -128,6 +134,7 @@ class Database {
   // Guards the members below. Only the applier writes primary_state_, and so reads it without the
   // mutex.
   mutable AdaptiveMutex mutex_;
+  std::set<Oid> formerly_filtered_table_oids_;
   SnapshotPtr snapshot_;
   std::shared_ptr<PrimaryState> primary_state_;
   std::map<std::string, std::weak_ptr<const ExportedSnapshot>> exported_snapshots_;

@@ -70,6 +70,9 @@ Lsn Transaction::announce_and_append_commit() {
       get_catalog()->get_publications_id() == committed_catalog_->get_publications_id()) {
     return append_commit_record();
   }
+  if (!committed_catalog_->has_unicode_rules()) {
+    database_.add_formerly_filtered_tables(*committed_catalog_);
+  }
   PublicationEvents& events = get_primary_state().get_publication_events();
   const uint64_t id = database_.publications_id_;
   events.set_outdated_id(id);

@@ -9,7 +9,7 @@ import pytest
 
 from bench.system import wait_until
 from tests.formats.test_formats import restore_archive
-from tests.integration.slot_support import hold_injection_point
+from tests.integration.slot_support import capture_sql_state, hold_injection_point
 
 REPAIR = ("DELETE FROM names WHERE id = 2; UPDATE names SET code = 'Ö' WHERE id = 3;"
           "DELETE FROM amounts WHERE amount = '7 ł'")
@@ -135,6 +135,22 @@ def test_row_filter_selects_the_same_rows_after_the_migration(old_node, conditio
     old_node.execute(REPAIR)
     wait_until(lambda: has_unicode_rules(old_node))
     assert select_rows() == expected
+
+
+@pytest.mark.parametrize("change", ["SET TABLE users", "DROP TABLE users"])
+def test_open_writer_keeps_the_rules_of_a_replaced_row_filter(old_node, change):
+    old_node.execute("CREATE TABLE users (name text PRIMARY KEY);"
+                     "CREATE PUBLICATION selection FOR TABLE users WHERE (name NOT ILIKE 'ü%')")
+    old_node.execute("SELECT pg_create_logical_replication_slot('selection', 'pgoutput')")
+    with old_node.connect(autocommit=False) as writer:
+        writer.execute("INSERT INTO users VALUES ('Ülker')")
+        old_node.execute(f"ALTER PUBLICATION selection {change}; {REPAIR}")
+        wait_until(lambda: has_unicode_rules(old_node) or capture_sql_state(
+            old_node, "SELECT 1; LOCK users IN ROW EXCLUSIVE MODE NOWAIT") == "55P03")
+    wait_until(lambda: has_unicode_rules(old_node))
+    assert b"lker" in b"".join(row[0] for row in old_node.execute(
+        "SELECT data FROM pg_logical_slot_peek_binary_changes("
+        "'selection', NULL, NULL, 'proto_version', '1', 'publication_names', 'selection')"))
 
 
 @pytest.mark.parametrize("archive_name", ["old_keys.tar.xz", "migrated_old_keys.tar.xz"])

@@ -277,7 +277,9 @@ class Migration {
     }
     if (changes_rules_) {
       // An open writer would keep its filter, and could be decoded under the new rules.
-      for (const Oid oid : pin_row_filters()) {
+      std::set<Oid> table_oids = pin_row_filters();
+      table_oids.merge(transaction_.get_database().list_formerly_filtered_tables());
+      for (const Oid oid : table_oids) {
         lock_table(oid, LockMode::kShare);
       }
       enable_unicode_rules(transaction_);
