@@ -9,4 +9,6 @@
   tasks. Releasing a grant during a lock wait was rejected: the waiter's row or parse tree stays in memory.
 - **Cost and scope.** The share is a quarter of the pool, or one larger request. Marked tasks that fill it while
   they wait for other locks can still cause 53200 after 60 s.
+- **Still open.** Each task in a chain of lock waits keeps its row in memory, so no fixed share covers every
+  chain. Waiters would have to move their rows to disk, which was not tried.
 - **Test.** `test_lock_waiters_leave_memory_for_the_holder` in `tests/integration/test_session_memory.py`.
