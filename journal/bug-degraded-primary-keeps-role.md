@@ -7,8 +7,9 @@
   In the first seconds of loss on all links, one needless transfer is possible. Tests:
   `DegradationTest.PrimaryWithLossyLinksTransfersOnce`, `EquallyLossyLinksCauseNoTransfer` and
   `LossEstimatorTest`.
-  In one run with three real nodes and 5% loss on the primary's peer port, the transfer came after 6.5 s;
-  without the fix, none came in 40 s.
+  With the first version, a tester (a model) caused a transfer by one outage of 0.3 s, so the losses must now
+  come in three separate bursts. In one run with three real nodes and 5% loss on the primary's peer port, the
+  transfer came after 7.1 s; without the fix, none came in 40 s.
 - **Very slow table writes:** fixed. While RocksDB held replay, each write of a flush counted as progress,
   however rare. Now only each 4 MiB does, so a primary below about 0.8 MiB/s transfers to a standby that is
   ahead. Test: `test_very_slow_table_writes_move_the_primary` in

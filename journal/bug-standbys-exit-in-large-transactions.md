@@ -1,7 +1,9 @@
-# Bug: standbys exit in large transactions
+# Two standbys exited during large transactions
 
-In one run with large transactions, two standbys exited without a known cause.
-
-Listed by a review (a model) of the project's manual, journal and earlier work.
-
-The bug is open. It has not been reproduced, so no test shows it.
+- **Found by:** a review (a model) of the project's manual, journal and earlier work.
+- **Symptom:** it happened in one run. The repository has neither its logs nor its exit statuses, and [a later
+  attempt](extended-fault-workload.md) did not reproduce it, so no test shows it.
+- **Cause:** unknown. By reading, standbys that replay the same records can end together in three ways: the
+  out-of-memory killer, a full shared disk that fails a sync or replay, and [a record that contradicts the
+  state](bug-inconsistent-record-aborts-replay.md), which now only stops replay. Only the first leaves nothing
+  in the node's log.

@@ -19,3 +19,7 @@
   states of B and C are equal in both. Treating each jump of the wall clock as a reboot would stop the first
   election after every suspend or clock step, and miss a guest whose clock resumes too. Writing each commit to
   C as well would stop commits whenever one node is down.
+- **After a force or restore:** the check of a running node stays off, because a peer's report does not say to
+  which history it refers, and a false alarm can block an election. Discarding the reports at each new epoch
+  would weaken the check at startup after a force that a majority has refused. A report with its term could
+  close this case; that has not been built.

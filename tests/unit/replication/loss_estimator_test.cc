@@ -38,8 +38,15 @@ TEST_F(LossEstimatorTest, LinkIsLossyAboveOnePercentAlsoWhenTheCountersWrap) {
 }
 
 TEST_F(LossEstimatorTest, UnnecessaryRetransmissionsAreNoLoss) {
-  EXPECT_EQ(run_for(1s, 10, 3), kLossy);
-  EXPECT_EQ(run_for(1s, 10, -3), kUnknown);
+  EXPECT_EQ(run_for(5s, 10, 1), kLossy);
+  EXPECT_EQ(run_for(1s, 10, -5), kUnknown);
+}
+
+TEST_F(LossEstimatorTest, OccasionalOutagesAreNoLossyLink) {
+  for (int index = 0; index < 5; ++index) {
+    EXPECT_EQ(run_for(2s, 10, 3), kUnknown);
+    EXPECT_EQ(run_for(15s, 10, 0), kUnknown);
+  }
 }
 
 }  // namespace
