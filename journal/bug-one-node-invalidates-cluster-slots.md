@@ -11,6 +11,11 @@ hands over and reseeds if a standby has that WAL; until then its readers get 57P
 commit of 16 MiB or more gets 53100 before it takes a reachable standby to 1.5 times its reserve. Smaller ones
 are exempt, because a slot is invalidated only from a lag of 32 MiB, and one full standby must not fail orders.
 
+An independent tester of that fix (a model) found that a local slot sufficed for the 53100, so the check now needs
+a valid cluster slot. That tester also had two standbys without the segment seed each other, after which they
+invalidated the slot. Such a standby now refuses to send a seed. The WAL of a refused commit, at least 16 MiB,
+still counts toward a slot's lag.
+
 Rejected: handing over without asking the standbys. If every node lacked the segment, each would reseed in turn.
 
 Tests: `test_slot_survives_a_segment_that_only_the_primary_lacks` in `tests/integration/test_slot_recovery.py`,

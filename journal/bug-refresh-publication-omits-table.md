@@ -14,7 +14,8 @@ get 57P03.
 
 The consumers of cluster slots also stayed on such a node, because libpq tries the next host only after a
 refused login, and a login does not name its slot. An isolated node now refuses one login for each such
-consumer that it has ended.
+consumer that it has ended. The first version also counted SQL sessions, so a poller locked the consumer of a local
+slot out, as a further tester (a model) showed.
 
 Tests: `test_replication_login_on_a_standby_sees_earlier_commits` and
 `test_isolated_node_serves_only_its_local_slots` in `tests/integration/test_late_slot_commands.py`.

@@ -323,6 +323,14 @@ consensus::ReplayProgress Node::get_replay_progress() const {
 
 // The checkpoint is read first, so the seed is what a crash of this node would leave.
 void Node::export_seed(const Path& output_directory, NodeId recipient_id) {
+  // The recipient would invalidate the slot. The primary has that WAL, or invalidates the slot
+  // itself.
+  if (const replication::Leadership leadership = replicator_.get_status().leadership;
+      !leadership.is_primary && leadership.primary_id != kNoNode &&
+      slot_service_.lacks_slot_wal()) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "cannot send a seed: this node lacks WAL that a replication slot needs");
+  }
   write_control(output_directory, {options_.replication.system_identifier, recipient_id,
                                    directory_.load_checkpoint()});
   store_->export_checkpoint(get_store_directory(output_directory));

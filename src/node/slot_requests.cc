@@ -430,6 +430,7 @@ slot::Slot SlotService::get_slot(SlotUser user, const std::string& name) {
 SlotService::Acquisition::Acquisition(SlotService& service, SlotUser user, const std::string& name)
     : service_(service),
       session_{service.options_.node_id, user.process_id},
+      is_replication_(user.is_replication),
       slot_{.name = name, .scope = service.resolve_scope(user, name)} {
   if (slot_.scope == Scope::kLocal) {
     // No record orders the acquisition after an LSN that its client has from another node.
@@ -524,7 +525,9 @@ void SlotService::Acquisition::check_validity() {
 
 void SlotService::Acquisition::check_primary_contact() const {
   if (slot_.scope == Scope::kCluster && service_.is_isolated()) {
-    ++service_.redirected_consumer_count_;
+    if (is_replication_) {
+      ++service_.redirected_consumer_count_;
+    }
     throw Error(sql_state::kCannotConnectNow,
                 "this session can no longer use replication slot \"{}\"", slot_.name)
         .with_detail("This node has no primary, so other nodes may have later commits.")

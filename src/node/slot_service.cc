@@ -330,7 +330,9 @@ bool SlotService::has_standby_with_slot_wal() const {
 
 // A standby below its reserve invalidates the cluster slots for every node.
 void SlotService::check_standby_disk_space(uint64_t logged_size) const {
-  if (!is_rich_ || logged_size < kMinimumReclaimableSize / 2) {
+  if (const std::lock_guard lock(mutex_);
+      logged_size < kMinimumReclaimableSize / 2 ||
+      !state_machine_.get_slot_set(slot::Scope::kCluster).has_valid_slot()) {
     return;
   }
   const Lsn end_lsn = wal_.get_insert_watermark().get_lsn();

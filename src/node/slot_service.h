@@ -61,6 +61,7 @@ struct SlotUser {
   int32_t process_id = 0;
   Oid role_oid = kInvalidOid;
   std::optional<slot::Scope> chosen_scope;  // Selects between two slots of one name.
+  bool is_replication = false;
 };
 
 struct SlotCreation {
@@ -159,6 +160,7 @@ class SlotService final : private slot::Environment {
 
     SlotService& service_;
     const slot::SessionId session_;
+    const bool is_replication_;
     slot::Slot slot_;
     bool is_caught_up_ = false;
     mutable std::atomic<bool> has_progress_ = false;  // Since the last maintenance.

@@ -91,6 +91,19 @@ def test_standby_restores_a_missing_segment_from_a_peer(start_cluster):
     assert peek_item_ids(standby, "orders") == [0, 1]
 
 
+def test_standbys_that_lack_a_segment_do_not_seed_each_other(start_cluster):
+    cluster = start_cluster(3)
+    fill_segments(cluster)
+    standbys = cluster.get_standbys()
+    for standby in standbys:
+        standby.stop()
+        list_segments(standby)[0].unlink()
+    cluster.start()
+    cluster.wait_for_recovery()
+    for node in cluster.nodes:
+        assert peek_item_ids(node, "orders") == [0, 1]
+
+
 def test_slot_survives_a_segment_that_only_the_primary_lacks(start_cluster):
     cluster = start_cluster(3)
     fill_segments(cluster)

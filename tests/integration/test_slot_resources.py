@@ -10,7 +10,7 @@ import pytest
 from bench.memory import read_peak_memory
 from bench.system import read_cpu_seconds, wait_until
 from tests.integration.slot_support import (DROP_SLOT, PEEK_CHANGES, capture_sql_state, create_slot,
-                                            get_slot_column, open_cursor)
+                                            get_slot_column, hold_injection_point, open_cursor)
 from tests.known_issues.support import fill_disk, restart_on_small_disk
 
 SETTINGS = {"memory_budget": "64MB"}
@@ -111,6 +111,17 @@ def test_large_transaction_does_not_fill_a_standby_that_retains_a_slot(start_clu
     primary.execute(insert, [1])
     cluster.wait_for_replay()
     assert len(standby.execute(PEEK_CHANGES, ["orders"])) == 3
+
+
+def test_local_slot_of_the_primary_needs_no_space_on_a_standby(start_cluster):
+    cluster = start_cluster(3)
+    primary, standby = cluster.get_primary(), cluster.get_standbys()[-1]
+    with hold_injection_point(standby, "disk_full"):
+        wait_until(lambda: standby.get_status()["problems"], "the report of the full disk")
+        create_slot(primary, "orders", "local")
+        primary.execute("CREATE TABLE notes AS"
+                        " SELECT repeat('x', 100000) FROM generate_series(1, 400)")
+    assert primary.fetch_value("SELECT count(*) FROM notes") == 400
 
 
 def test_lagging_consumers_share_the_tables_of_their_catalogs(node):

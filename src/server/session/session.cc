@@ -53,7 +53,9 @@ Session::~Session() {
 }
 
 node::SlotUser Session::get_slot_user() const {
-  node::SlotUser user{status_.process_id, status_.user_oid};
+  node::SlotUser user{.process_id = status_.process_id,
+                      .role_oid = status_.user_oid,
+                      .is_replication = status_.is_replication};
   if (!settings_.get_session_source(Setting::kLogicalSlotScope).empty()) {
     user.chosen_scope = settings_.get_text(Setting::kLogicalSlotScope) == "local"
                             ? slot::Scope::kLocal
