@@ -1,8 +1,19 @@
 # Bug: checks never run
 
-The two-hour soak, random `hung_disk` faults, and ThreadSanitizer on relays, gateways, warming and degraded
-primaries have never been run.
+Found by a reader of the manual and the journal (a model). The two-hour soak, random `hung_disk` faults, and the
+sanitizers on relays, gateways, warming and degraded primaries had never been run. No test can show that.
 
-Listed by a review (a model) of the project's manual, journal and earlier work.
+All attempts below used 2b298d7 on 8 cores, beside other work with a load average of 35 to 75.
 
-The bug is open. It concerns the checks themselves, so no test shows it.
+| Run | Result |
+|---|---|
+| Soak, first try | Round 2 timed out: its consumers did not finish in 120 s. The history shows that each stream succeeded and advanced, by one or two transactions, so the clients were probably starved. |
+| Soak, with a higher CPU priority | In round 3, one consumer had not caught up 10 s after its node's disk had been full for 10 s. It was still advancing on other nodes. |
+| ThreadSanitizer on the gateway, relay, warming, degraded disk and fault tests | No report. 254 tests passed. One memory bound failed, as did five histories under faults, whose messages were lost when the run was stopped. |
+| ASan and UBSan on 44 files of the integration tests | No report. 867 tests passed before the run was stopped. Three drills lacked their load generator, and two tests of memory bounds and one of deep nesting failed, whose messages were lost too. One deep expression overflowed the unoptimized stack, which also failed the 16 tests that shared its node. |
+
+The server did not compile with either sanitizer, because of an unused function. That is fixed, and
+`tests/run_sanitizer` now builds the load generator.
+
+Open: the soak and the fault tests under the sanitizers need a quiet machine. Random `hung_disk` faults have not
+been run.
