@@ -233,17 +233,24 @@ class QueryProcessor {
 
   void repeat_parse(const ParseMessage& parse, std::optional<std::string_view> types) {
     if (types) {
-      return statements_.add_typed_statement(parse.name, parse.text, *types, find_utility);
+      statements_.add_typed_statement(parse.name, parse.text, *types, find_utility);
     }
     try {
-      handle_parse(parse);
+      if (types) {
+        session_.release_request_memory();
+        statements_.load_statement(parse.name);  // Later settings must not affect its literals.
+      } else {
+        add_statement(parse);
+      }
     } catch (const Error& error) {
       if (error.is_fatal()) {
         throw;
       }
       // It can have depended on its transaction, as on SET LOCAL search_path.
-      statements_.add_unprepared_statement(parse.name, parse.text, parse.parameter_oids,
-                                           find_utility);
+      if (!types) {
+        statements_.add_unprepared_statement(parse.name, parse.text, parse.parameter_oids,
+                                             find_utility);
+      }
     }
   }
 
@@ -475,7 +482,7 @@ class QueryProcessor {
     session_.end_statement();
   }
 
-  void handle_parse(const ParseMessage& message) {
+  void add_statement(const ParseMessage& message) {
     const auto& [name, text, parameter_oids] = message;
     session_.begin_statement();
     if (name.empty()) {
@@ -490,8 +497,12 @@ class QueryProcessor {
     statements_.add_statement(
         name, statements.empty() ? std::make_shared<PreparedStatement>(parameter_oids)
                                  : prepare_statement(std::move(statements[0]), parameter_oids));
+  }
+
+  void handle_parse(const ParseMessage& message) {
+    add_statement(message);
     if (SessionRelay* relay = session_.get_relay()) {
-      relay->write_statement_types(name);
+      relay->write_statement_types(message.name);
     }
     write_empty_message(connection_.get_output(), BackendType::kParseComplete);
   }

@@ -1,10 +1,12 @@
 """Requests and session state that a gateway's link to its node loses at a bad moment."""
 
 import contextlib
+import os
 import re
 import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -17,6 +19,7 @@ from test_wire_protocol import (SYNC, encode_bind, encode_copy, encode_execute, 
 from bench.gateway import start_gateway
 from bench.server import parse_lsn
 from bench.system import wait_until
+from tests.fault.test_faults import PREVIOUS_RELEASE_BINARY
 
 INSERT = "INSERT INTO items VALUES (1)"
 READ_MODES = """SELECT current_setting('transaction_isolation'),
@@ -275,9 +278,21 @@ def test_canceled_begin_does_not_commit_its_pipeline(shared_node, proxy, gateway
     assert shared_node.execute("TABLE items") == []
 
 
-@pytest.mark.parametrize("is_committed", [False, True])
-def test_statement_keeps_the_types_that_its_client_knows(shared_node, proxy, gateway, stack,
-                                                         is_committed):
+def get_old_binary():
+    old_binary = Path(os.environ.get("WALSHIFT_OLD_BINARY", PREVIOUS_RELEASE_BINARY))
+    if not old_binary.exists():
+        pytest.skip(f"{old_binary} does not exist; `./run test` builds it")
+    return old_binary
+
+
+@pytest.mark.parametrize("is_committed, is_gateway_old", [
+    (False, False), (True, False), (True, True)])
+def test_statement_keeps_the_types_that_its_client_knows(shared_node, proxy, stack, monkeypatch,
+                                                         is_committed, is_gateway_old):
+    with monkeypatch.context() as patch:
+        if is_gateway_old:
+            patch.setattr(shared_node.cluster, "binary", get_old_binary())
+        gateway = stack.enter_context(start_gateway(shared_node.cluster, [proxy.address]))
     shared_node.execute("CREATE SCHEMA sales; CREATE TABLE sales.items (id real)")
     stack.callback(shared_node.execute, "DROP SCHEMA sales CASCADE")
     block_requests(stack, shared_node)
@@ -298,6 +313,19 @@ def test_statement_keeps_the_types_that_its_client_knows(shared_node, proxy, gat
     session.exchange_messages(encode_bind(struct.pack("!f", 7), statement="add", formats=[1])
                               + encode_execute() + SYNC)
     assert shared_node.execute("TABLE items") == [(7,)]
+
+
+def test_recovered_statement_keeps_its_literals(shared_node, proxy, gateway, stack):
+    session = RawSession(stack, gateway)
+    request = encode_bind(statement="add", result_formats=[1]) + encode_execute() + SYNC
+    proxy.drops_output = True
+    session.send_request(
+        encode_parse(f"{INSERT} RETURNING timestamptz '2020-01-01 00:00'", "add") + request)
+    wait_until(lambda: shared_node.execute("TABLE items"), "the commit")
+    proxy.cut_link()
+    expected = dict(session.read_response())[b"D"]
+    session.exchange_messages("SET TimeZone = 'Asia/Tokyo'")
+    assert dict(session.exchange_messages(request))[b"D"] == expected
 
 
 def test_cancel_request_ends_when_the_node_has_handled_it(shared_node, gateway, stack):

@@ -1,20 +1,17 @@
 """Which logins and tokens a node accepts when a session moves."""
 
 import contextlib
-import os
-from pathlib import Path
 
 import psycopg
 import pytest
 from relay_support import RawSession, find_last_token, read_sql_states
-from test_link_failures import INSERT, move_sessions, read_final_sql_states
+from test_link_failures import INSERT, get_old_binary, move_sessions, read_final_sql_states
 from test_session_resumption import start_proxied_gateway
 from test_tls import create_certificate
 from test_wire_protocol import encode_copy
 
 from bench.cluster import Cluster
 from bench.system import wait_until
-from tests.fault.test_faults import PREVIOUS_RELEASE_BINARY
 from tests.fault.testbed import ProcessFaults
 
 TOKEN_LIFETIME_SECONDS = 300
@@ -88,11 +85,8 @@ def test_login_on_a_standby_needs_the_current_password(start_cluster, stack, use
 
 def test_tls_session_survives_the_switchover_of_an_upgrade(walshift_binary, tmp_path, base_port,
                                                            stack):
-    old_binary = Path(os.environ.get("WALSHIFT_OLD_BINARY", PREVIOUS_RELEASE_BINARY))
-    if not old_binary.exists():
-        pytest.skip(f"{old_binary} does not exist; `./run test` builds it")
     settings = {**create_certificate(tmp_path), "require_ssl": "on"}
-    with Cluster(old_binary, tmp_path / "data", base_port, 2, settings) as cluster:
+    with Cluster(get_old_binary(), tmp_path / "data", base_port, 2, settings) as cluster:
         primary, [standby] = cluster.get_primary(), cluster.get_standbys()
         cluster.binary = walshift_binary
         standby.restart()

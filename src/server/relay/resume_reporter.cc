@@ -139,6 +139,7 @@ void ResumeReporter::write_point(gateway::ResumePoint& point) {
   point_flush_count_ = session_.get_connection().get_flush_count() + 1;
   has_announced_side_effect_ = false;
   statement_types_size_ = 0;
+  unsent_statement_types_.clear();
 }
 
 void ResumeReporter::write_resume_point(bool is_skipping_until_sync) {
@@ -181,15 +182,19 @@ void ResumeReporter::check_slot_name(std::string_view slot_name) {
 }
 
 void ResumeReporter::write_statement_types(std::string_view statement_name) {
-  if (std::min(get_stream().get_version(), session_.get_node().get_wal().get_cluster_version()) <
-      kFormatVersion3) {
+  if (session_.get_node().get_wal().get_cluster_version() < kFormatVersion3) {
     return;
   }
-  const std::string types = session_.get_statements().export_types(statement_name);
-  std::string& output = session_.get_connection().get_output();
-  const size_t old_size = output.size();
-  protocol::MessageWriter(output, protocol::BackendType::kStatementTypes).write_bytes(types);
-  statement_types_size_ += output.size() - old_size;
+  std::string message;
+  protocol::MessageWriter(message, protocol::BackendType::kStatementTypes)
+      .write_bytes(session_.get_statements().export_types(statement_name));
+  protocol::Connection& connection = session_.get_connection();
+  if (get_stream().get_version() >= kFormatVersion3) {
+    connection.get_output() += message;
+    statement_types_size_ += message.size();
+  } else if (connection.get_flush_count() == point_flush_count_) {
+    unsent_statement_types_[connection.get_output().size()] = std::move(message);
+  }
 }
 
 void ResumeReporter::expect_commit(std::string_view command_tag, bool ends_request) {
@@ -206,6 +211,9 @@ std::string ResumeReporter::make_commit_tag() {
       session_.can_move()) {
     tag.response = {point_offset_, connection.get_output(), commit_ends_request_,
                     list_changed_variables(/*is_committing=*/true)};
+    for (const auto& [offset, message] : unsent_statement_types_) {
+      tag.response->output.insert(offset, message);
+    }
     if (!command_tag_.empty()) {
       protocol::write_command_complete(tag.response->output, command_tag_);
     }

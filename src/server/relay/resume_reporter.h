@@ -77,6 +77,9 @@ class ResumeReporter final : public SessionRelay {
   uint64_t settings_version_ = 0;
   gateway::SessionState variables_;
   size_t statement_types_size_ = 0;  // Of the output since then, which the client does not get.
+  // On a link of version 2, only a commit tag gets these messages. The keys are offsets in the
+  // output.
+  std::map<size_t, std::string, std::greater<>> unsent_statement_types_;
   bool has_announced_side_effect_ = false;
 
   // The arguments of expect_commit, for the message that ends at commit_offset_.
