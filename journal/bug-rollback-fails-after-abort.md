@@ -16,3 +16,7 @@ control, so it no longer ends a pipeline's session.
 `tests/integration/test_interrupted_requests.py`.
 
 **Cost.** Such input is parsed again. A crash there comes in the session's task, so its notice ends the session.
+
+The first version repeated the requests of a 0.2.0 gateway, which does not say where its input ends, as a tester
+of the fix (a model) found. The rule now covers such a session's first request
+(`test_abort_of_the_primary_fails_the_request_of_an_old_gateway`).

@@ -20,6 +20,9 @@ using protocol::MessageReader;
 // How long a session keeps the memory of a large statement between two messages of a pipeline.
 constexpr Duration kRequestMemoryTimeout = 100ms;
 
+// Stands for the input offset of the next ReadyForQuery.
+constexpr uint64_t kEndOfRequest = UINT64_MAX;
+
 void read_formats(MessageReader& reader, Formats& formats) {
   formats.resize(reader.read_big_endian<uint16_t>());
   for (Format& format : formats) {
@@ -109,6 +112,9 @@ class QueryProcessor {
     if (resumed.commit) {
       return recover_response(*resumed.commit);
     }
+    if (resumption.may_crash_primary && resumption.input_end_offset == 0) {
+      unrepeatable_end_offset_ = kEndOfRequest;  // A resumption of version 2 lacks the offset.
+    }
     const gateway::ResumePoint& point = resumption.point;
     const gateway::CompletedWork& work = resumption.completed_work;
     MessageReader parse_responses(work.parse_responses);
@@ -166,6 +172,9 @@ class QueryProcessor {
       if (message.type == FrontendType::kSync || message.type == FrontendType::kQuery ||
           message.type == FrontendType::kFunctionCall) {
         is_skipping_until_sync_ = false;
+        if (unrepeatable_end_offset_ == kEndOfRequest) [[unlikely]] {
+          unrepeatable_end_offset_ = 0;
+        }
         session_.send_ready_for_query();
         if (block_.get_state() == TransactionBlock::State::kFailed && should_move_failed_block()) {
           return SessionEnd::kHandover;

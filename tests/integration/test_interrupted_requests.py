@@ -8,12 +8,13 @@ import pytest
 from relay_support import RawSession, read_sql_states
 from slot_support import hold_injection_point
 from test_former_primaries import wait_for_sessions
-from test_link_failures import (BLOCKED_ROWS, INSERT, block_requests, move_sessions,
+from test_link_failures import (BLOCKED_ROWS, INSERT, block_requests, get_old_binary, move_sessions,
                                 wait_for_lock_wait)
 from test_session_resumption import start_proxied_gateway
 from test_wire_protocol import (SYNC, encode_bind, encode_execute, encode_message, encode_parse,
                                 encode_query, encode_statement)
 
+from bench.gateway import start_gateway
 from bench.system import wait_until
 
 NEXT_VALUE = "SELECT nextval('items_id_seq')"
@@ -79,6 +80,27 @@ def test_lost_block_fails_with_its_first_error(shared_node, stack):
     assert [read_outcome(session), read_outcome(session)] == [["T"], ["40001", "E"]]
 
 
+def abort_primary(primary):
+    os.kill(primary.pid, signal.SIGABRT)
+    primary.wait_for_exit()
+    primary.log_path.write_text("")  # The crash is expected.
+
+
+def test_abort_of_the_primary_fails_the_request_of_an_old_gateway(start_cluster, monkeypatch,
+                                                                  stack):
+    cluster = start_cluster(3)
+    primary = cluster.get_primary()
+    with monkeypatch.context() as patch:
+        patch.setattr(cluster, "binary", get_old_binary())
+        session = RawSession(stack, stack.enter_context(start_gateway(cluster)))
+    RawSession(stack, primary).exchange_messages("BEGIN; SELECT pg_advisory_xact_lock(1)")
+    session.send_request(request := encode_statement("SELECT pg_advisory_xact_lock(1)") + SYNC)
+    wait_for_lock_wait(primary)
+    abort_primary(primary)
+    assert read_outcome(session) == ["40001", "I"]
+    assert not read_sql_states(session.exchange_messages(request))
+
+
 def test_abort_of_the_primary_fails_statements_but_not_transaction_control(start_cluster, stack):
     cluster = start_cluster(3)
     primary = cluster.get_primary()
@@ -100,9 +122,7 @@ def test_abort_of_the_primary_fails_statements_but_not_transaction_control(start
     for session, request_bytes, _ in requests:
         session.send_request(request_bytes)
         wait_until(lambda: request_bytes in lost_input, "the request")
-    os.kill(primary.pid, signal.SIGABRT)
-    primary.wait_for_exit()
-    primary.log_path.write_text("")  # The crash is expected.
+    abort_primary(primary)
     for session, _, outcomes in requests:
         assert {statement: read_outcome(session) for statement in outcomes} == outcomes
         assert not read_sql_states(session.exchange_messages(INSERT))
