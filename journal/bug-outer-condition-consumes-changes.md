@@ -16,3 +16,6 @@ view hides only after the call.
 
 **Test.** `test_outer_condition_limits_the_consumed_slots` and `test_outer_condition_does_not_fail_on_a_hidden_row`
 in `tests/integration/test_volatile_calls.py`.
+
+**Still open.** A condition with a subquery does not limit the calls if it is on a computed column, or on a sorted
+or `UNION` view. A case of `test_query_returns_expected_value` shows the first.

@@ -15,3 +15,6 @@ Test: `test_creation_with_an_unknown_outcome_is_undone_unless_used` in
 What remains: if the node restarts before its drop is logged, the slot stays. No further phase can close that
 gap, because the last record of any protocol can commit while its acknowledgement is lost. The client has then
 had 08007 or a closed connection, as after a crash of PostgreSQL. Cost: cluster version 3.
+
+An independent tester of histories (a model) also saw six slots remain after a gateway's 08007 during a pause of the
+primary, without a restart. That case has no test of its own.

@@ -24,6 +24,13 @@ EMIT_FILLER = "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 100000
 
 # Maps a bug to the statements that create and fill the slot "orders", and a query that reads it.
 UNREADABLE_SLOTS = {
+    "row-filter-memory-blocks-slot": (
+        ["CREATE TABLE notes (tags text); CREATE PUBLICATION tagged FOR TABLE notes"
+         " WHERE (cardinality(string_to_array(tags, ',')) > 1)",
+         "SELECT pg_create_logical_replication_slot('orders', 'pgoutput')",
+         "INSERT INTO notes VALUES (repeat('a,', 2000000))"],
+        "SELECT count(*) FROM pg_logical_slot_peek_binary_changes('orders', NULL, NULL,"
+        " 'proto_version', '1', 'publication_names', 'tagged')"),
     "valid-slot-cannot-decode/wal2json-size": (
         ["CREATE TABLE notes (body text)",
          "SELECT pg_create_logical_replication_slot('orders', 'wal2json')",
@@ -141,3 +148,26 @@ def test_unacknowledged_creation_leaves_no_slot_after_a_restart(node, connect):
         node.kill()
     node.start()
     assert poll_condition(lambda: not list_slots(node), 1)
+
+
+@mark_open_bug("request-mixes-up-slot-scopes")
+def test_repeated_drop_keeps_the_slot_of_the_other_scope(start_cluster, connect):
+    cluster = start_cluster(2)
+    primary, [standby] = cluster.get_primary(), cluster.get_standbys()
+    create_slot(primary, "orders", "local")
+    create_slot(standby, "orders")
+    cluster.wait_for_replay()
+    session = connect(primary)
+    session.execute("SET logical_slot_scope = cluster")
+    session.execute(DROP_SLOT, ["orders"])
+    assert capture_sql_state(session, DROP_SLOT, ["orders"]) == "42704"
+
+
+@mark_open_bug("empty-poll-ignores-cancellation", is_race=True)
+def test_lock_wait_after_an_advance_is_cancelled(node, connect):
+    create_slot(node, "orders")
+    connect(node).execute("SELECT pg_advisory_lock(1)")
+    session = connect(node, options="-c statement_timeout=1s")
+    session.pgconn.send_query(b"SELECT pg_advisory_lock(1)"
+                              b" FROM pg_replication_slot_advance('orders', pg_current_wal_lsn())")
+    assert poll_response(session, 3)
