@@ -14,7 +14,9 @@ plain subquery with such an item into its parent. A second table with a call of 
 first, where a cross join had repeated the call. An earlier attempt rewrote only two shapes of `LEFT JOIN`.
 
 **Cost.** The second table's joined rows are hashed, so they must fit in memory. `docs/query-execution.md` lists
-the joins that still do not limit the calls.
+the joins that still do not limit the calls. As in PostgreSQL, an outer condition can fail on a row that a merged
+subquery would have removed. A tester of the fix (a model) showed that with `ORDER BY random()`, so only a volatile
+call with arguments makes a subquery merge.
 
 **Test.** `test_lateral_call_drops_only_the_selected_slots`, `test_condition_drops_only_the_selected_slots` and
 `test_every_consumed_change_is_returned` in `tests/integration/test_volatile_calls.py`.

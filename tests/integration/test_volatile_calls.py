@@ -79,6 +79,8 @@ OTHER_QUERIES = [
     " FROM orders",
     f"SELECT {CALL} % 2, {CALL} % 2 < 2, count(*) OVER (PARTITION BY {CALL} % 2) FROM orders",
     f"SELECT 1 FROM (SELECT count(*) FROM (SELECT {CALL} FROM orders) s) q",
+    *(f"SELECT 1 FROM (SELECT count(*) FROM {source} WHERE {CALL} > 0) q" for source in [
+        "orders", "(TABLE orders) s", "(TABLE orders FOR UPDATE) s", "orders, lines"]),
     f"SELECT 1 FROM orders o, LATERAL (SELECT sum(n / step) FROM abs({CALL} + id) n) q",
     "WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL"
     f" SELECT i + 1 FROM r, abs({CALL}) n WHERE i < 4) SELECT count(*) FROM r",
@@ -240,6 +242,14 @@ def test_outer_condition_does_not_fail_on_a_hidden_row(connection):
         assert connection.execute("SELECT n FROM divisors WHERE 2 / n = 1").fetchall() == [(2,)]
         query = "SELECT n FROM divisors WHERE n IN (SELECT 2 / i FROM generate_series(-1, 1) i)"
         assert capture_outcome(connection, query) == "22012"
+
+
+def test_join_does_not_fail_on_a_row_that_a_sampling_subquery_removes(connection):
+    rows = connection.execute(
+        "SELECT id FROM (SELECT 4 / n AS id FROM generate_series(0, 2) n, LATERAL"
+        " (SELECT FROM generate_series(1, n) ORDER BY random() LIMIT 1) sample) q"
+        " JOIN generate_series(1, 2) id USING (id)")
+    assert rows.fetchall() == [(2,)]
 
 
 def test_stored_result_of_a_function_spills(connection):

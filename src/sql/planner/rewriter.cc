@@ -5,6 +5,7 @@
 #include "runtime/task.h"
 #include "sql/binder/equality.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/functions/function.h"
 #include "sql/planner/access_path.h"
 #include "sql/planner/infallible.h"
 #include "sql/planner/pushdown.h"
@@ -319,6 +320,18 @@ FromItem join_projection(FromItem input, Query projection, VariableIndex variabl
   return join;
 }
 
+// A call such as random() does no harm on a row that is removed later.
+bool has_volatile_call_with_arguments(FromItem& item) {
+  bool is_found = false;
+  visit_from_item(item, [&](Expression& root) {
+    visit_all_nodes(root, [&](const Expression& node) {
+      is_found |= node.function != nullptr && node.function->volatility == Volatility::kVolatile &&
+                  !node.arguments.empty();
+    });
+  });
+  return is_found;
+}
+
 // Replaces each simple subquery below `item` that has a volatile lateral item with its FROM list,
 // so that the joins and conditions of `level` limit the calls. Views keep their barriers.
 void merge_volatile_subqueries(FromItem& item, const QueryLevel& level) {
@@ -331,7 +344,8 @@ void merge_volatile_subqueries(FromItem& item, const QueryLevel& level) {
     return;
   }
   Query& query = get_mutable_query(item.query);
-  if (!query.from || !is_simple_query(query) || !has_volatile_lateral_item(*query.from)) {
+  if (!query.from || !is_simple_query(query) || !has_volatile_lateral_item(*query.from) ||
+      !has_volatile_call_with_arguments(*query.from)) {
     return;
   }
   const Usage from_usage(*query.from);
@@ -433,6 +447,17 @@ void move_constant_operands_first(Expression& expression) {
   }
 }
 
+// True if PostgreSQL reduces `item` to the scan of one table.
+bool is_single_table(const FromItem& item) {
+  if (item.kind == FromKind::kSubquery) {
+    const Query& query = *item.query;
+    return query.from && is_simple_query(query) && !Usage(query.outputs).is_volatile &&
+           is_single_table(*query.from);
+  }
+  return item.kind == FromKind::kBarrier ? is_single_table(item.children[0])
+                                         : item.kind == FromKind::kTable && !item.locks_rows;
+}
+
 void remove_unused_results(const QueryLevel& level, bool is_volatile_statement) {
   const auto remove_unused_calls = [&](auto& calls) {
     const ReadCounts read_counts = calls.empty() ? ReadCounts() : count_reads(level);
@@ -442,12 +467,14 @@ void remove_unused_results(const QueryLevel& level, bool is_volatile_statement) 
   };
   if (level.query != nullptr) {
     remove_unused_calls(level.query->windows);
-    // Without any aggregate, a query that has no GROUP BY would not read its input.
+    // Without any aggregate, a query that has no GROUP BY would not read its input. PostgreSQL
+    // skips only a single table then.
     if (!level.query->aggregates.empty()) {
       const AggregateCall first = level.query->aggregates.front();
       remove_unused_calls(level.query->aggregates);
       if (level.query->aggregates.empty() && level.query->group_keys.empty() &&
-          has_side_effects(Usage(*level.query))) {
+          has_side_effects(Usage(*level.query)) &&
+          (level.from == nullptr || !is_single_table(*level.from))) {
         level.query->aggregates.push_back(
             {.call = first.call, .filter = make_boolean(false), .variable = first.variable});
       }
