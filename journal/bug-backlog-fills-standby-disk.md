@@ -9,8 +9,11 @@ On a disk of 100 MB, 200 MB of fast updates did the same without a pause.
 **Cause.** The receiver ignores the disk reserve. The disk monitor requests a checkpoint only below the reserve,
 and the receiver can take all of it before that checkpoint has written the row store. No WAL can then be removed.
 
-**Fix.** The disk monitor publishes the LSN at which half of the reserve would be left. There, a standby pauses
-a stream whose WAL is already committed, until there is space, for at most 10 s.
-`test_standby_catches_up_with_a_backlog_larger_than_its_disk` in `tests/integration/test_exhausted_resources.py`
-shows it. A commit that begins to need such a standby waits for the pause too. A checkpoint that needs more than
-half of the reserve can still fill a small disk.
+**Fix.** The disk monitor publishes the LSN at which 7/8 of the reserve would be left. Half was too little on a
+disk of 100 MB, because of the WAL's preallocation. There, a standby pauses a stream whose WAL is already
+committed, until there is space, for at most 10 s. `test_standby_catches_up_with_a_backlog_larger_than_its_disk`
+in `tests/integration/test_exhausted_resources.py` shows it. With the first version, a tester (a model) stalled
+commits for 1.7 s by killing the other standby during a pause. So a pause ends once the connected peers are no
+commit quorum, or two heartbeats show that commits wait (`MemberFaultTest.StandbyLearnsThatCommitsNeedIt`). A
+standby that commits need can thus still fill its disk. A checkpoint that needs more than the remaining space
+can still fill a small disk.

@@ -204,6 +204,9 @@ class Consensus {
   // Returns the node that WAL is streamed from, or kNoNode.
   NodeId get_source_id() const;
 
+  // Returns whether the primary appears to commit without this standby's acknowledgments.
+  bool can_peers_commit() const;
+
   // Returns whether the log may be extended to `end` with records from an upstream.
   bool can_replicate(wal::LogPosition end) const;
 
@@ -424,6 +427,9 @@ class Consensus {
   bool declines_leadership_ = false;
 
   bool is_upstream_lagging_ = false;
+  Lsn heartbeat_end_lsn_ = kInvalidLsn;
+  Lsn heartbeat_commit_lsn_ = kInvalidLsn;
+  bool are_commits_stalled_ = false;   // Between the last two heartbeats.
   bool is_primary_disk_full_ = false;  // By the latest heartbeat.
   NodeId fallback_source_id_ = kNoNode;
   TimePoint heartbeat_sent_at_ = kNever;     // On the primary's clock.

@@ -31,6 +31,10 @@ void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat,
       sender.is_connected ? now + configuration_.election_timeout : granted_lease_expiry_;
   is_upstream_lagging_ = heartbeat.is_upstream_lagging;
   is_primary_disk_full_ = heartbeat.has_full_disk;
+  are_commits_stalled_ =
+      heartbeat.commit_lsn == heartbeat_commit_lsn_ && heartbeat.commit_lsn < heartbeat_end_lsn_;
+  heartbeat_commit_lsn_ = heartbeat.commit_lsn;
+  heartbeat_end_lsn_ = heartbeat.end_lsn;
   set_announced_membership(heartbeat.membership);
   const std::vector<Member>& members = announced_membership_.members;
   for (size_t index = 0; index < std::min(members.size(), heartbeat.durable_lsns.size()); ++index) {
@@ -149,6 +153,12 @@ bool Consensus::can_commit_without(NodeId upstream_id) const {
     }
     return id == primary_id_ || members_.at(id).is_connected;
   });
+}
+
+bool Consensus::can_peers_commit() const {
+  return !are_commits_stalled_ &&
+         announced_membership_.find_quorum_value(
+             get_commit_quorum, [&](NodeId id) { return members_.at(id).is_connected; });
 }
 
 bool Consensus::can_replicate(wal::LogPosition end) const {

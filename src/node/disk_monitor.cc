@@ -43,7 +43,9 @@ void DiskMonitor::limit_backlog() {
   wal::Wal& wal = node_.get_wal();
   const Lsn flush_lsn = wal.get_flush_watermark().get_lsn();
   const DiskSpace space = get_disk_space(options_.directory);
-  const uint64_t usable_size = subtract_saturating(space.available_size, space.reserve_size / 2);
+  // Within the reserve, where checkpoints start. The WAL's preallocation takes some of the rest.
+  const uint64_t usable_size =
+      subtract_saturating(space.available_size, space.reserve_size / 8 * 7);
   if (usable_size > 0) {
     pause_deadline_ = make_deadline(kMaxStreamPause);
   }

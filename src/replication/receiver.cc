@@ -89,7 +89,7 @@ bool Receiver::receive_from(NodeId source_id) {
       failing_since_ = kNoDeadline;
       consensus_.set_fallback_source(is_fallback ? source_id : kNoNode);
     }
-    while (size > 0 && listener_.should_pause_stream()) {
+    while (size > 0 && listener_.should_pause_stream() && consensus_.can_peers_commit()) {
       runtime::sleep_for(options_.heartbeat_interval / 4);
     }
     return is_fallback && size == 0 && get_monotonic_time() >= retry_time;

@@ -88,6 +88,25 @@ TEST(MemberFaultTest, EquallyFullDisksDelayNeitherFailoverNorRemoval) {
   EXPECT_TRUE(cluster.remove_member(primary_id, 1));
 }
 
+TEST(MemberFaultTest, StandbyLearnsThatCommitsNeedIt) {
+  for (const bool is_crash : {false, true}) {
+    SimulatedCluster cluster(3, 1);
+    ASSERT_TRUE(cluster.run_until_commit(5s));
+    cluster.run_for(2s);
+    cluster.get_node(3).is_disk_stalled = true;
+    cluster.run_for(1s);
+    const Consensus& consensus = *cluster.get_node(3).consensus;
+    EXPECT_TRUE(consensus.can_peers_commit());
+    if (is_crash) {
+      cluster.crash_node(2);
+    } else {
+      cluster.get_node(2).is_paused = true;
+    }
+    cluster.run_for(is_crash ? 50ms : 250ms);
+    EXPECT_FALSE(consensus.can_peers_commit()) << is_crash;
+  }
+}
+
 // As after its machine has resumed from a snapshot of its memory.
 TEST(MemberFaultTest, RunningNodeWithLessThanAPeerRemembersRecovers) {
   SimulatedCluster cluster(3, 1);
