@@ -21,6 +21,11 @@ CASES = {
         COUNT_CHANGES, 3),
     "lateral-call-beside-left-join": (
         [*SLOTS, "SELECT data FROM changes JOIN consumers USING (slot_name)"], COUNT_CHANGES, 3),
+    "lateral-call-beside-left-join/removed-row": (
+        ITEMS, "SELECT count(*) FROM (SELECT 2 / (a.id - 1) AS ratio FROM items a, LATERAL (SELECT"
+        " nextval('numbers') WHERE a.id > 1) n) q JOIN items b ON b.id = q.ratio", 2),
+    "volatile-condition-runs-before-join": (
+        ITEMS, "SELECT sum(nextval('numbers')) BETWEEN 1 AND 6 FROM items", False),
     "valid-queries-fail/not-materialized": (
         ITEMS, "WITH a AS MATERIALIZED (TABLE items),"
         " b AS NOT MATERIALIZED (SELECT id, 1 / (id - 1) AS ratio FROM a)"
