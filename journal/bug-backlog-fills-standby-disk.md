@@ -17,3 +17,9 @@ commits for 1.7 s by killing the other standby during a pause. So a pause ends o
 commit quorum, or two heartbeats show that commits wait (`MemberFaultTest.StandbyLearnsThatCommitsNeedIt`). A
 standby that commits need can thus still fill its disk. A checkpoint that needs more than the remaining space
 can still fill a small disk.
+
+**Open.** A further tester (a model) reproduced two cases on a disk of 150 MiB. If the primary of three nodes is
+killed during the catch-up, the standby stops pausing and fills its disk, and no node can commit (5 of 5 runs).
+And a slot that lagged while the standby was away retains the whole backlog there, because its advance is at the
+end (3 of 3; `test_standby_catches_up_after_a_slot_has_lagged` in `tests/known_issues`). Left to try: always pause
+below half of the reserve, and reseed in the second case.

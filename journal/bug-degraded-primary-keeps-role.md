@@ -21,3 +21,5 @@
   session's stack, snapshot and iterator (`test_hung_read_is_cancelled` in `tests/known_issues`). The permanent
   write stall of RocksDB before 8.7 has never been observed here, so it has no test and no fix; by the rule for
   stalled replay, such a primary transfers leadership.
+
+The detection of packet loss was ported from the [withdrawn work](withdrawn-work.md).

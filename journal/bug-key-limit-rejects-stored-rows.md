@@ -10,3 +10,6 @@
 - **Cost and scope.** `ALTER COLUMN TYPE ... USING` can lengthen keys beyond the limit. An `INSERT` of such a row,
   as from a dump, still gets 54000.
 - **Test.** The first two tests of `tests/formats/test_old_indexes.py`.
+
+Open: an independent tester of this fix (a model) stored a new key of 3.2 MB through `ALTER COLUMN TYPE ... USING`
+(`test_rewrite_refuses_a_new_key_above_the_limit` in `tests/known_issues`).

@@ -11,3 +11,7 @@
   statement does. The keys stay on disk until then. A cancellation or a full disk during the copy leaves that
   one file, and the commit still succeeds.
 - **Test.** `test_locking_cursor_retains_no_spill_file` in `tests/integration/test_spill_retention.py`.
+
+An independent tester of this fix (a model) measured its cost for 300,000 moved keys. `COMMIT` returns 2.3 s after
+its rows are visible beside an idle REPEATABLE READ transaction, and 6 to 9 s beside a locking cursor. A cancel
+request in that time is lost. A background task for the copy was not tried.

@@ -23,3 +23,6 @@ and `test_large_transaction_does_not_fill_a_standby_that_retains_a_slot` in `tes
 
 Cost: two more fields in each acknowledgment of version 3, and the smallest disk now limits a large transaction.
 A standby whose disk fills with the backlog of a slot still invalidates it, which is the documented protection.
+
+Open: a further tester (a model) showed that a primary invalidates the slot at once if the only node with its WAL
+has not started yet.

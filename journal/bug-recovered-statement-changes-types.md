@@ -24,6 +24,7 @@ direct session. A pipeline fuzzer showed that. Recovery now removes them
 (`test_node_recovers_the_response_of_a_session_that_it_takes_back`).
 
 An independent tester of the fix (a model) found two more gaps. The statement was prepared only at its first use,
-so a later `TimeZone` changed its literals (`test_recovered_statement_keeps_its_literals`); that remains only if
-it cannot be prepared at the resumption. And behind a gateway of release 0.2.0, the commit record lacked the
+so a later `TimeZone` changed its literals (`test_recovered_statement_keeps_its_literals`); that remains if
+it cannot be prepared at the resumption, or if [its request changes the zone](bug-recovered-parse-uses-final-settings.md).
+And behind a gateway of release 0.2.0, the commit record lacked the
 types.

@@ -20,3 +20,6 @@ control, so it no longer ends a pipeline's session.
 The first version repeated the requests of a 0.2.0 gateway, which does not say where its input ends, as a tester
 of the fix (a model) found. The rule now covers such a session's first request
 (`test_abort_of_the_primary_fails_the_request_of_an_old_gateway`).
+
+Open: a further tester (a model) showed that a gateway of 0.2.0 still repeats a statement that follows a recovered
+commit or a pipelined `BEGIN`. Its resumption does not say where the pending input ends.

@@ -16,6 +16,7 @@ from test_tls import create_certificate
 from test_wire_protocol import (SYNC, encode_bind, encode_copy, encode_execute, encode_message,
                                 encode_parse, encode_query, encode_statement, join_message_types)
 
+from bench.cluster import start_walshift
 from bench.gateway import start_gateway
 from bench.server import parse_lsn
 from bench.system import wait_until
@@ -313,6 +314,24 @@ def test_statement_keeps_the_types_that_its_client_knows(shared_node, proxy, sta
     session.exchange_messages(encode_bind(struct.pack("!f", 7), statement="add", formats=[1])
                               + encode_execute() + SYNC)
     assert shared_node.execute("TABLE items") == [(7,)]
+
+
+def test_statement_that_an_old_node_has_described_is_not_parsed_again(walshift_binary, monkeypatch):
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(start_walshift(get_old_binary()))
+        node = cluster.get_primary()
+        proxy = stack.enter_context(contextlib.closing(LinkProxy(node)))
+        with monkeypatch.context() as patch:
+            patch.setattr(cluster, "binary", walshift_binary)
+            gateway = stack.enter_context(start_gateway(cluster, [proxy.address]))
+        block_requests(stack, node)
+        session = RawSession(stack, gateway)
+        session.send_request(encode_parse("SELECT $1::real", "typed")
+                             + encode_message("D", b"S", "typed")
+                             + encode_statement(BLOCKED_ROWS) + SYNC)
+        session.stream.peek()
+        proxy.cut_link()
+        assert read_final_sql_states(session) == [b"08007"]
 
 
 def test_recovered_statement_keeps_its_literals(shared_node, proxy, gateway, stack):
