@@ -6,6 +6,7 @@ by 7 s, where 0.2.0 waits for 10 s. No release has this bug.
 Cause: the command uses a replication connection, and the [wait of such a login](bug-refresh-publication-omits-table.md)
 ended after 5 s.
 
-Fix: it lasts 10 s. Cost: a consumer leaves a lagging node 5 s later.
+Fix: it lasts 8 s. With 10 s, the command's own connection timeout sometimes hid the refusal and its hint. Cost: a
+consumer leaves a lagging node 3 s later, and a backup is still refused at a lag of 8 to 10 s.
 
 Test: `test_backup_waits_for_a_standby_that_lags_by_six_seconds` in `tests/integration/test_late_slot_commands.py`.

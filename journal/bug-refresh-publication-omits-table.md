@@ -6,7 +6,7 @@ reached a lagging standby read the old list of published tables, and never copie
 Cause: a standby answers from its applied catalog. Changing the manual's connection string would not have
 helped existing subscriptions.
 
-Fix: a replication login on a standby waits for a new WAL record, and so for every earlier commit. After 10 s
+Fix: a replication login on a standby waits for a new WAL record, and so for every earlier commit. After 8 s
 it gets 57P03, unless the node has a local slot. An independent tester of that fix (a model) showed that the
 bug remained on such a node, if it was cut off or lagged for longer. Refusing there too would stop the
 consumers of local slots, which need no quorum. So that node admits the session, but its reads of publications

@@ -19,8 +19,9 @@ using slot::Scope;
 constexpr Duration kCommitTimeout = 10s;
 constexpr Duration kQuorumProbeInterval = 1s;
 
-// How long the login of a replication connection waits for the node to catch up.
-constexpr Duration kLoginTimeout = 10s;
+// How long the login of a replication connection waits for the node to catch up. The refusal must
+// arrive within the 10 s for which the command-line tools try to connect.
+constexpr Duration kLoginTimeout = 8s;
 constexpr Duration kSnapshotAnnouncementTimeout = 5s;
 
 // How long a session waits for a release, which takes effect later if there is no quorum now.

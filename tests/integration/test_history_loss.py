@@ -189,6 +189,8 @@ def test_copy_from_before_the_cluster_grew_disturbs_no_member(node, tmp_path):
     launch_nodes(node)
     cluster.get_primary().execute("INSERT INTO orders VALUES (0)")
     launch_nodes(*others)
+    # The node has no status while it reopens, which would separate wait_for_problem's two reads.
+    wait_until(lambda: "reopening the node" in node.read_log(), "the copy to reopen", 30)
     for _ in range(2):
         assert "apart from the cluster" in wait_for_problem(node, "history_conflict")
         node.kill()
