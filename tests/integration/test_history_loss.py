@@ -39,14 +39,14 @@ def replace_directory(node, copy):
     shutil.copytree(copy, node.directory)
 
 
-def wait_for_problem(node, code):
+def wait_for_problem(node, code, timeout=30):
     """Returns the message. The cluster must not be healthy, and the node must answer no client."""
     def find_message():
         status = node.get_status()
         return next((each["message"] for each in status.get("problems", [])
                      if each["code"] == code), None)
 
-    message = wait_until(find_message, f"{code} on {node.name}", 30)
+    message = wait_until(find_message, f"{code} on {node.name}", timeout)
     result = node.cluster.run_command("status", "--check", check=False)
     assert result.returncode != 0 and message[:40] in result.stdout
     with pytest.raises(psycopg.OperationalError):
@@ -190,9 +190,9 @@ def test_copy_from_before_the_cluster_grew_disturbs_no_member(node, tmp_path):
     cluster.get_primary().execute("INSERT INTO orders VALUES (0)")
     launch_nodes(*others)
     # The node has no status while it reopens, which would separate wait_for_problem's two reads.
-    wait_until(lambda: "reopening the node" in node.read_log(), "the copy to reopen", 30)
+    wait_until(lambda: "reopening the node" in node.read_log(), "the copy to reopen", 15)
     for _ in range(2):
-        assert "apart from the cluster" in wait_for_problem(node, "history_conflict")
+        assert "apart from the cluster" in wait_for_problem(node, "history_conflict", 15)
         node.kill()
         launch_nodes(node)
     node.kill()
