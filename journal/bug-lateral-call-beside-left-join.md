@@ -13,10 +13,41 @@ other input that depends on earlier ones, so the call comes last and its result 
 plain subquery with such an item into its parent. A second table with a call of its own is joined with that call
 first, where a cross join had repeated the call. An earlier attempt rewrote only two shapes of `LEFT JOIN`.
 
-**Cost.** The second table's joined rows are hashed, so they must fit in memory. `docs/query-execution.md` lists
-the joins that still do not limit the calls. As in PostgreSQL, an outer condition can fail on a row that a merged
-subquery would have removed. A tester of the fix (a model) showed that with `ORDER BY random()`, so only a volatile
-call with arguments makes a subquery merge.
+**Cost.** The second table's joined rows are hashed, so they must fit in memory.
 
 **Test.** `test_lateral_call_drops_only_the_selected_slots`, `test_condition_drops_only_the_selected_slots` and
 `test_every_consumed_change_is_returned` in `tests/integration/test_volatile_calls.py`.
+
+## Joins outside a view
+
+`changes JOIN consumers USING (slot_name)` still consumed every slot, because a view is never merged. And merging
+a subquery let an outer expression fail on a row that its lateral item removes, which 0.2.0 did not. A tester of
+the fix (a model) found that.
+
+**Fix.** A subquery is merged only if nothing outside can fail, or if a volatile condition reads it.
+`planner/join_prefilter.cc` instead gives each enclosed slot call an `EXISTS` over a copy of the enclosing joins,
+without the parts that need the call's rows. Errors in the copy are ignored, so the original plan decides them.
+
+**Cost.** The copy runs once for each call. That would be quadratic for a `nextval` on each row of a large table,
+so only the slot and backend functions get one.
+
+**Test.** `test_join_outside_a_view_limits_the_consumed_slots` and
+`test_outer_query_does_not_fail_on_a_row_that_a_lateral_call_removes`. In one run, 6,000 random joins over 16 such
+views gave the same rows as over stored copies of the views.
+
+## Forms that PostgreSQL shares
+
+These are the slots that PostgreSQL 18 consumed with its default planner settings, of slots `a`, `b` and `c`, if
+`consumers` lists only `a`.
+
+| Form | PostgreSQL | Before | Now |
+|---|---|---|---|
+| A simple view `JOIN consumers`, or a subquery condition on its computed column | a | all | a |
+| A sorted, grouped or `UNION` view `JOIN consumers`, or with `IN (SELECT ... FROM consumers)` | all | all | a |
+| A sorted or `UNION` view with `= (SELECT ...)` that has a nested subquery | a | all | a |
+| `consumers LEFT JOIN` a view, or a join with the call | all | all | a |
+| `consumers FULL JOIN` a view, with a condition on `consumers` | all | all | all |
+
+Two aliases of `pg_replication_slots` that each have a call, joined on `plugin` with one and two slots, repeat a
+call in PostgreSQL too. Each system returned 9 of 18 rows for one order of the aliases, and all for the other,
+though not for the same order. That form is unchanged.

@@ -17,5 +17,11 @@ view hides only after the call.
 **Test.** `test_outer_condition_limits_the_consumed_slots` and `test_outer_condition_does_not_fail_on_a_hidden_row`
 in `tests/integration/test_volatile_calls.py`.
 
-**Still open.** A condition with a subquery does not limit the calls if it is on a computed column, or on a sorted
-or `UNION` view. A case of `test_query_returns_expected_value` shows the first.
+**Conditions with subqueries.** Substituting a view's columns failed inside subqueries, so such conditions did not
+limit the calls on a computed column, or in a sorted or `UNION` view. The
+[copy of the joins](bug-lateral-call-beside-left-join.md) now covers them, and also conditions that read only a
+clock or a WAL position, such as `pg_current_wal_lsn()`
+(`test_join_outside_a_view_limits_the_consumed_slots`).
+
+Any other volatile condition can neither run twice nor see a view's hidden rows, so no plan is safe. It gets 0A000
+if it would select the slots (`test_volatile_condition_outside_a_view_consumes_no_slot`). PostgreSQL runs it first.

@@ -235,6 +235,65 @@ def test_outer_condition_limits_the_consumed_slots(backlog, source, condition):
                         " united_changes")
 
 
+FIRST_ROUTE = "SELECT slot FROM routes WHERE name = 'e1'"
+# Each statement needs the three changes of "feed" from the view v, and none of "other".
+JOINS = [
+    *(f"SELECT FROM v JOIN ({FIRST_ROUTE} {clause}) r ON slot = slot_name"
+      for clause in ("", "FOR UPDATE SKIP LOCKED", "ORDER BY random()")),
+    *(f"SELECT FROM v WHERE {condition}" for condition in [
+        "upper(slot_name) NOT IN (SELECT 'OTHER')", f"slot_name IN ({FIRST_ROUTE} FOR UPDATE)",
+        f"slot_name = ({FIRST_ROUTE} AND team = (SELECT 'search'))",
+        "slot_name = 'feed' OR pg_current_wal_lsn() IS NULL"]),
+    f"WITH r AS MATERIALIZED ({FIRST_ROUTE}) SELECT FROM r, v WHERE slot_name LIKE slot || '%'",
+    "SELECT FROM routes LEFT JOIN v ON slot = slot_name AND strpos(data, name) > 0"
+    " WHERE data LIKE 't%'",
+    "SELECT FROM routes FULL JOIN v ON slot = slot_name WHERE name = 'e1' AND data <> ''",
+    "SELECT FROM v LEFT JOIN (VALUES ('other')) x(slot) ON slot = slot_name WHERE slot IS NULL",
+    "SELECT FROM v JOIN pg_replication_slots t USING (slot_name) WHERE t.slot_name LIKE 'f%'",
+    f"SELECT FROM ({FIRST_ROUTE}) r, LATERAL (SELECT FROM v WHERE slot_name = slot LIMIT 9) x",
+    "UPDATE routes SET team = team FROM v WHERE slot = slot_name AND strpos(data, name) > 0",
+]
+
+
+@pytest.mark.parametrize("view", [
+    "SELECT slot_name, data {rows}", "SELECT slot_name || '', data {rows}",
+    "SELECT (SELECT slot_name), data {rows}", "SELECT slot_name, data {rows} ORDER BY lsn",
+    "SELECT slot_name, min(data) {rows} GROUP BY slot_name, data",
+    "SELECT 'none', '' WHERE false UNION SELECT slot_name, data {rows}"])
+def test_join_outside_a_view_limits_the_consumed_slots(backlog, view):
+    is_event = "data LIKE 'table public.events%'"
+    other_changes = f"SELECT FROM {FEED.replace('feed', 'other')} WHERE {is_event}"
+    backlog.execute("CREATE VIEW v (slot_name, data) AS "
+                    + view.format(rows=f"FROM pg_replication_slots s, {CHANGES} WHERE {is_event}"))
+    try:
+        for statement in JOINS:
+            assert backlog.execute(statement).rowcount == 3, statement
+            assert backlog.execute(other_changes).rowcount == 3, statement
+            backlog.execute("INSERT INTO events SELECT name FROM routes")
+    finally:
+        backlog.execute("DROP VIEW v")
+
+
+@pytest.mark.parametrize("output, clauses", [
+    ("2 / n", "JOIN generate_series(1, 2) m USING (m)"), ("n", "WHERE 2 / m > 0"),
+    ("n", "JOIN generate_series(1, 2) i ON i = 2 / m"), ("n", ", abs(2 / m)")])
+def test_outer_query_does_not_fail_on_a_row_that_a_lateral_call_removes(connection, output,
+                                                                        clauses):
+    with connection.transaction(force_rollback=True):
+        connection.execute("CREATE SEQUENCE numbers")
+        assert connection.execute(
+            f"SELECT FROM (SELECT {output} AS m FROM generate_series(0, 2) n,"
+            f" LATERAL (SELECT nextval('numbers') WHERE n > 0) c) q {clauses}").rowcount == 2
+
+
+def test_volatile_condition_outside_a_view_consumes_no_slot(backlog):
+    backlog.execute(f"CREATE VIEW v AS SELECT slot_name FROM pg_replication_slots s, {CHANGES}")
+    outcome = capture_outcome(backlog, "SELECT FROM v WHERE slot_name = 'feed' OR random() > 1")
+    backlog.execute("DROP VIEW v")
+    assert outcome == "0A000"
+    assert backlog.execute(f"SELECT FROM {FEED} WHERE data LIKE 'table%'").rowcount == 3
+
+
 def test_outer_condition_does_not_fail_on_a_hidden_row(connection):
     with connection.transaction(force_rollback=True):
         connection.execute("CREATE VIEW divisors AS SELECT n FROM generate_series(0, 2) n,"

@@ -8,23 +8,9 @@ from tests.integration.slot_support import capture_sql_state
 from tests.known_issues.support import list_open_bugs, mark_open_bug
 
 ITEMS = ["CREATE TABLE items AS SELECT generate_series(1, 3) AS id", "CREATE SEQUENCE numbers"]
-SLOTS = ["CREATE TABLE consumers (slot_name name PRIMARY KEY)",
-         "CREATE VIEW changes AS SELECT slot_name, upper(slot_name) AS name, data"
-         " FROM pg_replication_slots, pg_logical_slot_get_changes(slot_name, NULL, NULL)",
-         "SELECT pg_create_logical_replication_slot(name, 'test_decoding')"
-         " FROM (VALUES ('audit'), ('search')) v (name)", "INSERT INTO consumers VALUES ('audit')"]
-COUNT_CHANGES = "SELECT count(*) FROM pg_logical_slot_peek_changes('search', NULL, NULL)"
 
 # Maps a bug to its setup statements, a query, and the query's correct value.
 CASES = {
-    "outer-condition-consumes-changes": (
-        [*SLOTS, "SELECT data FROM changes WHERE name NOT IN (SELECT 'SEARCH')"],
-        COUNT_CHANGES, 3),
-    "lateral-call-beside-left-join": (
-        [*SLOTS, "SELECT data FROM changes JOIN consumers USING (slot_name)"], COUNT_CHANGES, 3),
-    "lateral-call-beside-left-join/removed-row": (
-        ITEMS, "SELECT count(*) FROM (SELECT 2 / (a.id - 1) AS ratio FROM items a, LATERAL (SELECT"
-        " nextval('numbers') WHERE a.id > 1) n) q JOIN items b ON b.id = q.ratio", 2),
     "volatile-condition-runs-before-join": (
         ITEMS, "SELECT sum(nextval('numbers')) BETWEEN 1 AND 6 FROM items", False),
     "valid-queries-fail/not-materialized": (

@@ -100,6 +100,17 @@ Expressions split_conjunction(const Expression& condition) {
   return operands;
 }
 
+void append_condition(std::optional<Expression>& clause, Expression condition) {
+  if (!clause || clause->kind != ExpressionKind::kAnd) {
+    Expression conjunction{ExpressionKind::kAnd, types::kBool};
+    if (clause) {
+      conjunction.arguments.push_back(*std::move(clause));
+    }
+    clause = std::move(conjunction);
+  }
+  clause->arguments.push_back(std::move(condition));
+}
+
 void append_conjuncts(Conjuncts& conjuncts, const std::optional<Expression>& condition) {
   for (const Expression* operand : condition ? split_conjunction(*condition) : Expressions()) {
     Usage usage(*operand);

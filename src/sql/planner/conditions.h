@@ -27,6 +27,7 @@ using Conjuncts = std::vector<Conjunct>;
 bool is_foldable(const Expression& expression);
 
 Expressions split_conjunction(const Expression& condition);
+void append_condition(std::optional<Expression>& clause, Expression condition);
 void append_conjuncts(Conjuncts& conjuncts, const std::optional<Expression>& condition);
 Expressions list_expressions(const Conjuncts& conjuncts);
 

@@ -19,13 +19,6 @@ using Conditions = std::vector<Expression>;
 // The expressions that can stand for variables at an earlier step of the evaluation.
 using Definitions = absl::flat_hash_map<VariableIndex, const Expression*>;
 
-// True if no expression can tell two equal values of `type` apart, as it can 1.0 and 1.00.
-bool has_identical_equal_values(Oid type) {
-  using namespace types;
-  return !is_float_type(type) && !is_array_type(type) && type != kNumeric && type != kInterval &&
-         type != kBpchar && type != kJsonb && type != kRecord;
-}
-
 // True if `expression` has one result for all equal values of its variables.
 bool respects_equality(const Expression& expression) {
   if (expression.kind == ExpressionKind::kVariable) {
@@ -126,17 +119,6 @@ Expressions list_pointers(const Conditions& conditions) {
     pointers.push_back(&condition);
   }
   return pointers;
-}
-
-void append_condition(std::optional<Expression>& clause, Expression condition) {
-  if (!clause || clause->kind != ExpressionKind::kAnd) {
-    Expression conjunction{ExpressionKind::kAnd, types::kBool};
-    if (clause) {
-      conjunction.arguments.push_back(*std::move(clause));
-    }
-    clause = std::move(conjunction);
-  }
-  clause->arguments.push_back(std::move(condition));
 }
 
 // `conditions` read the FROM clause of `query`.
@@ -413,6 +395,12 @@ class PrefilterBuilder {
 };
 
 }  // namespace
+
+bool has_identical_equal_values(Oid type) {
+  using namespace types;
+  return !is_float_type(type) && !is_array_type(type) && type != kNumeric && type != kInterval &&
+         type != kBpchar && type != kJsonb && type != kRecord;
+}
 
 void add_prefilters(const QueryLevel& level) {
   if (level.from != nullptr) {

@@ -9,8 +9,8 @@ namespace {
 // Each method replaces what its argument shares with the original.
 class QueryCopier {
  public:
-  QueryCopier(VariableRange old_variables, VariableIndex new_first)
-      : old_variables_(old_variables), new_first_(new_first) {}
+  QueryCopier(const Usage& usage, VariableRange old_variables, VariableIndex new_first)
+      : usage_(usage), old_variables_(old_variables), new_first_(new_first) {}
 
   void copy_query(std::shared_ptr<const Query>& query) {
     copy_definitions(query);
@@ -20,7 +20,9 @@ class QueryCopier {
 
  private:
   void move_variable(VariableIndex& variable) const {
-    if (const uint32_t offset = variable - old_variables_.first; offset < old_variables_.count) {
+    const uint32_t offset = variable - old_variables_.first;
+    if (offset < old_variables_.count &&
+        (usage_.defines_variable(variable) || !usage_.read_variables.contains(variable))) {
       variable = new_first_ + offset;
     }
   }
@@ -34,7 +36,11 @@ class QueryCopier {
     for (Expression& argument : node.arguments) {
       copy_expression(argument);
     }
-    if (node.query) {
+    if (!node.query) {
+      return;
+    }
+    if (const Usage usage(*node.query);
+        usage.is_correlated() || (!usage.is_volatile && usage.row_locked_tables.empty())) {
       copy_query(node.query);
     }
   }
@@ -85,6 +91,7 @@ class QueryCopier {
     }
   }
 
+  const Usage& usage_;
   const VariableRange old_variables_;
   const VariableIndex new_first_;
   StackGuard stack_guard_;
@@ -94,7 +101,7 @@ class QueryCopier {
 
 std::shared_ptr<const Query> copy_query(const std::shared_ptr<const Query>& query,
                                         std::vector<types::Type>& variable_types) {
-  // The binder allocates the variables of one query consecutively.
+  // The range also covers the variables that only the expressions of indexes define.
   const Usage usage(query);
   const auto new_first = static_cast<VariableIndex>(variable_types.size());
   VariableRange old_variables;
@@ -108,7 +115,7 @@ std::shared_ptr<const Query> copy_query(const std::shared_ptr<const Query>& quer
     variable_types.push_back(variable_types[old_variables.first + i]);
   }
   std::shared_ptr<const Query> copy = query;
-  QueryCopier(old_variables, new_first).copy_query(copy);
+  QueryCopier(usage, old_variables, new_first).copy_query(copy);
   return copy;
 }
 

@@ -4,8 +4,9 @@
 
 namespace walshift::sql {
 
-// Returns a copy of `query` that shares no subquery with it, and defines new variables, which it
-// appends to `variable_types`. `query` must not have been rewritten, or refer to a WITH query.
+// Returns a copy of `query` that defines new variables, which it appends to `variable_types`. Both
+// share the uncorrelated subqueries of expressions that have side effects, and the WITH queries,
+// none of which may be correlated.
 std::shared_ptr<const Query> copy_query(const std::shared_ptr<const Query>& query,
                                         std::vector<types::Type>& variable_types);
 

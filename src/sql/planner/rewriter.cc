@@ -8,6 +8,7 @@
 #include "sql/functions/function.h"
 #include "sql/planner/access_path.h"
 #include "sql/planner/infallible.h"
+#include "sql/planner/join_prefilter.h"
 #include "sql/planner/pushdown.h"
 #include "sql/planner/query_copy.h"
 #include "sql/planner/semi_joins.h"
@@ -296,9 +297,13 @@ bool compares_column(const Expression& where, const FromItem& item) {
   });
 }
 
-// Makes inner joins of the LEFT JOINs whose unmatched rows `where` rejects. Each part of their
+// Makes inner joins of the outer joins whose unmatched rows `where` rejects. Each part of their
 // conditions can then run before a volatile item.
 void reduce_volatile_joins(FromItem& item, const Expression& where) {
+  if (is_join(item, JoinKind::kFull) && compares_column(where, item.children[0]) &&
+      compares_column(where, item.children[1]) && Usage(item.children).is_volatile) {
+    item.join_kind = JoinKind::kInner;
+  }
   if (!is_join(item, JoinKind::kInner) && !is_join(item, JoinKind::kLeft)) {
     return;
   }
@@ -332,6 +337,40 @@ bool has_volatile_call_with_arguments(FromItem& item) {
   return is_found;
 }
 
+// Calls `visit` with the conjuncts of the joins of `item`.
+void visit_join_conjuncts(const FromItem& item, const auto& visit) {
+  if (item.kind != FromKind::kJoin) {
+    return;
+  }
+  std::ranges::for_each(item.condition ? split_conjunction(*item.condition) : Expressions(), visit);
+  for (const FromItem& child : item.children) {
+    visit_join_conjuncts(child, visit);
+  }
+}
+
+// True if `level` could raise an error for a row that a volatile item of the subquery `item`
+// removes last. As in PostgreSQL, a volatile condition sees such rows, since no Prefilter can stand
+// for it.
+bool must_filter_first(const FromItem& item, const QueryLevel& level) {
+  const VariableSet variables = make_variable_set(item.variables);
+  bool can_fail =
+      !std::ranges::all_of(item.query->outputs, is_infallible, &OutputColumn::expression);
+  bool has_volatile_condition = false;
+  const auto add_expression = [&](const Expression& root) {
+    can_fail = can_fail || (!is_infallible(root) && Usage(root).reads_any(variables));
+  };
+  const auto add_conjunct = [&](const Expression* conjunct) {
+    add_expression(*conjunct);
+    const Usage usage(*conjunct);
+    has_volatile_condition |= has_side_effects(usage) && usage.reads_any(variables);
+  };
+  visit_from_item(*level.from, add_expression);
+  visit_join_conjuncts(*level.from, add_conjunct);
+  std::ranges::for_each(level.where != nullptr ? split_conjunction(*level.where) : Expressions(),
+                        add_conjunct);
+  return can_fail && !has_volatile_condition;
+}
+
 // Replaces each simple subquery below `item` that has a volatile lateral item with its FROM list,
 // so that the joins and conditions of `level` limit the calls. Views keep their barriers.
 void merge_volatile_subqueries(FromItem& item, const QueryLevel& level) {
@@ -345,7 +384,7 @@ void merge_volatile_subqueries(FromItem& item, const QueryLevel& level) {
   }
   Query& query = get_mutable_query(item.query);
   if (!query.from || !is_simple_query(query) || !has_volatile_lateral_item(*query.from) ||
-      !has_volatile_call_with_arguments(*query.from)) {
+      !has_volatile_call_with_arguments(*query.from) || must_filter_first(item, level)) {
     return;
   }
   const Usage from_usage(*query.from);
@@ -530,6 +569,9 @@ BoundStatement rewrite_statement(BoundStatement statement) {
   });
   visit_levels(statement, LevelOrder::kInnerFirst,
                [](const QueryLevel& level) { visit_leaf_items(level.from, restore_common_table); });
+  if (is_volatile_statement) {
+    add_join_prefilters(statement);
+  }
   return statement;
 }
 

@@ -188,8 +188,7 @@ bool is_rescanned_item(const FromItem& item) {
   // A second scan would discard the rows of a correlated WITH query while the first reads them.
   const Usage usage(item);
   return usage.is_correlated() && !usage.is_volatile && usage.row_locked_tables.empty() &&
-         absl::c_none_of(usage.common_tables,
-                         [](const CommonTable* table) { return Usage(*table).is_correlated(); });
+         !usage.reads_correlated_table();
 }
 
 }  // namespace walshift::sql

@@ -34,6 +34,11 @@ bool Usage::is_correlated(const VariableSet& local_variables) const {
          });
 }
 
+bool Usage::reads_correlated_table() const {
+  return std::any_of(common_tables.begin(), common_tables.end(),
+                     [](const CommonTable* table) { return Usage(*table).is_correlated(); });
+}
+
 void Usage::add_tested_subqueries(const std::optional<Expression>& condition) {
   for (const Expression* test : condition ? split_conjunction(*condition) : Expressions()) {
     while (test->kind == ExpressionKind::kLet || test->kind == ExpressionKind::kNot) {

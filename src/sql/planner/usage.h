@@ -34,6 +34,8 @@ class Usage {
   // True if the result depends on the current row of an enclosing query, other than through
   // `local_variables`.
   bool is_correlated(const VariableSet& local_variables = {}) const;
+  // True if one of `common_tables` is correlated.
+  bool reads_correlated_table() const;
 
   VariableSet read_variables;
   VariableSet repeatedly_read_variables;         // Those that several expressions read.

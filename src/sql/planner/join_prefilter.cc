@@ -1,0 +1,418 @@
+#include "sql/planner/join_prefilter.h"
+
+#include <absl/strings/match.h>
+
+#include <ranges>
+
+#include "runtime/task.h"
+#include "sql/binder/expression_builder.h"
+#include "sql/functions/function.h"
+#include "sql/planner/conditions.h"
+#include "sql/planner/pushdown.h"
+#include "sql/planner/query_copy.h"
+#include "sql/planner/query_level.h"
+#include "sql/planner/semi_joins.h"
+
+namespace walshift::sql {
+namespace {
+
+// Bounds the copies of one statement, which needs one for each call.
+constexpr size_t kMaxCopiedSize = size_t{16} << 20;
+
+using FunctionPredicate = bool (*)(const Function&);
+
+// Slots and sessions are few, so these calls can afford a subquery each.
+bool needs_prefilter(const Function& function) {
+  return absl::StrContains(function.name, "_slot") || function.name.ends_with("_backend");
+}
+
+bool is_destructive(const Function& function) {
+  return needs_prefilter(function) && !absl::StrContains(function.name, "_peek_");
+}
+
+// False for the functions that only read a clock or the state of the WAL.
+bool is_unrepeatable(const Function& function) {
+  return !absl::StrContains(function.name, "_wal_") && function.name != "clock_timestamp" &&
+         function.name != "pg_is_in_recovery";
+}
+
+// Unlike Usage, these two do not enter the WITH queries that their argument refers to.
+bool has_volatile_call(const Expression& root, FunctionPredicate predicate) {
+  bool is_found = false;
+  visit_all_nodes(const_cast<Expression&>(root), [&](const Expression& node) {
+    is_found |= node.function != nullptr && node.function->volatility == Volatility::kVolatile &&
+                predicate(*node.function);
+  });
+  return is_found;
+}
+
+bool has_volatile_call(FromItem& item, FunctionPredicate predicate) {
+  bool is_found = false;
+  visit_from_item(item,
+                  [&](const Expression& root) { is_found |= has_volatile_call(root, predicate); });
+  return is_found;
+}
+
+FromItem make_single_row() {
+  return {.kind = FromKind::kSubquery, .query = std::make_shared<Query>()};
+}
+
+FromItem make_join(FromItem left, FromItem right) {
+  FromItem join{.kind = FromKind::kJoin};
+  join.children.push_back(std::move(left));
+  join.children.push_back(std::move(right));
+  return join;
+}
+
+// True if a row of the FROM clause of `query` affects only result rows with its own values or keys.
+bool has_independent_rows(const Query& query) {
+  return !query.limit && !query.offset && query.windows.empty() &&
+         (query.distinct_outputs.empty() || query.distinct_outputs.size() == query.outputs.size());
+}
+
+// Returns those queries of `item` whose calls a condition on its rows can limit.
+std::vector<Query*> list_filterable_queries(const FromItem& item) {
+  std::vector<Query*> queries = list_item_queries(item);
+  std::erase_if(queries, [&](const Query* query) {
+    return item.set_operator != SetOperator::kUnion || !query->from ||
+           !has_independent_rows(*query) || (query->is_grouped && query->group_keys.empty());
+  });
+  return queries;
+}
+
+// A copy of `expression` shares its uncorrelated subqueries with side effects, which run once.
+bool repeats_side_effects(const Expression& expression) {
+  return contains_node(expression, [](const Expression& node) {
+    if (!node.query) {
+      return node.function != nullptr && node.function->volatility == Volatility::kVolatile &&
+             is_unrepeatable(*node.function);
+    }
+    const Usage usage(*node.query);
+    return usage.is_correlated() &&
+           (!usage.row_locked_tables.empty() || has_volatile_call(node, is_unrepeatable));
+  });
+}
+
+struct LateralCall {
+  FromItem* item;
+  // The items of its FROM clause that it reads, directly or not.
+  absl::flat_hash_set<const FromItem*> sources;
+};
+
+void collect_calls(FromItem* from, std::vector<LateralCall>& calls) {
+  std::vector<const FromItem*> earlier_items;
+  visit_leaf_items(from, [&](FromItem& item, bool) {
+    runtime::yield_if_due();
+    if (has_volatile_call(item, needs_prefilter)) {
+      LateralCall call{&item};
+      VariableSet read_variables = Usage(item).read_variables;
+      for (const FromItem* source : earlier_items | std::views::reverse) {
+        if (have_common_variable(read_variables, make_variable_set(source->variables))) {
+          call.sources.insert(source);
+          read_variables.merge(Usage(*source).read_variables);
+        }
+      }
+      if (!call.sources.empty()) {
+        calls.push_back(std::move(call));
+      }
+      for (Query* query : list_filterable_queries(item)) {
+        collect_calls(&*query->from, calls);
+      }
+    }
+    earlier_items.push_back(&item);
+  });
+}
+
+// Builds a query that has a row if the rows of a call, for the current rows of its sources, can
+// reach the result of a query level. It omits whatever needs those rows or cannot be repeated.
+class ProbeBuilder {
+ public:
+  // With `is_top_level`, the level runs once, so its subqueries can become WITH queries.
+  ProbeBuilder(const LateralCall& call, bool is_top_level, VariableSet outer_variables)
+      : call_(call), is_top_level_(is_top_level), known_variables_(std::move(outer_variables)) {}
+
+  // `target` is the table of an UPDATE or DELETE. Returns null if the planner limits the call.
+  std::shared_ptr<const Query> build_query(const QueryLevel& level, FromItem target,
+                                           std::vector<types::Type>& variable_types) {
+    const auto query = std::make_shared<Query>();
+    known_variables_.merge(make_variable_set(target.variables));
+    Part part = reduce_item(*level.from);
+    query->where = reduce_condition(level.where, part);
+    if (level.query != nullptr) {
+      query->late_filter = reduce_condition(level.query->late_filter, part);
+    }
+    query->from = make_join(std::move(target), std::move(part.item));
+    if (!has_outer_condition_) {
+      return nullptr;
+    }
+    std::vector<std::shared_ptr<const CommonTable>> tables;
+    for (auto& [item, table] : shared_items_) {
+      refer_to_table(*item, *table);
+      tables.push_back(std::move(table));
+    }
+    std::shared_ptr<const Query> copy = copy_query(query, variable_types);
+    get_mutable_query(copy).common_tables = std::move(tables);
+    return copy;
+  }
+
+ private:
+  // What stands for one FROM item in the query.
+  struct Part {
+    FromItem item = make_single_row();
+    bool is_exact = false;  // It has the same rows as the original.
+    bool has_call = false;
+    bool has_source = false;
+    // Outer conditions run after the call, because of a view or subquery, or of an outer join.
+    bool is_enclosed = false;
+    bool is_nullable = false;
+  };
+
+  static void refer_to_table(FromItem& item, const CommonTable& table) {
+    item = {.kind = FromKind::kCommonTable, .variables = item.variables, .common_table = &table};
+  }
+
+  bool has_known_inputs(const Usage& usage) const {
+    return !usage.is_correlated(known_variables_) && !usage.reads_correlated_table();
+  }
+
+  bool can_repeat(const Expression& expression) const {
+    return has_known_inputs(Usage(expression)) && !repeats_side_effects(expression);
+  }
+
+  bool can_repeat(FromItem& item) const {
+    const Usage usage(item);
+    return has_known_inputs(usage) && usage.row_locked_tables.empty() &&
+           !has_volatile_call(item, is_unrepeatable);
+  }
+
+  void forget_variables(FromItem& item, bool keeps_sources) {
+    visit_leaf_items(&item, [&](const FromItem& leaf, bool) {
+      if (!keeps_sources || !call_.sources.contains(&leaf)) {
+        for (const VariableIndex variable : make_variable_set(leaf.variables)) {
+          known_variables_.erase(variable);
+        }
+      }
+    });
+  }
+
+  // `condition` is a pointer or an optional, and filters the rows of `part`.
+  std::optional<Expression> reduce_condition(const auto& condition, Part& part) {
+    std::optional<Expression> result;
+    for (const Expression* conjunct : condition ? split_conjunction(*condition) : Expressions()) {
+      runtime::yield_if_due();
+      if (can_repeat(*conjunct)) {
+        append_condition(result, *conjunct);
+        has_outer_condition_ |= part.is_enclosed || part.is_nullable;
+        continue;
+      }
+      part.is_exact = false;
+      if (const Usage usage(*conjunct); part.is_enclosed && usage.is_correlated() &&
+                                        !usage.is_correlated(known_variables_) &&
+                                        has_volatile_call(*call_.item, is_destructive)) {
+        throw_unsupported(
+            "a condition with side effects that selects the slots or sessions on which a view or "
+            "subquery acts");
+      }
+    }
+    return result;
+  }
+
+  Part reduce_item(FromItem& item) {
+    stack_guard_.check_depth();
+    if (item.kind == FromKind::kJoin) {
+      return reduce_join(item);
+    }
+    if (item.kind != FromKind::kBarrier) {
+      return reduce_leaf(item);
+    }
+    Part part = reduce_item(item.children[0]);
+    FromItem barrier{.kind = FromKind::kBarrier,
+                     .condition = reduce_condition(item.condition, part)};
+    barrier.children.push_back(std::move(part.item));
+    part.item = std::move(barrier);
+    part.is_enclosed = part.has_call;
+    return part;
+  }
+
+  Part reduce_join(FromItem& join) {
+    const size_t first_index = join.join_kind == JoinKind::kRight ? 1 : 0;
+    Part first = reduce_item(join.children[first_index]);
+    Part second = reduce_item(join.children[1 - first_index]);
+    Part part{.is_exact = second.is_exact,
+              .has_call = first.has_call || second.has_call,
+              .has_source = first.has_source || second.has_source,
+              .is_enclosed = first.is_enclosed || second.is_enclosed,
+              .is_nullable = first.is_nullable || second.is_nullable};
+    const bool is_outer = join.join_kind != JoinKind::kInner;
+    part.is_nullable |= is_outer && second.has_call && second.has_source;
+    if (join.join_kind == JoinKind::kFull &&
+        !(first.is_exact && second.is_exact && (!join.condition || can_repeat(*join.condition)))) {
+      forget_variables(join, /*keeps_sources=*/!part.has_call);
+      part.is_exact = false;
+      return part;
+    }
+    std::optional<Expression> condition = reduce_condition(join.condition, part);
+    if (is_outer && !part.is_exact) {
+      // Without the rows that a later condition rejects, the join could add a row of NULLs.
+      forget_variables(join.children[1 - first_index], /*keeps_sources=*/!second.has_call);
+      if (!second.has_call) {
+        part.item = std::move(first.item);
+        return part;
+      }
+    }
+    part.item = make_join(std::move(first.item), std::move(second.item));
+    part.item.condition = std::move(condition);
+    if (is_outer && !second.has_call) {
+      part.item.join_kind = join.join_kind == JoinKind::kFull ? JoinKind::kFull : JoinKind::kLeft;
+    }
+    part.is_exact &= first.is_exact;
+    return part;
+  }
+
+  Part reduce_leaf(FromItem& item) {
+    runtime::yield_if_due();
+    if (&item == call_.item) {
+      return {.has_call = true};
+    }
+    Part part{.has_source = call_.sources.contains(&item)};
+    if (!part.has_source) {
+      if (Query* query = find_enclosing_query(item)) {
+        return reduce_subquery(item, *query, reduce_item(*query->from));
+      }
+      const bool is_stored = item.kind == FromKind::kTable || item.kind == FromKind::kCommonTable;
+      if (is_stored ? has_known_inputs(Usage(item)) : can_repeat(item)) {
+        part = {.item = item, .is_exact = true};
+        part.item.locks_rows = false;
+      } else if (can_share(item)) {
+        part = {.item = item, .is_exact = true};
+        const auto table =
+            std::make_shared<CommonTable>(CommonTable{.name = "subquery", .query = item.query});
+        refer_to_table(part.item, *table);
+        shared_items_.emplace_back(&item, table);
+      } else {
+        const bool is_projection =
+            item.kind == FromKind::kSubquery && !item.query->from && is_simple_query(*item.query);
+        return is_projection ? reduce_subquery(item, *item.query, {}) : part;
+      }
+    }
+    known_variables_.merge(make_variable_set(item.variables));
+    return part;
+  }
+
+  bool can_share(FromItem& item) const {
+    return is_top_level_ && item.kind == FromKind::kSubquery && !Usage(item).is_correlated() &&
+           !has_volatile_call(item, needs_prefilter);
+  }
+
+  // Returns the query of `item` that contains the call, or null.
+  Query* find_enclosing_query(const FromItem& item) const {
+    for (Query* query : list_filterable_queries(item)) {
+      bool has_call = false;
+      visit_leaf_items(&*query->from, [&](const FromItem& leaf, bool) {
+        has_call = has_call || &leaf == call_.item || find_enclosing_query(leaf) != nullptr;
+      });
+      if (has_call) {
+        return query;
+      }
+    }
+    return nullptr;
+  }
+
+  // `part` stands for the FROM clause of `original`, which is a query of `item`.
+  Part reduce_subquery(const FromItem& item, const Query& original, Part part) {
+    Query query{.where = reduce_condition(original.where, part),
+                .late_filter = reduce_condition(original.late_filter, part),
+                .visible_count = item.variables.count};
+    query.from = std::move(part.item);
+    for (const GroupKey& key : original.group_keys) {
+      if (has_identical_equal_values(key.expression.type.oid) && can_repeat(key.expression)) {
+        query.is_grouped = true;
+        query.group_keys.push_back(key);
+        known_variables_.insert(key.variable);
+      }
+    }
+    for (uint32_t i = 0; i < item.variables.count; ++i) {
+      const Expression& output = original.outputs[i].expression;
+      const bool is_known = can_repeat(output);
+      query.outputs.push_back({is_known ? output : make_constant(output.type)});
+      if (is_known) {
+        known_variables_.insert(item.variables.first + i);
+      }
+    }
+    part.item = {.kind = FromKind::kSubquery,
+                 .variables = item.variables,
+                 .query = std::make_shared<Query>(std::move(query))};
+    part.is_enclosed = part.has_call;
+    return part;
+  }
+
+  const LateralCall& call_;
+  const bool is_top_level_;
+  VariableSet known_variables_;
+  bool has_outer_condition_ = false;
+  // The subqueries with side effects, whose stored rows the statement and the query both read.
+  std::vector<std::pair<FromItem*, std::shared_ptr<const CommonTable>>> shared_items_;
+  StackGuard stack_guard_;
+};
+
+FromItem make_target_item(const BoundStatement& statement) {
+  const auto* update = std::get_if<Update>(&statement.body);
+  const ModifyTarget& target =
+      update != nullptr ? update->target : std::get<Delete>(statement.body).target;
+  return {.variables = target.old_row, .table = target.table, .indexes = target.indexes};
+}
+
+// Returns the outer variables that `level` reads, if its subqueries run again for each outer row.
+// See stored_scans.cc.
+VariableSet list_outer_variables(const QueryLevel& level, const BoundStatement& statement) {
+  if (level.query == nullptr) {
+    return {};
+  }
+  Usage usage(*level.query);
+  if (!usage.is_correlated() || !usage.row_locked_tables.empty() ||
+      Usage(statement).tested_subqueries.contains(level.query)) {
+    return {};
+  }
+  absl::erase_if(usage.read_variables,
+                 [&](VariableIndex variable) { return usage.defines_variable(variable); });
+  return std::move(usage.read_variables);
+}
+
+}  // namespace
+
+void add_join_prefilters(BoundStatement& statement) {
+  const auto* insert = std::get_if<Insert>(&statement.body);
+  const Query* top_query =
+      insert != nullptr ? insert->source.get() : std::get_if<Query>(&statement.body);
+  absl::flat_hash_set<const FromItem*> visited_items;
+  size_t copied_size = 0;
+  visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
+    std::vector<LateralCall> calls;
+    collect_calls(level.from, calls);
+    for (const LateralCall& call : calls) {
+      if (!visited_items.insert(call.item).second) {
+        continue;
+      }
+      const size_t variable_count = statement.variable_types.size();
+      std::shared_ptr<const Query> query =
+          ProbeBuilder(call, level.query == top_query, list_outer_variables(level, statement))
+              .build_query(level,
+                           level.query == nullptr ? make_target_item(statement) : make_single_row(),
+                           statement.variable_types);
+      if (!query) {
+        continue;
+      }
+      copied_size += Usage(query).expression_size +
+                     sizeof(Expression) * (statement.variable_types.size() - variable_count);
+      if (copied_size > kMaxCopiedSize) {
+        throw Error(sql_state::kStatementTooComplex,
+                    "statement is too large for its lateral calls of slot or session functions");
+      }
+      append_condition(
+          call.item->condition,
+          {.kind = ExpressionKind::kExists, .type = types::kBool, .query = std::move(query)});
+    }
+  });
+}
+
+}  // namespace walshift::sql
