@@ -22,4 +22,11 @@ run again. A client's own retry is not limited.
 and `test_request_that_exhausts_the_memory_of_a_killed_primary_is_not_repeated` in
 `tests/integration/test_interrupted_requests.py`, which sends SIGKILL in place of the kernel.
 
+**Gateways of release 0.2.0** do not say where their repeated input ends, so the node failed only the first request,
+and nothing after a recovered commit. An independent tester of the fix (a model) showed that a statement after a
+commit or a pipelined `BEGIN` ran again, and that a lone Flush failed the next request. The input now counts as
+repeated until the node sends a response and has no further input in its buffer
+(`test_abort_of_the_primary_fails_the_pipeline_of_an_old_gateway`). A pipeline above 8 KiB can still be repeated in
+part, if one of its requests ends exactly where a read does.
+
 **Cost.** A crashing process lives up to 400 ms longer. An innocent request can get 40001 instead of a repetition.

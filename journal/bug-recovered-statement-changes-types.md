@@ -16,7 +16,7 @@ have put texts with passwords into the WAL.
 
 **Test.** `test_statement_keeps_the_types_that_its_client_knows` in `tests/integration/test_link_failures.py`.
 
-**Cost.** 13 bytes and the parameter types for each relayed Parse, also in its commit record. It needs cluster
+**Cost.** 16 bytes and the parameter types for each relayed Parse, also in its commit record. It needs cluster
 version 3, and for a partial response a gateway of this release.
 
 **A first version** of the fix sent the logged types on to the client when a node recovered a response for its own
@@ -24,7 +24,7 @@ direct session. A pipeline fuzzer showed that. Recovery now removes them
 (`test_node_recovers_the_response_of_a_session_that_it_takes_back`).
 
 An independent tester of the fix (a model) found two more gaps. The statement was prepared only at its first use,
-so a later `TimeZone` changed its literals (`test_recovered_statement_keeps_its_literals`); that remains if
-it cannot be prepared at the resumption, or if [its request changes the zone](bug-recovered-parse-uses-final-settings.md).
+so a later `TimeZone` changed its literals (`test_recovered_statement_keeps_its_literals`). The message now
+[has their zone](bug-recovered-parse-uses-final-settings.md).
 And behind a gateway of release 0.2.0, the commit record lacked the
 types.

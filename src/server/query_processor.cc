@@ -20,8 +20,8 @@ using protocol::MessageReader;
 // How long a session keeps the memory of a large statement between two messages of a pipeline.
 constexpr Duration kRequestMemoryTimeout = 100ms;
 
-// Stands for the input offset of the next ReadyForQuery.
-constexpr uint64_t kEndOfRequest = UINT64_MAX;
+// For the end of the repeated input, which a resumption of version 2 lacks.
+constexpr uint64_t kUnknownEndOffset = UINT64_MAX;
 
 void read_formats(MessageReader& reader, Formats& formats) {
   formats.resize(reader.read_big_endian<uint16_t>());
@@ -107,13 +107,11 @@ class QueryProcessor {
     using enum gateway::TransactionState;
     const gateway::Resumption& resumption = resumed.resumption;
     if (resumption.may_crash_primary) {
-      unrepeatable_end_offset_ = resumption.input_end_offset;
+      unrepeatable_end_offset_ =
+          resumption.input_end_offset != 0 ? resumption.input_end_offset : kUnknownEndOffset;
     }
     if (resumed.commit) {
       return recover_response(*resumed.commit);
-    }
-    if (resumption.may_crash_primary && resumption.input_end_offset == 0) {
-      unrepeatable_end_offset_ = kEndOfRequest;  // A resumption of version 2 lacks the offset.
     }
     const gateway::ResumePoint& point = resumption.point;
     const gateway::CompletedWork& work = resumption.completed_work;
@@ -172,9 +170,7 @@ class QueryProcessor {
       if (message.type == FrontendType::kSync || message.type == FrontendType::kQuery ||
           message.type == FrontendType::kFunctionCall) {
         is_skipping_until_sync_ = false;
-        if (unrepeatable_end_offset_ == kEndOfRequest) [[unlikely]] {
-          unrepeatable_end_offset_ = 0;
-        }
+        detect_end_of_repeated_input();
         session_.send_ready_for_query();
         if (block_.get_state() == TransactionBlock::State::kFailed && should_move_failed_block()) {
           return SessionEnd::kHandover;
@@ -242,25 +238,22 @@ class QueryProcessor {
 
   void repeat_parse(const ParseMessage& parse, std::optional<std::string_view> types) {
     if (types) {
-      statements_.add_typed_statement(parse.name, parse.text, *types, find_utility);
+      return statements_.add_typed_statement(parse.name, parse.text, *types, find_utility);
     }
     try {
-      if (types) {
-        session_.release_request_memory();
-        statements_.load_statement(parse.name);  // Later settings must not affect its literals.
-      } else {
-        add_statement(parse);
+      // Before cluster version 3, only a plan keeps later settings from affecting the statement.
+      if (!is_recovery_canceled_) {
+        return add_statement(parse);
       }
     } catch (const Error& error) {
       if (error.is_fatal()) {
         throw;
       }
-      // It can have depended on its transaction, as on SET LOCAL search_path.
-      if (!types) {
-        statements_.add_unprepared_statement(parse.name, parse.text, parse.parameter_oids,
-                                             find_utility);
-      }
+      // The Parse can have depended on its transaction, as on SET LOCAL search_path.
+      is_recovery_canceled_ = error.get_state() == sql_state::kQueryCanceled;
     }
+    statements_.add_unprepared_statement(parse.name, parse.text, parse.parameter_oids,
+                                         find_utility);
   }
 
   // Answers input that has committed on another node.
@@ -281,11 +274,22 @@ class QueryProcessor {
       }
     }
     if (commit.response->ends_request) {
+      detect_end_of_repeated_input();
       session_.send_ready_for_query();
     }
   }
 
+  // Call it before a response is sent. A relay sends its repeated input at once, whereas input that
+  // depends on the response cannot have arrived yet.
+  void detect_end_of_repeated_input() {
+    if (unrepeatable_end_offset_ == kUnknownEndOffset && !connection_.has_buffered_input())
+        [[unlikely]] {
+      unrepeatable_end_offset_ = 0;
+    }
+  }
+
   void flush_output() {
+    detect_end_of_repeated_input();
     if (SessionRelay* relay = session_.get_relay()) {
       relay->write_resume_point(is_skipping_until_sync_);
     }
@@ -669,6 +673,7 @@ class QueryProcessor {
   Formats parameter_formats_;  // A member so that Bind reuses its capacity.
   bool is_skipping_until_sync_ = false;
   bool is_paused_by_flush_ = false;
+  bool is_recovery_canceled_ = false;   // No further repeated Parse may wait for a lock.
   bool has_bound_portal_ = false;       // In the current transaction.
   std::optional<Error> request_error_;  // For the next message.
   // Where the current message starts, once the answered input has been skipped.

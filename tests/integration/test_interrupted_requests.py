@@ -101,6 +101,37 @@ def test_abort_of_the_primary_fails_the_request_of_an_old_gateway(start_cluster,
     assert not read_sql_states(session.exchange_messages(request))
 
 
+def test_abort_of_the_primary_fails_the_pipeline_of_an_old_gateway(start_cluster, monkeypatch,
+                                                                   stack):
+    cluster = start_cluster(3)
+    primary = cluster.get_primary()
+    primary.execute("CREATE TABLE items (id int)")
+    with monkeypatch.context() as patch:
+        patch.setattr(cluster, "binary", get_old_binary())
+        proxy, gateway = start_proxied_gateway(stack, primary)
+    RawSession(stack, primary).exchange_messages("BEGIN; SELECT pg_advisory_xact_lock(1)")
+    blocked = "SELECT pg_advisory_xact_lock(1)"
+    requests = [(RawSession(stack, gateway), request, outcomes) for request, outcomes in [
+        (encode_message("C", "S") + encode_message("H"), []),
+        (b"".join(map(encode_statement, ["BEGIN", INSERT, "COMMIT", blocked])) + SYNC,
+         [["40001", "I"]]),
+        (encode_query(INSERT) + encode_query(blocked), [["I"], ["40001", "I"]]),
+        (b"".join(map(encode_query, ["BEGIN", blocked, INSERT, "COMMIT"])),
+         [["T"], ["40001", "E"], ["25P02", "E"], ["I"]]),
+        (encode_query(INSERT), [["I"]])]]
+    proxy.drops_output = True
+    for session, request, _ in requests:
+        session.send_request(request)
+    wait_until(lambda: primary.execute(
+        "SELECT count(*), (SELECT count(*) FROM items) FROM pg_stat_activity"
+        " WHERE wait_event_type = 'Lock'") == [(3, 3)], "the commits and lock waits")
+    abort_primary(primary)
+    for session, _, outcomes in requests:
+        session.stream.peek()
+        assert [read_outcome(session) for _ in outcomes] == outcomes
+        assert dict(session.exchange_messages("TABLE items"))[b"C"] == b"SELECT 3\0"
+
+
 def test_abort_of_the_primary_fails_statements_but_not_transaction_control(start_cluster, stack):
     cluster = start_cluster(3)
     primary = cluster.get_primary()

@@ -16,7 +16,7 @@ from test_tls import create_certificate
 from test_wire_protocol import (SYNC, encode_bind, encode_copy, encode_execute, encode_message,
                                 encode_parse, encode_query, encode_statement, join_message_types)
 
-from bench.cluster import start_walshift
+from bench.cluster import Cluster, start_walshift
 from bench.gateway import start_gateway
 from bench.server import parse_lsn
 from bench.system import wait_until
@@ -345,6 +345,78 @@ def test_recovered_statement_keeps_its_literals(shared_node, proxy, gateway, sta
     expected = dict(session.read_response())[b"D"]
     session.exchange_messages("SET TimeZone = 'Asia/Tokyo'")
     assert dict(session.exchange_messages(request))[b"D"] == expected
+
+
+def encode_execution(statement_name):
+    return encode_bind(statement=statement_name) + encode_execute()
+
+
+@pytest.mark.parametrize("response_part", ["nothing", "start", "all"])
+@pytest.mark.parametrize("prefix", ["", "DECLARE times CURSOR FOR "])
+def test_moved_statement_keeps_the_time_zone_of_its_parse(shared_node, proxy, gateway, stack,
+                                                          response_part, prefix):
+    block_requests(stack, shared_node)
+    session = RawSession(stack, gateway)
+    statement = f"{prefix}SELECT extract(epoch FROM timestamptz '1970-01-01 00:00')::int"
+    proxy.drops_output = response_part == "nothing"
+    session.send_request(
+        encode_statement("SET TimeZone = 'UTC'") + encode_parse(statement, "utc")
+        + encode_statement("SET LOCAL TimeZone = 'Asia/Tokyo'") + encode_parse(statement, "tokyo")
+        + encode_statement("SET TIME ZONE -3") + encode_parse(statement, "offset")
+        + encode_statement("SET TimeZone = 'Europe/Paris'")
+        + encode_statement(BLOCKED_ROWS if response_part == "start" else INSERT) + SYNC)
+    wait_until(lambda: shared_node.execute("TABLE items") if proxy.drops_output
+               else session.stream.peek(), "the request")
+    move_sessions(proxy, gateway)
+    session.read_response()
+    for name, expected in [("utc", b"0"), ("tokyo", b"-32400"), ("offset", b"10800")]:
+        response = session.exchange_messages(
+            encode_statement("BEGIN") + encode_execution(name)
+            + (encode_statement("FETCH times") if prefix else b"") + encode_statement("END") + SYNC)
+        assert dict(response)[b"D"] == struct.pack("!hi", 1, len(expected)) + expected
+
+
+def lock_table_before_recovery(stack, node, proxy, gateway):
+    """Returns a session whose committed request is being recovered, and the lock's holder."""
+    session = RawSession(stack, gateway)
+    proxy.drops_output = True
+    session.send_request(encode_parse(INSERT, "add") + encode_parse("TABLE items", "read")
+                         + encode_execution("add") + SYNC)
+    wait_until(lambda: node.execute("TABLE items"), "the commit")
+    holder = stack.enter_context(node.connect())
+    holder.execute("BEGIN; LOCK items")
+    proxy.cut_link()
+    return session, holder
+
+
+def test_recovered_response_does_not_wait_for_a_table_lock(shared_node, proxy, gateway, stack):
+    session, holder = lock_table_before_recovery(stack, shared_node, proxy, gateway)
+    assert join_message_types(session.read_response()) == b"112CZ"
+    holder.execute("COMMIT")
+    assert join_message_types(session.exchange_messages(
+        encode_execution("add") + encode_execution("read") + SYNC)) == b"2C2DDCZ"
+
+
+def test_cancel_request_ends_the_lock_waits_of_a_recovery_in_an_upgrade(walshift_binary, tmp_path,
+                                                                        base_port):
+    with (Cluster(get_old_binary(), tmp_path / "data", base_port, 2) as cluster,
+          contextlib.ExitStack() as stack):
+        [node] = cluster.get_standbys()
+        cluster.binary = walshift_binary
+        node.restart()
+        cluster.wait_for_recovery()
+        if cluster.get_primary() is not node:
+            cluster.switch_primary(node)
+        node.execute("CREATE TABLE items (id int)")
+        proxy = stack.enter_context(contextlib.closing(LinkProxy(node)))
+        gateway = stack.enter_context(start_gateway(cluster, [proxy.address]))
+        session, holder = lock_table_before_recovery(stack, node, proxy, gateway)
+        wait_for_lock_wait(node)
+        session.connection.cancel()
+        assert join_message_types(session.read_response()) == b"112CZ"
+        holder.execute("COMMIT")
+        assert join_message_types(
+            session.exchange_messages(encode_execution("read") + SYNC)) == b"2DCZ"
 
 
 def test_cancel_request_ends_when_the_node_has_handled_it(shared_node, gateway, stack):

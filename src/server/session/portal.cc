@@ -59,19 +59,20 @@ void refresh_catalog(Session& session) {
 }  // namespace
 
 PreparedStatement::PreparedStatement(Session& session, sql::Statement statement,
-                                     std::span<const Oid> parameter_oids, const Utility* utility)
+                                     std::span<const Oid> parameter_oids, const Utility* utility,
+                                     std::optional<types::TimeZone> literal_zone)
     : root_(statement.root.get()), utility_(utility) {
   check_transaction_state(session);
   if (utility_ == nullptr) {
-    prepare_plan(session, statement, parameter_oids);
+    prepare_plan(session, statement, parameter_oids, literal_zone);
     return;
   }
   utility_size_ = statement.text.size() + sql::measure_tree_size(*root_);
   utility_statement_ = std::move(statement);
   utility_parameter_types_.assign(parameter_oids.begin(), parameter_oids.end());
   if (utility_->execute_with_query != nullptr) {
-    utility_query_ =
-        prepare_nested_query(session, utility_statement_.root, (*root_)["query"], parameter_oids);
+    utility_query_ = prepare_nested_query(session, utility_statement_.root, (*root_)["query"],
+                                          parameter_oids, literal_zone);
     utility_parameter_types_ = utility_query_->get_parameter_types();
   }
   if (utility_->describe != nullptr) {
@@ -86,16 +87,17 @@ PreparedStatement::PreparedStatement(sql::PlanPtr plan, std::string_view text)
 }
 
 void PreparedStatement::prepare_plan(Session& session, const sql::Statement& statement,
-                                     std::span<const Oid> parameter_oids) {
+                                     std::span<const Oid> parameter_oids,
+                                     std::optional<types::TimeZone> literal_zone) {
   wait_for_current_state(session);  // Errors and descriptions reveal the catalog.
   preparation_time_ = session.get_statement_start_time();
-  plan_ = session.get_engine().prepare(statement, parameter_oids, session);
+  plan_ = session.get_engine().prepare(statement, parameter_oids, session, literal_zone);
   // Views, defaults and `*` can make a plan much larger than its text suggests.
   if (const size_t size = get_memory_size();
       !session.get_request_memory().try_reserve_for_plan(size)) {
     plan_.reset();
     session.get_request_memory().reserve_for_plan(size);
-    plan_ = session.get_engine().prepare(statement, parameter_oids, session);
+    plan_ = session.get_engine().prepare(statement, parameter_oids, session, literal_zone);
   }
   adopt_plan();
 }
@@ -158,6 +160,11 @@ std::string_view PreparedStatement::get_public_text() const {
 
 const std::vector<types::Type>& PreparedStatement::get_parameter_types() const {
   return plan_ ? plan_->get_parameter_types() : utility_parameter_types_;
+}
+
+std::optional<types::TimeZone> PreparedStatement::get_literal_zone() const {
+  const sql::PlanPtr& plan = utility_query_ ? utility_query_->plan_ : plan_;
+  return plan ? plan->get_literal_zone() : std::nullopt;
 }
 
 const ResultColumns* PreparedStatement::find_result_columns() const {
@@ -398,10 +405,11 @@ void Portal::abort(Error error) {
 
 PreparedStatementPtr prepare_nested_query(Session& session, const NodePtr& parent,
                                           const sql::Node& query,
-                                          std::span<const Oid> parameter_oids) {
+                                          std::span<const Oid> parameter_oids,
+                                          std::optional<types::TimeZone> literal_zone) {
   // The query has no text of its own, which keeps it out of the plan cache.
   return std::make_shared<PreparedStatement>(session, sql::Statement{NodePtr(parent, &query)},
-                                             parameter_oids);
+                                             parameter_oids, /*utility=*/nullptr, literal_zone);
 }
 
 }  // namespace walshift::server

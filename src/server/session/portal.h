@@ -42,8 +42,10 @@ class PreparedStatement {
  public:
   explicit PreparedStatement(std::span<const Oid> parameter_oids)
       : utility_parameter_types_(parameter_oids.begin(), parameter_oids.end()) {}
+  // `literal_zone`, if set, replaces the session's time zone for the statement's literals.
   PreparedStatement(Session& session, sql::Statement statement,
-                    std::span<const Oid> parameter_oids = {}, const Utility* utility = nullptr);
+                    std::span<const Oid> parameter_oids = {}, const Utility* utility = nullptr,
+                    std::optional<types::TimeZone> literal_zone = std::nullopt);
 
   // If `plan` has parameters instead of the literals of a simple query, `text` is that query.
   explicit PreparedStatement(sql::PlanPtr plan, std::string_view text = {});
@@ -60,6 +62,8 @@ class PreparedStatement {
   // Returns the text for pg_stat_activity, which omits anything that can be a password.
   std::string_view get_public_text() const;
   const std::vector<types::Type>& get_parameter_types() const;
+  // Returns the time zone in which the literals were read, if any of them depends on it.
+  std::optional<types::TimeZone> get_literal_zone() const;
 
   // Returns nullptr if the statement returns no rows.
   const ResultColumns* find_result_columns() const;
@@ -88,7 +92,8 @@ class PreparedStatement {
 
  private:
   void prepare_plan(Session& session, const sql::Statement& statement,
-                    std::span<const Oid> parameter_oids);
+                    std::span<const Oid> parameter_oids,
+                    std::optional<types::TimeZone> literal_zone);
   void adopt_plan();
   bool is_prepared_by_current_statement(const Session& session) const;
 
@@ -108,9 +113,10 @@ class PreparedStatement {
 using PreparedStatementPtr = std::shared_ptr<PreparedStatement>;
 
 // Prepares `query`, which is a descendant of `parent`.
-PreparedStatementPtr prepare_nested_query(Session& session, const NodePtr& parent,
-                                          const sql::Node& query,
-                                          std::span<const Oid> parameter_oids = {});
+PreparedStatementPtr prepare_nested_query(
+    Session& session, const NodePtr& parent, const sql::Node& query,
+    std::span<const Oid> parameter_oids = {},
+    std::optional<types::TimeZone> literal_zone = std::nullopt);
 
 // As in a Bind message: empty for text, one element for all columns, or one element per column.
 using Formats = std::vector<protocol::Format>;

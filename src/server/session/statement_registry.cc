@@ -18,8 +18,22 @@ constexpr size_t kPortalOverhead = size_t{8} << 10;
 enum class ExportKind : uint8_t {
   kText,  // The text and the parameter types.
   kSavedPlan,
-  kDescribedText,  // From cluster version 3: the checksum of the result columns, then as kText.
+  kDescribedText,  // From cluster version 3: the fields of kSavedPlan, for any other statement.
 };
+
+// `bytes` is of kind kSavedPlan or kDescribedText.
+std::string replace_exported_text(std::string_view bytes, std::string_view text) {
+  protocol::MessageReader reader(bytes);
+  std::string result;
+  ByteWriter writer(result);
+  writer.write_fixed(reader.read_fixed<ExportKind>());
+  writer.write_fixed(reader.read_fixed<uint64_t>());  // The checksum of the result columns.
+  writer.write_string(reader.read_string());          // The time zone of the literals.
+  reader.read_string();
+  writer.write_string(text);
+  writer.write_bytes(reader.get_remaining());  // The parameter types.
+  return result;
+}
 
 // Covers what sql::check_same_columns compares.
 uint64_t compute_column_checksum(const PreparedStatement& statement) {
@@ -117,6 +131,8 @@ std::string StatementRegistry::export_statement(std::string_view name) const {
   writer.write_fixed(kind);
   if (kind == ExportKind::kDescribedText) {
     writer.write_fixed(compute_column_checksum(*entry.statement));
+    const std::optional<types::TimeZone> zone = entry.statement->get_literal_zone();
+    writer.write_string(zone ? zone->get_internal_name() : "");
   }
   if (!entry.statement) {
     writer.write_bytes(entry.saved_plan->read_description());
@@ -149,28 +165,14 @@ void StatementRegistry::import_statement(const std::string& name, std::string_vi
   statements_[name] = std::move(entry);
 }
 
-std::string StatementRegistry::export_types(std::string_view name) {
-  const PreparedStatementPtr& statement = get_entry(name).statement;
-  std::string bytes;
-  ByteWriter writer(bytes);
-  writer.write_fixed(compute_column_checksum(*statement));
-  for (const types::Type& type : statement->get_parameter_types()) {
-    writer.write_varint(type.oid);
-  }
-  return bytes;
+std::string StatementRegistry::export_types(std::string_view name) const {
+  return replace_exported_text(export_statement(name), "");
 }
 
 void StatementRegistry::add_typed_statement(std::string_view name, std::string_view text,
                                             std::string_view exported_types,
                                             UtilityFinder find_utility) {
-  protocol::MessageReader reader(exported_types);
-  std::string bytes;
-  ByteWriter writer(bytes);
-  writer.write_fixed(ExportKind::kDescribedText);
-  writer.write_fixed(reader.read_fixed<uint64_t>());
-  writer.write_string(text);
-  writer.write_bytes(reader.get_remaining());
-  import_statement(std::string(name), bytes, find_utility);
+  import_statement(std::string(name), replace_exported_text(exported_types, text), find_utility);
   record_change(name);
 }
 
@@ -194,8 +196,10 @@ PreparedStatementPtr StatementRegistry::prepare_imported_statement(std::string_v
   check_execute_depth(++import_depth_);
   protocol::MessageReader reader(bytes);
   std::optional<uint64_t> column_checksum;
+  std::optional<types::TimeZone> literal_zone;
   if (reader.read_fixed<ExportKind>() == ExportKind::kDescribedText) {
     column_checksum = reader.read_fixed<uint64_t>();
+    literal_zone = sql::decode_literal_zone(reader.read_string());
   }
   session_.begin_statement();
   std::vector<sql::Statement> parsed = session_.parse_statements(reader.read_string());
@@ -207,8 +211,8 @@ PreparedStatementPtr StatementRegistry::prepare_imported_statement(std::string_v
     return std::make_shared<PreparedStatement>(parameter_oids);
   }
   const Utility* utility = find_utility_(*parsed[0].root);
-  auto statement =
-      std::make_shared<PreparedStatement>(session_, std::move(parsed[0]), parameter_oids, utility);
+  auto statement = std::make_shared<PreparedStatement>(session_, std::move(parsed[0]),
+                                                       parameter_oids, utility, literal_zone);
   // A table may have changed, or the cursor or statement that FETCH or EXECUTE names.
   if (column_checksum && *column_checksum != compute_column_checksum(*statement)) {
     sql::throw_changed_columns();

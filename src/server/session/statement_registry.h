@@ -39,11 +39,12 @@ class StatementRegistry {
   void import_statement(const std::string& name, std::string_view bytes,
                         UtilityFinder find_utility);
 
-  // Returns the parameter and result types of a statement that was just added, without its text.
-  std::string export_types(std::string_view name);
+  // Like export_statement, without the text, for a statement that was just added. Needs cluster
+  // version 3.
+  std::string export_types(std::string_view name) const;
 
   // Both add a statement that is prepared when it is first used. With the first, it keeps its
-  // parameter types, and gets 0A000 if its result columns have changed.
+  // parameter types and its literals' time zone, and gets 0A000 if its result columns have changed.
   void add_typed_statement(std::string_view name, std::string_view text,
                            std::string_view exported_types, UtilityFinder find_utility);
   void add_unprepared_statement(std::string_view name, std::string_view text,

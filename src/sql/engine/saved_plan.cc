@@ -37,6 +37,16 @@ Description decode_description(std::string_view bytes) {
 
 }  // namespace
 
+std::optional<types::TimeZone> decode_literal_zone(std::string_view zone_name) {
+  if (zone_name.empty()) {
+    return std::nullopt;
+  }
+  if (const auto zone = types::TimeZone::find_by_internal_name(std::string(zone_name))) {
+    return zone;
+  }
+  throw Error(sql_state::kProtocolViolation, "time zone \"{}\" not recognized", zone_name);
+}
+
 SavedPlan::SavedPlan(const PlanPtr& plan, TextStore& store, transaction::SpillDirectory& directory)
     : SavedPlan(describe_plan(*plan), store, directory) {
   plan_ = plan;
@@ -48,12 +58,7 @@ SavedPlan::SavedPlan(std::string_view description, TextStore& store,
   const auto [columns_checksum, zone_name, source] = decode_description(description);
   columns_checksum_ = columns_checksum;
   parse_size_ = estimate_statement_memory(source.text);
-  if (!zone_name.empty()) {
-    literal_zone_ = types::TimeZone::find_by_internal_name(zone_name);
-    if (!literal_zone_) {
-      throw Error(sql_state::kProtocolViolation, "time zone \"{}\" not recognized", zone_name);
-    }
-  }
+  literal_zone_ = decode_literal_zone(zone_name);
 }
 
 std::string SavedPlan::describe_plan(const Plan& plan) {

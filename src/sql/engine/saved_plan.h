@@ -5,6 +5,9 @@
 
 namespace walshift::sql {
 
+// Returns nullopt if `zone_name` is empty. Throws 08P01 if it is not an internal name.
+std::optional<types::TimeZone> decode_literal_zone(std::string_view zone_name);
+
 // What a prepared statement keeps instead of a plan that is not resident: enough to make the plan
 // again. Not thread-safe.
 class SavedPlan {
