@@ -16,6 +16,8 @@ them restored or judged each one.
 | Creations that got 08007 | The clients dropped their slots | Half of them leave the slot alone, and `check_undone_creations` requires a node that kept running to drop it. |
 | `test_stalled_consumers_release_their_memory` | 10 consumers and 9,000 distinct values | 16 and 50,000 again. Seven runs of seven passed on a loaded machine. |
 | `check_results` of the formats | `pg_unicode_*` rows of any query; finally it compared only the row count | Only in `pg_indexes` and `pg_constraint`, which list the migration's copies as PostgreSQL lists those of `REINDEX CONCURRENTLY`. Finally it compares all rows. |
+| The drills' limits | 700 ms after a kill and 2.5 s after a pause | The guaranteed 500 ms and 2 s. Two of the ten recorded kills miss that. |
+| `check_order` of the benchmarks | A `now()` between two equal requests | It must be inside one of them, as in the first checker. |
 | The upgrade test | Its old binary was the current one | `./run test` builds 0.2.0 from the history. Cost: one more release build. |
 
 A disruption is an injected fault that can part nodes, a change of the primary in a node's log, or a read that

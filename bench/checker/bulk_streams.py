@@ -57,6 +57,13 @@ def check_completeness(stream: Stream, deliveries: Records, candidates: Records)
                 required, "an acknowledged transaction is missing")
 
 
+def make_time_keys(groups: Array, times: Array) -> Array:
+    """Returns complex numbers, which NumPy orders by group and then by time."""
+    keys = groups.astype(np.complex128)
+    keys.imag = times
+    return keys
+
+
 def check_order(stream: Stream, deliveries: Records, candidates: Records) -> None:
     """Assigns each transaction to the first equal request that real-time order allows."""
     require_all(np.diff(deliveries["end_lsn"], prepend=stream.start_lsn) > 0, deliveries,
@@ -74,9 +81,14 @@ def check_order(stream: Stream, deliveries: Records, candidates: Records) -> Non
     require_all(indexes < end_indexes, deliveries,
                 "no client sent these values while the slot existed")
     tolerance = CLOCK_TOLERANCE_SECONDS + stream.max_wall_offset
-    require_all(~((deliveries["now"] < starts[indexes] - tolerance)
-                  | (deliveries["now"] > ends[end_indexes - 1] + tolerance)),
-                deliveries, "now() is outside the transaction's duration")
+    # One of the equal requests runs at `now` if more of them have started than ended by then.
+    groups = sent.searchsorted(sent)
+    started_counts = make_time_keys(groups, starts).searchsorted(
+        make_time_keys(indexes, deliveries["now"] + tolerance), "right")
+    ended_counts = make_time_keys(groups, ends).searchsorted(
+        make_time_keys(indexes, deliveries["now"] - tolerance))
+    require_all(np.isnan(deliveries["now"]) | (started_counts > ended_counts), deliveries,
+                "now() is outside the transaction's duration")
     stream_starts = np.empty(len(deliveries))
     while True:
         indexes = make_increasing(indexes)

@@ -64,8 +64,8 @@ class Fault(NamedTuple):
 FAULTS = {
     "control": Fault(lambda primary: None, 200, needs_gateway=False),
     "switchover": Fault(switch_primary, 200, needs_gateway=False, max_duration_seconds=5),
-    "kill": Fault(kill_primary, 700, allows_errors=True, interval_count=2),
-    "pause": Fault(pause_primary, 2500, allows_errors=True, interval_count=2),
+    "kill": Fault(kill_primary, 500, allows_errors=True, interval_count=2),
+    "pause": Fault(pause_primary, 2000, allows_errors=True, interval_count=2),
     "restart": Fault(lambda primary: primary.cluster.restart_nodes(), 200, is_on_all_hosts=True,
                      interval_count=10),
 }

@@ -1,13 +1,15 @@
 """The bulk checks accept a run on stock PostgreSQL, and reject each corruption of its files."""
 
+import contextlib
 import dataclasses
 import shutil
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from bench.checker import Violation, arrays
-from bench.checker.bulk_streams import TRANSACTION_END, check_streams_in_bulk
+from bench.checker.bulk_streams import DELIVERY, TRANSACTION_END, check_order, check_streams_in_bulk
 from bench.checker.bulk_tables import Dump, check_dump, check_replicas, dump_tables
 from bench.checker.history import replay_runs
 from bench.checker.parsers import parse_pgoutput
@@ -136,3 +138,14 @@ def test_rejects_snapshot_with_later_transactions(recording):
     with pytest.raises(Violation, match="not sent"):
         check_dump(recording.dump._replace(interval=recording.stream.creation_interval),
                    recording.requests, PARCEL_COUNT)
+
+
+@pytest.mark.parametrize("now, is_valid", [
+    (5, False), (15, True), (25, False), (35, True), (45, False), (np.nan, True)])
+def test_now_must_be_inside_one_of_several_equal_requests(recording, now, is_valid):
+    requests = np.zeros(3, recording.requests.dtype)
+    requests[["key", "start", "end"]] = [(1, 0, np.inf), (2, 10, 20), (2, 30, 40)]
+    deliveries = np.zeros(1, DELIVERY)
+    deliveries[["key", "now", "end_lsn"]] = (2, now, 1)
+    with contextlib.nullcontext() if is_valid else pytest.raises(Violation, match="now"):
+        check_order(SimpleNamespace(start_lsn=0, max_wall_offset=0), deliveries, requests)

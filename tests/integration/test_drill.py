@@ -116,5 +116,5 @@ def test_latency_counts_from_the_scheduled_start_across_retries():
     assert list(find_misses(observations, has_gateway=True)) == [
         "drill 2 (kill): disconnects: 1, expected at most 0",
         "drill 2 (kill): unknown outcomes: 1, expected at most 0",
-        "drill 2 (kill): maximum latency in ms: 1000, expected at most 700"]
+        "drill 2 (kill): maximum latency in ms: 1000, expected at most 500"]
     assert not list(find_misses(observations, has_gateway=False))
