@@ -10,3 +10,5 @@ Fix: it lasts 8 s. With 10 s, the command's own connection timeout sometimes hid
 consumer leaves a lagging node 3 s later, and a backup is still refused at a lag of 8 to 10 s.
 
 Test: `test_backup_waits_for_a_standby_that_lags_by_six_seconds` in `tests/integration/test_late_slot_commands.py`.
+
+`test_backup_waits_for_a_standby_that_lags_by_nine_seconds` in `tests/known_issues` shows the remaining refusal.

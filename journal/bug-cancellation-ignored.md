@@ -14,3 +14,5 @@ cancellation now rolls the transaction back (`test_commit_that_waits_for_row_mem
 **Still open.** RE2 and libpg_query have no way to stop a call, so a cancelled search keeps its thread and
 parsing overruns a timeout. A large client message waits for memory before it is read, and no statement runs
 then. A cancellation would have to discard the unread message, which was not tried.
+
+`test_wait_of_a_message_for_memory_is_cancelled` in `tests/known_issues` shows the message's wait.

@@ -23,3 +23,5 @@
   stalled replay, such a primary transfers leadership.
 
 The detection of packet loss was ported from the [withdrawn work](withdrawn-work.md).
+
+`test_hung_syncs_move_the_primary_while_a_node_is_down` in `tests/known_issues` shows the hung syncs.

@@ -19,3 +19,5 @@ socket. A listener now ends the oldest handshake of the host that has the most, 
 new socket's host has fewer than half as many. A link counts as a handshake until one of its sessions has
 authenticated (`test_one_host_does_not_displace_the_handshakes_of_another`). Nothing distinguishes a flood from a
 client that shares its address, and one from as many addresses as there are slots still displaces everyone.
+
+`test_flood_from_its_own_address_does_not_end_a_health_check` in `tests/known_issues` shows the first.

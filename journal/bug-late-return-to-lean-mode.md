@@ -14,3 +14,5 @@ Test: `test_lean_mode_returns_two_checkpoints_after_a_creator_fails` in
 
 What remains: a cancelled creation whose request has not reached the primary can still turn rich mode on,
 until the release behind it is applied. The primary cannot know of that request.
+
+`test_slots_behind_a_partition` in `tests/known_issues` shows that.

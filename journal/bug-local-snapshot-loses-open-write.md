@@ -12,3 +12,5 @@ announcement, because local slots need no quorum; the row can then still be miss
 
 Test: `test_cluster_slot_has_the_row_that_a_local_snapshot_lacks` in
 `tests/integration/test_publication_changes.py`. Cost: a record and a round trip per such creation on a standby.
+
+`test_slots_behind_a_partition` in `tests/known_issues` shows the loss behind a partition.

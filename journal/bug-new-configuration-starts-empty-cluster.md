@@ -15,3 +15,5 @@
   old, on hosts that all lack their data. Those are exactly the inputs of a real first start, which must create
   a cluster. A mandatory option would only be one more such input, which automation would pass each time. New
   output has another system identifier, so it cannot open or overwrite the old data.
+
+`test_unused_copy_of_a_configuration_starts_no_empty_cluster` in `tests/known_issues` shows the unused copy.

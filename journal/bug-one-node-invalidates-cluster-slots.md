@@ -26,3 +26,6 @@ A standby whose disk fills with the backlog of a slot still invalidates it, whic
 
 Open: a further tester (a model) showed that a primary invalidates the slot at once if the only node with its WAL
 has not started yet.
+
+`test_refused_transactions_invalidate_no_slot` in `tests/known_issues` shows that the WAL of two refused commits
+can invalidate a slot.

@@ -11,5 +11,5 @@ statement pools come on top. `stale_configuration` is a state of the operator's 
 node's metrics describe. The other two problems that only `cluster status` finds have alerts of their own, for
 several primaries, and for an unreachable standby or no primary.
 
-The bug is open. No test marks these, because each needs another design, whose behavior a test would have to
-guess.
+The bug is open. `test_dead_standby_of_two_nodes_stops_no_commit` shows the first. No test marks the others,
+because each needs another design, whose behavior a test would have to guess.

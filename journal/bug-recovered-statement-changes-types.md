@@ -28,3 +28,5 @@ so a later `TimeZone` changed its literals (`test_recovered_statement_keeps_its_
 [has their zone](bug-recovered-parse-uses-final-settings.md).
 And behind a gateway of release 0.2.0, the commit record lacked the
 types.
+
+`test_open_upgrade_bugs.py` in `tests/known_issues` shows the bug below cluster version 3.

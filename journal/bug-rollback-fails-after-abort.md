@@ -23,3 +23,5 @@ of the fix (a model) found. The rule now covers such a session's first request
 
 Open: a further tester (a model) showed that a gateway of 0.2.0 still repeats a statement that follows a recovered
 commit or a pipelined `BEGIN`. Its resumption does not say where the pending input ends.
+
+`test_old_gateway_does_not_repeat_a_statement_after_a_commit` in `tests/known_issues` shows that.

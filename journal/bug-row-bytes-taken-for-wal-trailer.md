@@ -12,3 +12,5 @@
   record sizes cannot tell a torn record from a corrupt size.
 - **Cost:** a format change. Below cluster version 3, a trailer that is computed for a nearby LSN still
   passes.
+
+`test_open_upgrade_bugs.py` in `tests/known_issues` shows that.

@@ -12,3 +12,5 @@
 - **Still open.** Each task in a chain of lock waits keeps its row in memory, so no fixed share covers every
   chain. Waiters would have to move their rows to disk, which was not tried.
 - **Test.** `test_lock_waiters_leave_memory_for_the_holder` in `tests/integration/test_session_memory.py`.
+
+`test_chains_of_lock_waiters_leave_memory_for_the_holder` in `tests/known_issues` shows the open case.

@@ -8,3 +8,5 @@ silence and reconnects if none comes, sets `connect_timeout`, and tolerates inva
 during the initial copy still blocks it.
 
 Test: `test_example_leaves_a_silent_node` in `tests/clients/test_search_index_example.py`.
+
+`test_example_leaves_a_node_that_falls_silent_during_its_copy` in `tests/known_issues` shows the open case.

@@ -8,7 +8,7 @@ Found on the release build of 0.2.0 by an independent tester of queries (a model
 
 **Fix.** The name of a sequence needs `USAGE`. A name that is resolved at run time is checked then. Roles share
 plans, so a literal becomes a required privilege of the plan. As in PostgreSQL, a stored default and an OID need
-no `USAGE`; unlike there, neither does the definition of a default.
+no `USAGE`.
 
 The same code removed a view's entry instead of the target's from the required privileges, which gave `WITH old
 AS (TABLE view) INSERT ...` a spurious 42501. That is fixed too.

@@ -13,3 +13,5 @@ subscriber's table copy needs it.
 
 Test: `test_slot_creation_takes_no_row_from_an_older_slot` in `tests/integration/test_publication_changes.py`.
 Cost: a new entry type in cluster version 3. The old rule applies until an upgrade is complete.
+
+`test_open_upgrade_bugs.py` in `tests/known_issues` shows the loss during an upgrade.

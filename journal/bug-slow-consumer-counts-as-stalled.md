@@ -7,4 +7,5 @@
 
 **Cause.** Progress is reported only for each decoded chunk, and socket buffers hide very low rates.
 
-The bug is open. No fix was tried. It has no test, because the case takes 50 s.
+The bug is open. No fix was tried. `test_consumer_of_ten_rows_per_second_finishes_its_transaction` shows it by
+advancing the node's clock.

@@ -16,5 +16,6 @@ What remains: if the node restarts before its drop is logged, the slot stays. No
 gap, because the last record of any protocol can commit while its acknowledgement is lost. The client has then
 had 08007 or a closed connection, as after a crash of PostgreSQL. Cost: cluster version 3.
 
-An independent tester of histories (a model) also saw six slots remain after a gateway's 08007 during a pause of the
-primary, without a restart. That case has no test of its own.
+An independent tester of histories (a model) also saw six slots remain after a gateway's 08007 during a pause of
+the primary, without a restart. `test_creation_whose_gateway_has_lost_its_link_leaves_no_slot` shows that with a
+cut link, and `test_unacknowledged_creation_leaves_no_slot_after_a_restart` the restart.

@@ -21,3 +21,5 @@ still accepted.
 `tests/integration/test_session_tokens.py`.
 
 **Cost.** Members keep links to each other once there is a relayed session.
+
+`test_used_token_is_refused_after_a_kill` in `tests/known_issues` shows the reuse after a kill.

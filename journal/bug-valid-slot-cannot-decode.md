@@ -20,3 +20,5 @@ the errors.
 What remains: a SQL function returns a message as one value, so wal2json's format 1 still gets 54000 there,
 and in a stream above 1 GiB. The slot decodes with `write-in-chunks` or format 2. Cost: the first two results
 differ from PostgreSQL's, which blocks the slot.
+
+`test_row_that_postgresql_refuses_is_not_published` in `tests/known_issues` shows both differences.

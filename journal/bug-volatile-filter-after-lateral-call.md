@@ -16,4 +16,4 @@ written after it. Both now come later.
 `tests/integration/test_volatile_calls.py`. `test_planner_uses_the_index` relied on the old order of conditions,
 and now uses a volatile condition that no other is cheaper than.
 
-A filter outside a subquery or view does not limit the calls inside it, unless it cannot fail.
+A filter outside a subquery or view is [another bug](bug-outer-condition-consumes-changes.md).

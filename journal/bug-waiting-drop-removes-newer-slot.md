@@ -11,3 +11,5 @@ Fix: each later attempt is limited to the slot that the session waited for, and 
 is not made if the client has disconnected.
 
 Test: `test_waiting_drop_keeps_a_newer_slot` in `tests/integration/test_late_slot_commands.py`. Cost: none known.
+
+`test_open_upgrade_bugs.py` in `tests/known_issues` shows that the bug remains below cluster version 3.

@@ -16,15 +16,13 @@ def trace_command(node, environment, *arguments):
                        env={**environment, "WALSHIFT_TRACE_SYNCS": "1"}).stderr.splitlines()
 
 
-@pytest.mark.parametrize("origin", ["computed", "copied", "later"])
-def test_bytes_of_a_torn_record_are_no_trailer(node, origin):
+def append_torn_record(node, origin):
+    """Ends the WAL of the stopped `node` in a partial record whose last bytes form a trailer."""
     def encode_trailer(synced_lsn):
         fields = struct.pack("<IQ", 0, synced_lsn)
         checksum = int.from_bytes(compute_checksum(fields, 0), "little")
         return fields + struct.pack("<Q", checksum | 1 << 56)
 
-    node.execute("CREATE TABLE items AS SELECT 1 AS id")
-    node.stop()
     [path] = node.directory.glob("wal/*.wal")
     contents = path.read_bytes().rstrip(b"\0")
     records, real_trailer = contents[:-TRAILER_SIZE], contents[-TRAILER_SIZE:]
@@ -32,6 +30,13 @@ def test_bytes_of_a_torn_record_are_no_trailer(node, origin):
     trailer = {"computed": encode_trailer(end_lsn + 100), "copied": real_trailer,
                "later": encode_trailer(end_lsn + 2**24)}[origin]
     path.write_bytes(records + struct.pack("<I", 2**23) + b"x" * 2000 + trailer)
+
+
+@pytest.mark.parametrize("origin", ["computed", "copied", "later"])
+def test_bytes_of_a_torn_record_are_no_trailer(node, origin):
+    node.execute("CREATE TABLE items AS SELECT 1 AS id")
+    node.stop()
+    append_torn_record(node, origin)
     node.start()
     assert node.fetch_value("SELECT id FROM items") == 1
 

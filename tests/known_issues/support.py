@@ -16,6 +16,9 @@ FIRST_LSN = 16 * MIB
 HUNG_DELAY_MS = 10**9
 # Writes more than one WAL segment.
 CREATE_FILLER = "CREATE TABLE filler AS SELECT repeat('x', 1000000) FROM generate_series(1, 20)"
+COUNT_INSERTS = ("SELECT count(*) FROM pg_logical_slot_peek_binary_changes('orders', NULL, NULL,"
+                 " 'proto_version', '1', 'publication_names', 'feed')"
+                 " WHERE get_byte(data, 0) = ascii('I')")
 # A user namespace gives other users the privileges for the remaining namespaces.
 UNSHARE = ["unshare", *(["--map-root-user"] if os.geteuid() else [])]
 
@@ -30,6 +33,13 @@ def list_open_bugs(cases):
     """Returns pytest parameters for `cases`, whose keys are "NAME" or "NAME/VARIANT"."""
     return [pytest.param(*case, id=key, marks=mark_open_bug(key.partition("/")[0]))
             for key, case in cases.items()]
+
+
+def check_result(actual, expected, known_failure):
+    """Asserts `expected`. A result other than that and `known_failure` is no expected failure."""
+    if actual not in (expected, known_failure):
+        pytest.fail(f"got {actual!r}, which is neither {expected!r} nor {known_failure!r}")
+    assert actual == expected, f"got {actual!r}, expected {expected!r}"
 
 
 def poll_condition(condition, timeout):

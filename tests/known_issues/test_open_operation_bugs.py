@@ -2,7 +2,8 @@
 
 import shutil
 
-from bench.system import run_command, wait_until
+from bench.cluster import Cluster
+from bench.system import CommandError, run_command, wait_until
 from tests.formats.test_formats import restore_archive
 from tests.formats.test_unicode_migration import get_problem
 from tests.integration.slot_support import CREATE_TABLE, SUCCESS, capture_sql_state
@@ -56,3 +57,23 @@ def test_copy_from_before_the_cluster_grew_does_not_lead(node, tmp_path):
     configuration_path.write_text(old_configuration)  # Trigger.
     launch_node(node)
     assert not poll_condition(lambda: node.get_status()["role"] == "primary", 20)
+
+
+@mark_open_bug("new-configuration-starts-empty-cluster")
+def test_unused_copy_of_a_configuration_starts_no_empty_cluster(walshift_binary, tmp_path,
+                                                                base_port):
+    cluster = Cluster(walshift_binary, tmp_path / "data", base_port, 1)
+    (tmp_path / "hosts").write_text("127.0.0.1")
+    cluster.run_command("init", "--hosts", tmp_path / "hosts", "--base-port", base_port,
+                        "--nodes", 1)
+    shutil.copytree(cluster.directory, tmp_path / "copy")  # Trigger.
+    with cluster:
+        cluster.get_primary().execute(CREATE_TABLE)
+    shutil.rmtree(cluster.directory)
+    shutil.copytree(tmp_path / "copy", cluster.directory)
+    try:
+        with cluster:
+            assert capture_sql_state(cluster.get_primary(), "TABLE items") != "42P01"
+    except CommandError as error:
+        if "Mount the volume" not in str(error):
+            raise
