@@ -21,7 +21,5 @@ The first version repeated the requests of a 0.2.0 gateway, which does not say w
 of the fix (a model) found. The rule now covers such a session's first request
 (`test_abort_of_the_primary_fails_the_request_of_an_old_gateway`).
 
-Open: a further tester (a model) showed that a gateway of 0.2.0 still repeats a statement that follows a recovered
-commit or a pipelined `BEGIN`. Its resumption does not say where the pending input ends.
-
-`test_old_gateway_does_not_repeat_a_statement_after_a_commit` in `tests/known_issues` shows that.
+A further tester (a model) showed that such a gateway still repeated a statement that followed a recovered
+commit or a pipelined `BEGIN`. That has [its own fix](bug-gateway-repeats-crashing-request.md).

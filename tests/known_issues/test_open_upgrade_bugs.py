@@ -1,4 +1,4 @@
-"""Bugs that stay open while a node or a gateway runs the previous release."""
+"""Bugs that stay open while a node runs the previous release."""
 
 import contextlib
 import struct
@@ -6,8 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from relay_support import LinkProxy, RawSession
-from test_interrupted_requests import abort_primary, read_outcome
-from test_link_failures import get_old_binary, wait_for_lock_wait
+from test_link_failures import get_old_binary
 from test_power_losses import append_torn_record
 from test_wire_protocol import SYNC, encode_bind, encode_execute, encode_parse, encode_statement
 
@@ -84,20 +83,3 @@ def test_bytes_of_a_torn_record_are_no_trailer(upgraded_node):
     launch_node(upgraded_node)
     has_exited = capture_abort(upgraded_node, 30)
     check_result((has_exited, "corrupt" in upgraded_node.read_log()), (False, False), (True, True))
-
-
-@mark_open_bug("rollback-fails-after-abort")
-def test_old_gateway_does_not_repeat_a_statement_after_a_commit(start_cluster, monkeypatch, stack):
-    cluster = start_cluster(3)
-    primary = cluster.get_primary()
-    primary.execute(CREATE_TABLE)
-    with monkeypatch.context() as patch:
-        patch.setattr(cluster, "binary", get_old_binary())
-        session = RawSession(stack, stack.enter_context(start_gateway(cluster)))
-    RawSession(stack, primary).exchange_messages("BEGIN; SELECT pg_advisory_xact_lock(1)")
-    statements = ["BEGIN", "INSERT INTO items VALUES (1)", "COMMIT",  # Trigger.
-                  "SELECT pg_advisory_xact_lock(1)"]
-    session.send_request(b"".join(map(encode_statement, statements)) + SYNC)
-    wait_for_lock_wait(primary)
-    abort_primary(primary)
-    check_result(read_outcome(session), ["40001", "I"], known_failure=["I"])
