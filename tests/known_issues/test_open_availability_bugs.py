@@ -10,8 +10,8 @@ from bench.system import wait_until
 from tests.integration.node_support import flip_bit
 from tests.integration.slot_support import (CREATE_TABLE, SUCCESS, capture_sql_state, create_slot,
                                             get_slot_column, insert_items, open_stream)
-from tests.known_issues.support import (MIB, capture_abort, fill_disk, launch_node, mark_open_bug,
-                                        poll_condition, restart_on_small_disk)
+from tests.known_issues.support import (MIB, capture_abort, check_result, fill_disk, launch_node,
+                                        mark_open_bug, poll_condition, restart_on_small_disk)
 
 
 @mark_open_bug("short-outage-ends-stream", is_race=True)
@@ -28,8 +28,8 @@ def test_stream_survives_a_short_outage_of_its_node(start_cluster):
         try:
             result = wait_until(cursor.read_message, "the transaction's first message").payload
         except psycopg2.Error as error:
-            result = str(error)
-    assert result.startswith("BEGIN")
+            result = str(error.pgcode)
+    check_result(result.split()[0], "BEGIN", known_failure="55000")
 
 
 @mark_open_bug("corrupt-slot-files-prevent-start")
@@ -40,7 +40,8 @@ def test_node_repairs_both_slot_files(start_cluster):
     for name in ("local_slots", "local_slot_names"):
         flip_bit(node.directory / name, 0)  # Trigger.
     launch_node(node)
-    assert not capture_abort(node, 30)
+    has_exited = capture_abort(node, 30)
+    check_result((has_exited, "local_slot" in node.read_log()), (False, True), (True, True))
 
 
 @mark_open_bug("early-disk-full-error")
@@ -50,8 +51,9 @@ def test_large_transaction_can_use_the_space_above_the_reserve(start_cluster):
     fill_disk(directory)
     os.truncate(directory / "filler", (directory / "filler").stat().st_size - 58 * MIB)
     wait_until(lambda: capture_sql_state(node, "CREATE TABLE notes (body text)") == SUCCESS)
-    assert capture_sql_state(
-        node, "INSERT INTO notes SELECT repeat('x', 1000) FROM generate_series(1, 2000)") == SUCCESS
+    sql_state = capture_sql_state(
+        node, "INSERT INTO notes SELECT repeat('x', 1000) FROM generate_series(1, 2000)")
+    check_result(sql_state, SUCCESS, known_failure="53100")
 
 
 @mark_open_bug("backlog-fills-standby-disk", is_race=True)

@@ -7,8 +7,8 @@ from bench.system import CommandError, run_command, wait_until
 from tests.formats.test_formats import restore_archive
 from tests.formats.test_unicode_migration import get_problem
 from tests.integration.slot_support import CREATE_TABLE, SUCCESS, capture_sql_state
-from tests.known_issues.support import (UNSHARE, launch_node, mark_open_bug, poll_condition,
-                                        restore_primary)
+from tests.known_issues.support import (UNSHARE, check_result, launch_node, mark_open_bug,
+                                        poll_condition, restore_primary)
 
 
 @mark_open_bug("forced-second-primary", is_race=True)
@@ -39,7 +39,8 @@ def test_blocked_migration_refuses_a_new_conflict(node, tmp_path):
     restore_archive("ascii_rules.tar.xz", node, tmp_path)
     wait_until(lambda: get_problem(node), "migration_blocked")
     node.execute("DELETE FROM names WHERE id = 1")  # Trigger.
-    assert capture_sql_state(node, "INSERT INTO names VALUES (7, 'MÜLLER')") == "23505"
+    check_result(capture_sql_state(node, "INSERT INTO names VALUES (7, 'MÜLLER')"), "23505",
+                 known_failure=SUCCESS)
 
 
 @mark_open_bug("single-node-copy-elects-itself")

@@ -5,6 +5,7 @@ import errno
 import select
 import time
 
+import psycopg
 import psycopg2
 import pytest
 from relay_support import LinkProxy
@@ -15,7 +16,7 @@ from tests.integration.slot_support import (CREATE_SLOT, CREATE_TABLE, DROP_SLOT
                                             hold_injection_point, insert_items, list_slots,
                                             open_stream, peek_item_ids)
 from tests.integration.test_history_loss import restore_backup
-from tests.known_issues.support import (fill_disk, list_open_bugs, mark_open_bug,
+from tests.known_issues.support import (check_result, fill_disk, list_open_bugs, mark_open_bug,
                                         poll_condition, poll_response, restart_on_small_disk,
                                         try_remove_first_segment)
 
@@ -30,12 +31,12 @@ UNREADABLE_SLOTS = {
          "SELECT pg_create_logical_replication_slot('orders', 'pgoutput')",
          "INSERT INTO notes VALUES (repeat('a,', 2000000))"],
         "SELECT count(*) FROM pg_logical_slot_peek_binary_changes('orders', NULL, NULL,"
-        " 'proto_version', '1', 'publication_names', 'tagged')"),
+        " 'proto_version', '1', 'publication_names', 'tagged')", "53200"),
     "valid-slot-cannot-decode/wal2json-size": (
         ["CREATE TABLE notes (body text)",
          "SELECT pg_create_logical_replication_slot('orders', 'wal2json')",
          "INSERT INTO notes SELECT repeat('x', 10000) FROM generate_series(1, 2000)"],
-        "SELECT count(*) FROM pg_logical_slot_peek_changes('orders', NULL, NULL)"),
+        "SELECT count(*) FROM pg_logical_slot_peek_changes('orders', NULL, NULL)", "54000"),
 }
 
 
@@ -49,12 +50,14 @@ def write_filler(node, size_mb):
             session.execute(EMIT_FILLER)
 
 
-@pytest.mark.parametrize("statements, query", list_open_bugs(UNREADABLE_SLOTS))
-def test_slot_is_readable_or_invalidated(start_cluster, statements, query):
+@pytest.mark.parametrize("statements, query, known_failure", list_open_bugs(UNREADABLE_SLOTS))
+def test_slot_is_readable_or_invalidated(start_cluster, statements, query, known_failure):
     [node] = start_cluster(1, {"memory_budget": "64MB"}).nodes
     for statement in statements:
         node.execute(statement)
-    assert capture_sql_state(node, query) == SUCCESS or is_slot_lost(node)
+    sql_state = capture_sql_state(node, query)
+    if not is_slot_lost(node):
+        check_result(sql_state, SUCCESS, known_failure)
 
 
 @mark_open_bug("polled-changes-lost-in-proxy", is_race=True)
@@ -105,7 +108,11 @@ def test_local_slot_is_dropped_on_a_full_disk(node):
     directory = restart_on_small_disk(node, 64)
     create_slot(node, "orders", "local")
     fill_disk(directory)  # Trigger.
-    assert capture_sql_state(node, DROP_SLOT, ["orders"]) == SUCCESS
+    try:
+        node.execute(DROP_SLOT, ["orders"])
+    except psycopg.Error as error:  # The driver omits the SQLSTATE of a fatal error.
+        assert "is unknown" not in str(error)
+        raise
 
 
 @mark_open_bug("quota-and-resource-limits")
