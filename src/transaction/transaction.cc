@@ -25,6 +25,12 @@ KeyUpdateRetention retain_updates(std::shared_ptr<PrimaryState> state, KeyUpdate
           }};
 }
 
+KeyUpdateRetention retain_both_logs(const std::shared_ptr<PrimaryState>& state) {
+  return std::make_shared<std::pair<KeyUpdateRetention, KeyUpdateRetention>>(
+      retain_updates(state, state->get_key_update_log()),
+      retain_updates(state, state->get_exclusive_update_log()));
+}
+
 }  // namespace
 
 Transaction::Transaction(Database& database, const TransactionOptions& options)
@@ -110,13 +116,7 @@ KeyUpdateRetention Transaction::retain_key_updates(bool may_use_key_share) {
     return nullptr;
   }
   KeyUpdateLog& log = get_primary_state().get_key_update_log();
-  KeyUpdateRetention retention = retain_updates(primary_state_, log);
-  if (!may_use_key_share) {
-    return retention;
-  }
-  return std::make_shared<std::pair<KeyUpdateRetention, KeyUpdateRetention>>(
-      std::move(retention),
-      retain_updates(primary_state_, primary_state_->get_exclusive_update_log()));
+  return may_use_key_share ? retain_both_logs(primary_state_) : retain_updates(primary_state_, log);
 }
 
 void Transaction::begin_statement(bool is_query) {
@@ -128,8 +128,7 @@ void Transaction::begin_statement(bool is_query) {
       const auto state = is_repeatable_read() && !options_.is_read_only
                              ? database_.find_primary_state(options_.term)
                              : nullptr;
-      snapshot_retention_ =
-          state != nullptr ? retain_updates(state, state->get_exclusive_update_log()) : nullptr;
+      snapshot_retention_ = state != nullptr ? retain_both_logs(state) : nullptr;
     }
     // Rows can wait for the first read, but names and privileges are resolved before it.
     const auto may_lack_catalog_change = [this] {

@@ -162,6 +162,7 @@ class Transaction {
   // Locks and visits the newest rows in `range` for which `is_match` is true, at any isolation
   // level. The caller's kUpdate lock of the referenced row must prevent new matches. `visit` may
   // write the row, and can get it again if it still matches. Returns false as soon as `visit` does.
+  // Under REPEATABLE READ, throws 40001 if a row ceases to match before it is locked.
   using RowVisitor = std::function<bool(const LockedRow&)>;
   bool lock_referencing_rows(const catalog::Table& table, const ScanRange& range,
                              const std::function<bool(const RowValues&)>& is_match,
@@ -321,7 +322,8 @@ class Transaction {
   bool is_uncommitted_insert(std::string_view key);
   RowLocation get_start_location(std::string_view key) const;
   bool has_row_left_key(std::string_view key);
-  bool may_have_exclusive_update(std::string_view key);
+  bool conflicts_with_key_share(const RowLocation& location);
+  void check_row_unchanged(const RowLocation& location, RowLockMode mode);
   void reveal_commit(Lsn commit_lsn);
   std::optional<LockedKey> lock_conflicting_key(const catalog::Table& table,
                                                 const catalog::Index& index,
@@ -360,7 +362,7 @@ class Transaction {
   bool is_snapshot_fixed_ = false;
   bool keeps_snapshot_ = false;
   std::vector<std::shared_ptr<const ExportedSnapshot>> exported_snapshots_;
-  KeyUpdateRetention snapshot_retention_;  // Of the exclusive updates, under REPEATABLE READ.
+  KeyUpdateRetention snapshot_retention_;  // Of both key update logs, under REPEATABLE READ.
 
   catalog::CatalogPtr committed_catalog_;
   std::vector<catalog::Change> catalog_changes_;

@@ -88,10 +88,17 @@ std::optional<Transaction::LockedKey> Transaction::try_lock_key(
 }
 
 // Returns nullopt if the row leaves `location` during the wait, because the next holder of the lock
-// then has another row.
+// then has another row. Under REPEATABLE READ, throws like check_row_unchanged instead.
 std::optional<Transaction::LockedKey> Transaction::wait_for_row_lock(const RowLocation& location,
                                                                      RowLockMode mode) {
+  if (is_repeatable_read()) {
+    get_workspace().enable_rechecks_after_writes();
+  }
   const std::function<bool()> is_obsolete = [&] {
+    if (is_repeatable_read()) {
+      check_row_unchanged(location, mode);
+      return false;
+    }
     const auto next_location = primary_state_->get_key_update_log().find_next_location(location);
     if (next_location) {
       reveal_commit(next_location->lsn);
@@ -146,7 +153,7 @@ bool Transaction::is_in_snapshot(std::string_view key) {
 // Returns true if another transaction holds the lock of a row that this statement cannot see.
 // The cheap tests come first, so that the wait for a frequently updated row involves no read.
 bool Transaction::is_uncommitted_insert(std::string_view key) {
-  if (primary_state_->get_lock_table().has_pending_version(key) || is_in_snapshot(key)) {
+  if (primary_state_->get_lock_table().get_pending_lsn(key) != kInvalidLsn || is_in_snapshot(key)) {
     return false;
   }
   prepare_read();
@@ -154,20 +161,38 @@ bool Transaction::is_uncommitted_insert(std::string_view key) {
 }
 
 RowLocation Transaction::get_start_location(std::string_view key) const {
-  return {std::string(key), std::max(view_.snapshot->lsn, view_.dependency_lsn)};
+  const Lsn lsn = view_.snapshot->lsn;
+  return {std::string(key), is_repeatable_read() ? lsn : std::max(lsn, view_.dependency_lsn)};
 }
 
-// REPEATABLE READ retains no key updates, and reports any newer version as a conflict.
 bool Transaction::has_row_left_key(std::string_view key) {
-  return !is_repeatable_read() &&
-         primary_state_->get_key_update_log().find_next_location(get_start_location(key));
+  return primary_state_->get_key_update_log()
+      .find_next_location(get_start_location(key))
+      .has_value();
 }
 
-bool Transaction::may_have_exclusive_update(std::string_view key) {
-  // The log need not reach back to an imported snapshot.
+// For a key that a commit after `location` has written.
+bool Transaction::conflicts_with_key_share(const RowLocation& location) {
+  // The logs need not reach back to an imported snapshot.
   return (is_repeatable_read() && snapshot_retention_ == nullptr) ||
-         primary_state_->get_exclusive_update_log().find_next_location(
-             {std::string(key), view_.snapshot->lsn});
+         primary_state_->get_key_update_log().find_next_location(location) ||
+         primary_state_->get_exclusive_update_log().find_next_location(location);
+}
+
+// Throws 40001 if a later commit has changed the row at `location` in conflict with `mode`. Needs
+// no lock.
+void Transaction::check_row_unchanged(const RowLocation& location, RowLockMode mode) {
+  // A version is pending until the store has it, so this order misses none.
+  const Lsn pending_lsn = primary_state_->get_lock_table().get_pending_lsn(location.key);
+  const std::optional<Lsn> stored_lsn =
+      database_.read_newest_value(location.key, workspace_->get_value_buffer());
+  if (std::max(pending_lsn, stored_lsn.value_or(kMaxLsn)) <= location.lsn ||
+      (mode == RowLockMode::kKeyShare && !conflicts_with_key_share(location))) {
+    return;
+  }
+  reveal_commit(pending_lsn);
+  const auto next_location = primary_state_->get_key_update_log().find_next_location(location);
+  throw_concurrent_write(next_location && next_location->key.empty() ? "delete" : "update");
 }
 
 std::optional<LockedRow> Transaction::lock_row(const catalog::Table& table, std::string_view key,
@@ -176,17 +201,21 @@ std::optional<LockedRow> Transaction::lock_row(const catalog::Table& table, std:
   get_workspace().spill_if_due();
   std::optional<LockedKey> locked = try_lock_key(key, /*should_wait=*/false, mode);
   if (!locked) {
-    if (is_uncommitted_insert(key) || has_row_left_key(key)) {
-      return std::nullopt;
+    // Another transaction can hold kKeyShare on a row that this one has written, or inserted.
+    if (workspace_->get_write_set().find_write(key) == nullptr) {
+      if (is_repeatable_read() ? !is_in_snapshot(key)
+                               : is_uncommitted_insert(key) || has_row_left_key(key)) {
+        return std::nullopt;
+      }
+      if (is_repeatable_read()) {
+        check_row_unchanged(get_start_location(key), mode);
+      }
     }
     if (policy != WaitPolicy::kWait) {
       return handle_unavailable_row(table, policy);
     }
     locked = wait_for_row_lock(get_start_location(key), mode);
     if (!locked) {
-      if (is_repeatable_read() && is_in_snapshot(key)) {
-        throw_concurrent_write("delete");
-      }
       return std::nullopt;
     }
   }
@@ -195,8 +224,7 @@ std::optional<LockedRow> Transaction::lock_row(const catalog::Table& table, std:
     LockedRow row{.key = locked->key,
                   .new_lock = locked->new_lock,
                   .write_set = workspace_->share_write_set()};
-    if (read_row(table, key, row.values) && !has_row_left_key(key) &&
-        !may_have_exclusive_update(key) &&
+    if (read_row(table, key, row.values) && !conflicts_with_key_share(get_start_location(key)) &&
         have_equal_keys(table, row.values, make_locked_row(table, *locked).values)) {
       return row;
     }

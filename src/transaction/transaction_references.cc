@@ -72,7 +72,7 @@ bool Transaction::lock_referencing_rows(const catalog::Table& table, const ScanR
   for (bool needs_scan = true; needs_scan;) {
     needs_scan = false;
     wait_for_dependencies();
-    const Lsn scan_lsn = database_.applied_watermark_.get_lsn();
+    const Lsn scan_lsn = database_.get_snapshot()->lsn;
     const auto scan = open_latest_scan(table, range);
     for (TableRow scanned; scan->read_row(scanned);) {
       if (!is_match(scanned.values)) {
@@ -88,6 +88,9 @@ bool Transaction::lock_referencing_rows(const catalog::Table& table, const ScanR
         }
       }
       release_lock(locked ? locked->new_lock : nullptr);
+      if (is_repeatable_read()) {
+        throw_concurrent_write(locked && locked->value ? "update" : "delete");
+      }
       needs_scan = true;
     }
   }

@@ -69,6 +69,7 @@ LockTable::AcquireResult Workspace::acquire_key_lock(std::string_view key, LockM
     }
     unused_request_->mode = mode;
     unused_request_->write_count = write_set_->get_write_count();
+    unused_request_->is_rechecked_after_write = rechecks_after_writes_;
     unused_request_->is_internal =
         is_backfill_ && mode == static_cast<LockMode>(RowLockMode::kShare);
     const LockTable::AcquireResult result =

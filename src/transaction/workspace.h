@@ -48,6 +48,9 @@ class Workspace {
   // Makes the later kShare row locks internal. See LockRequest::is_internal.
   void begin_backfill() { is_backfill_ = true; }
 
+  // Makes the later waits call `is_obsolete` after each commit that writes their key.
+  void enable_rechecks_after_writes() { rechecks_after_writes_ = true; }
+
   // A cheaper kNoKeyUpdate lock for the ascending inserts of a transaction that has spilled. Only a
   // rollback releases it. Returns nullopt if the caller must use lock_key.
   std::optional<KeyLock> try_append_lock(std::string_view key);
@@ -121,6 +124,7 @@ class Workspace {
   std::pmr::vector<ObjectLock> object_locks_{&arena_};
   LockRequest* unused_request_ = nullptr;
   bool is_backfill_ = false;
+  bool rechecks_after_writes_ = false;
   std::shared_ptr<WriteSet> write_set_ = std::make_shared<WriteSet>();
   std::string value_buffer_;
   KeyGap key_gap_;

@@ -23,6 +23,8 @@ DELETE = "DELETE FROM t WHERE id = 1"
 INSERT = "INSERT INTO t VALUES (3, 3, 30)"
 UPDATE_CODE = "UPDATE t SET code = 3 WHERE id = 1"
 UPDATE_ID = "UPDATE t SET id = 3 WHERE id = 1"
+SET_READ_COMMITTED = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED"
+LOCK_ROW = "SELECT * FROM t WHERE id = 1 FOR UPDATE"
 PADDING_SETUP = f"{SETUP}; DROP TABLE IF EXISTS padding; CREATE TABLE padding (body text)"
 PADDING = "INSERT INTO padding SELECT repeat('x', 1000) FROM generate_series(1, 100)"
 INSERTS_OF_ID_1 = [
@@ -502,6 +504,64 @@ def test_cascade_to_a_deleted_row_does_not_wait_for_a_new_one(runners):
     compare_schedules(runners, "READ COMMITTED", [
         [f"a: {DELETE}", f"b: {INSERTS_OF_ID_1[0]}", "c: DELETE FROM t WHERE id = 2", "a: COMMIT",
          "b: UPDATE t SET amount = 7 WHERE id = 2", "c: COMMIT"]], setup=setup)
+
+
+def test_key_share_notices_a_row_that_left_its_key(writer_runners):
+    changes = [(DELETE, "INSERT INTO t VALUES (1, 1, 10)"),
+               (UPDATE_ID, "UPDATE t SET id = 1 WHERE id = 3")]
+    compare_schedules(writer_runners, "REPEATABLE READ", [
+        [f"b: {READ}", f"a: {removal}; {PADDING}", "a: COMMIT", f"c: {insertion}", "c: COMMIT",
+         f"b: SELECT * FROM t {condition} FOR KEY SHARE"]
+        for (removal, insertion), condition in product(changes, ["", "WHERE id = 1"])],
+        setup=PADDING_SETUP)
+
+
+@pytest.mark.parametrize("change, next_write", [
+    (INCREMENT, LOCK_ROW), (f"{LOCK_ROW}; {INCREMENT}", DELETE),
+    (DELETE, INSERTS_OF_ID_1[0]), (UPDATE_ID, INSERTS_OF_ID_1[0])])
+def test_repeatable_read_does_not_wait_for_a_changed_row(writer_runners, change, next_write):
+    # Session c has locked row 0, so a wait for session b would end in a deadlock.
+    setup = f"{PADDING_SETUP}; INSERT INTO t VALUES (0, 0, 0)"
+    start = ["c: UPDATE t SET amount = 5 WHERE id = 0",
+             f"a: {change}; {PADDING}",
+             f"b: {SET_READ_COMMITTED}; {next_write}"]
+    statements = [INCREMENT, "DELETE FROM t", f"{READ} FOR SHARE"]
+    if next_write == DELETE:
+        statements.append(f"{READ} FOR KEY SHARE")
+    orders = [[f"c: {statement}", "a: COMMIT"] for statement in statements]
+    statements += [f"{READ} FOR UPDATE {policy}" for policy in ["NOWAIT", "SKIP LOCKED"]]
+    orders += [["a: COMMIT", f"c: {statement}"] for statement in statements]
+    for order in orders:
+        results, _ = writer_runners[0].run_schedule(
+            "REPEATABLE READ", [*start, *order, "b: UPDATE t SET amount = 7 WHERE id = 0",
+                                "c: ROLLBACK"], setup=setup)
+        errors = [(step[0], result) for step, result in results if result in ("40001", "40P01")]
+        assert errors == [("c", "40001")], results
+
+
+@pytest.mark.parametrize("action", ["CASCADE", "SET NULL", "NO ACTION"])
+def test_child_that_changes_during_the_wait_fails_repeatable_read(writer_runners, action):
+    setup = f"""{PADDING_SETUP}; ALTER TABLE t ADD parent_id int REFERENCES t ON DELETE {action};
+        UPDATE t SET parent_id = 2 WHERE id = 1"""
+    removal = "c: DELETE FROM t WHERE id = 2"
+    endings = [[removal, "a: COMMIT"], ["a: COMMIT", removal]]
+    schedules = [[f"c: {READ}", f"a: {change}; {PADDING}", *ending] for change, ending in [
+        *product([DELETE, "UPDATE t SET code = 3, parent_id = NULL WHERE id = 1"], endings),
+        (DELETE, [f"b: {SET_READ_COMMITTED}; {INSERTS_OF_ID_1[0]}", removal, "a: COMMIT"])]]
+    compare_schedules(writer_runners, "REPEATABLE READ", schedules, setup=setup)
+
+
+def test_own_row_is_deleted_while_others_probe_its_key(shared_node, level):
+    shared_node.execute(f"{SETUP}; ALTER TABLE t ADD parent_id int REFERENCES t INITIALLY DEFERRED")
+    # Each row's foreign key check holds the lock of the missing parent for a moment.
+    probe = "BEGIN; INSERT INTO t (id, parent_id) SELECT generate_series(10, 20000), 3; ROLLBACK"
+    with ThreadPoolExecutor() as pool, shared_node.connect() as writer:
+        probes = pool.submit(shared_node.execute, probe)
+        while not probes.done():
+            writer.execute(f"BEGIN ISOLATION LEVEL {level}; {INSERT}")
+            assert writer.execute("DELETE FROM t WHERE id = 3").rowcount == 1
+            writer.execute("ROLLBACK")
+        probes.result()
 
 
 def test_drop_type_and_its_first_use_exclude_each_other(runners, shared_node):

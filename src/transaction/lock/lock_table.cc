@@ -56,6 +56,11 @@ std::shared_ptr<runtime::Task> end_wait(LockOwner& owner) {
   return std::move(owner.waiting_task);
 }
 
+void recheck_waiter(LockRequest& waiter, WakeupList& wakeups) {
+  waiter.needs_obsolescence_check = true;
+  wakeups.add_task(waiter.owner->waiting_task);
+}
+
 void check_lock_deadline(TimePoint deadline) {
   if (get_monotonic_time() >= deadline) {
     throw Error(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
@@ -134,6 +139,19 @@ struct LockEntry {
     request.grant_number = grant_count;
     waiting_mask = (waiting.empty() ? 0 : waiting_mask) | get_mode_bit(request);
     waiting.insert(is_first ? waiting.begin() : waiting.end(), &request);
+    may_have_rechecked_waiters |= request.is_rechecked_after_write;
+  }
+
+  void recheck_waiters_after_write(WakeupList& wakeups) {
+    if (!std::exchange(may_have_rechecked_waiters, false)) {
+      return;
+    }
+    for (LockRequest* waiter : waiting) {
+      if (waiter->is_rechecked_after_write) {
+        may_have_rechecked_waiters = true;
+        recheck_waiter(*waiter, wakeups);
+      }
+    }
   }
 
   // Grants each request that is blocked by no holder and no earlier waiter. It stops when all
@@ -180,7 +198,8 @@ struct LockEntry {
   std::array<uint32_t, kModeCount> granted_counts{};
   absl::InlinedVector<LockRequest*, 2> granted;
   std::vector<LockRequest*> waiting;
-  unsigned waiting_mask = 0;  // A superset of the modes in `waiting`.
+  unsigned waiting_mask = 0;                // A superset of the modes in `waiting`.
+  bool may_have_rechecked_waiters = false;  // Saves each commit a pass over a long queue.
   PendingVersion pending_version;
   const LockRequest* pending_writer = nullptr;
 };
@@ -425,6 +444,7 @@ void LockTable::release_lock_early(LockRequest& request, const PendingVersion& v
   entry.pending_writer = &request;
   entry.remove_holder(request);
   entry.grant_waiters(wakeups);
+  entry.recheck_waiters_after_write(wakeups);
 }
 
 void LockTable::release_lock(LockRequest& request) {
@@ -456,17 +476,16 @@ void LockTable::recheck_waiters(std::string_view key) {
   const std::lock_guard guard(shard.mutex);
   if (const auto found = shard.entries.find(key); found != shard.entries.end()) {
     for (LockRequest* waiter : found->second->waiting) {
-      waiter->needs_obsolescence_check = true;
-      wakeups.add_task(waiter->owner->waiting_task);
+      recheck_waiter(*waiter, wakeups);
     }
   }
 }
 
-bool LockTable::has_pending_version(std::string_view key) {
+Lsn LockTable::get_pending_lsn(std::string_view key) {
   LockShard& shard = get_shard(key);
   const std::lock_guard guard(shard.mutex);
   const auto found = shard.entries.find(key);
-  return found != shard.entries.end() && found->second->pending_writer != nullptr;
+  return found != shard.entries.end() ? found->second->pending_version.lsn : kInvalidLsn;
 }
 
 bool LockTable::call_if_unused(std::string_view key, const std::function<bool()>& function) {

@@ -39,6 +39,7 @@ struct LockRequest {
   // The owner waits for no other lock while it holds this one, and no client has asked for it. A
   // request that must not wait for other clients therefore outlasts it.
   bool is_internal = false;
+  bool is_rechecked_after_write = false;  // release_lock_early acts on it like recheck_waiters.
   std::atomic<bool> is_granted = false;
   std::atomic<bool> needs_obsolescence_check = false;
   size_t write_count = 0;  // Of the owner's transaction, at the time of the request.
@@ -68,7 +69,7 @@ class LockTable {
     bool is_intermittent = false;  // See WaitPolicy::kWaitIntermittently.
     bool is_upgrade = false;       // The owner has a spilled lock on the key.
     // If set, is called once the request is queued, and after each recheck_waiters. If it returns
-    // true, the wait ends with kUnavailable.
+    // true, the wait ends with kUnavailable. It may throw.
     const std::function<bool()>* is_obsolete = nullptr;
   };
 
@@ -91,7 +92,8 @@ class LockTable {
   // After release_lock_early, the version must be visible in the store by now.
   void release_lock(LockRequest& request);
 
-  bool has_pending_version(std::string_view key);
+  // Returns kInvalidLsn if `key` has no pending version.
+  Lsn get_pending_lsn(std::string_view key);
 
   // Returns false if `key` has a holder, a waiter or a pending version. Otherwise returns the
   // result of `function`, during which nobody acquires `key`. `function` must not wait.
