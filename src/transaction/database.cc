@@ -8,6 +8,7 @@
 #include "transaction/keys.h"
 #include "transaction/overlay.h"
 #include "transaction/primary_state.h"
+#include "transaction/spill_compactor.h"
 #include "types/row_codec.h"
 
 namespace walshift::transaction {
@@ -23,6 +24,7 @@ Database::Database(wal::Wal& wal, storage::Store& store, SpillOptions spill_opti
     : wal_(wal),
       store_(store),
       spill_directory_(std::move(spill_options)),
+      spill_compactor_(std::make_unique<SpillCompactor>()),
       applier_(std::make_unique<Applier>(store, catalog_history_)),
       primary_state_(std::make_shared<PrimaryState>(0, wal, store, spill_directory_)) {
   replace_snapshot(applier_->get_stored_lsn());

@@ -16,6 +16,7 @@
 namespace walshift::transaction {
 
 class Applier;
+class SpillCompactor;
 
 // Opens a store that can apply the row patches of commit records.
 std::unique_ptr<storage::Store> open_store(storage::StoreOptions options);
@@ -121,6 +122,7 @@ class Database {
   wal::Wal& wal_;
   storage::Store& store_;
   SpillDirectory spill_directory_;
+  const std::unique_ptr<SpillCompactor> spill_compactor_;
   catalog::History catalog_history_;
   const std::unique_ptr<Applier> applier_;
   runtime::Watermark applied_watermark_;

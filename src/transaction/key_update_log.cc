@@ -160,6 +160,11 @@ void KeyUpdateLog::add_spill(std::shared_ptr<const Spill> spill, Lsn commit_lsn)
   discard_unneeded_updates();  // The commit can be visible already.
 }
 
+bool KeyUpdateLog::has_spill(Lsn commit_lsn) const {
+  const std::lock_guard guard(mutex_);
+  return spills_.contains(commit_lsn);
+}
+
 // The spill stays until the run has all its updates, so a reader misses none.
 void KeyUpdateLog::compact_spill(Lsn commit_lsn) {
   std::unique_lock lock(mutex_);
@@ -191,13 +196,9 @@ void KeyUpdateLog::compact_spill(Lsn commit_lsn) {
 }
 
 void KeyUpdateLog::copy_spilled_updates(const Spill& spill, Lsn commit_lsn, Run& run) {
-  const auto is_retained = [&] {
-    const std::lock_guard guard(mutex_);
-    return spills_.contains(commit_lsn);
-  };
   Spill::Reader candidates(spill);
   Spill::Reader lookups(spill);
-  for (auto key = candidates.read_next_candidate_key(kind_); key && is_retained();) {
+  for (auto key = candidates.read_next_candidate_key(kind_); key && has_spill(commit_lsn);) {
     UpdateMap batch;
     std::vector<UpdateMap::iterator> updates;
     for (size_t size = 0; key && size < kMoveSize;

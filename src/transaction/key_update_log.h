@@ -47,6 +47,7 @@ class KeyUpdateLog {
   void add_update(const KeyUpdate& update, Lsn commit_lsn);
   // Adds all key updates of a chunked transaction, which stay on disk.
   void add_spill(std::shared_ptr<const Spill> spill, Lsn commit_lsn);
+  bool has_spill(Lsn commit_lsn) const;
   // If a reader retains the spill of the visible commit at `commit_lsn`, replaces it with its keys,
   // which need no file of their own. Ends early, without an exception, after an error or interrupt.
   void compact_spill(Lsn commit_lsn);

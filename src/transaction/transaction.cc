@@ -7,6 +7,7 @@
 #include "transaction/database.h"
 #include "transaction/primary_state.h"
 #include "transaction/record/chunk_writer.h"
+#include "transaction/spill_compactor.h"
 
 namespace walshift::transaction {
 namespace {
@@ -489,8 +490,7 @@ Lsn Transaction::commit() {
     wait_for_commit(end_lsn);
     if (workspace_->get_spill() != nullptr) {
       rollback();  // Releases the locks first.
-      primary_state_->get_key_update_log().compact_spill(end_lsn);
-      primary_state_->get_exclusive_update_log().compact_spill(end_lsn);
+      database_.spill_compactor_->add_commit(primary_state_, end_lsn);
     }
   }
   return end_lsn;
