@@ -334,7 +334,7 @@ class Transaction {
   LockedKey prepare_row_write(const LockedRow& row);
   LockedKey allocate_row_id_key(const catalog::Table& table);
   void add_row(const catalog::Table& table, const RowValues& values,
-               const catalog::Table* old_table);
+               const catalog::Table* old_table, const TableRow* old_row);
   static void check_key_size(std::string_view key,
                              std::initializer_list<std::string_view> stored_keys);
   bool add_index_entry(const IndexEntry& entry);

@@ -120,9 +120,11 @@ void Transaction::rewrite_table(const catalog::Table& old_table, const catalog::
                                 const std::function<void(RowValues&)>& convert_row) {
   check_writable("ALTER TABLE");
   const auto scan = open_latest_scan(old_table);
+  RowValues values;
   for (TableRow row; scan->read_row(row);) {
-    convert_row(row.values);
-    add_row(new_table, row.values, &old_table);
+    values = row.values;
+    convert_row(values);
+    add_row(new_table, values, &old_table, &row);
   }
   view_.write_count = workspace_->get_write_set().get_write_count();
 }

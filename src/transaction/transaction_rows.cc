@@ -12,6 +12,10 @@
 namespace walshift::transaction {
 namespace {
 
+constexpr size_t kMaxKeySize = size_t{64} << 10;
+
+bool is_too_long(std::string_view key) { return key.size() > kMaxKeySize; }
+
 bool has_changed_inputs(const catalog::Index& index, const RowValues& old_values,
                         const RowValues& new_values) {
   const auto has_changed = [&](catalog::AttributeNumber number) {
@@ -34,8 +38,6 @@ std::string_view encode_row(Workspace& workspace, const RowValues& values) {
 // so `key` is exempt if one of the `stored_keys` of its row exceeds it too.
 void Transaction::check_key_size(std::string_view key,
                                  std::initializer_list<std::string_view> stored_keys) {
-  static constexpr size_t kMaxKeySize = size_t{64} << 10;
-  const auto is_too_long = [](std::string_view bytes) { return bytes.size() > kMaxKeySize; };
   if (is_too_long(key) && std::ranges::none_of(stored_keys, is_too_long)) {
     throw Error(sql_state::kProgramLimitExceeded, "index row size {} exceeds maximum {}",
                 key.size(), kMaxKeySize)
@@ -99,19 +101,28 @@ Transaction::LockedKey Transaction::allocate_row_id_key(const catalog::Table& ta
              : LockedKey{get_workspace().copy_bytes(key)};
 }
 
-// `old_table` is set for a rewrite.
+// `old_table` and `old_row` are set for a rewrite.
 void Transaction::add_row(const catalog::Table& table, const RowValues& values,
-                          const catalog::Table* old_table) {
+                          const catalog::Table* old_table, const TableRow* old_row) {
   get_workspace().spill_if_due();
   const bool is_rewrite = old_table != nullptr;
-  const auto is_new_key = [&](const catalog::Index& index) {
-    return !is_rewrite || old_table->find_index(index.oid) == nullptr;
+  const auto make_old_key = [&](const catalog::Index& index) -> std::string {
+    const catalog::Index* old_index = is_rewrite ? old_table->find_index(index.oid) : nullptr;
+    if (old_index == nullptr) {
+      return {};
+    }
+    if (is_primary_key(*old_index)) {
+      return old_row->key;
+    }
+    const auto entry = try_make_index_entry(*old_table, *old_index, old_row->values, old_row->key,
+                                            options_.index_evaluator);
+    return entry ? entry->key : "";
   };
   const LockedKey locked = table.primary_key
                                ? lock_new_key(make_index_key(table, *table.primary_key, values))
                                : allocate_row_id_key(table);
-  if (table.primary_key && is_new_key(*table.primary_key)) {
-    check_key_size(locked.key, {});
+  if (table.primary_key && is_too_long(locked.key)) {
+    check_key_size(locked.key, {make_old_key(*table.primary_key)});
   }
   if (locked.value) {
     throw_unique_violation(*this, table, table.primary_key.value(), values, is_rewrite);
@@ -121,8 +132,8 @@ void Transaction::add_row(const catalog::Table& table, const RowValues& values,
   for (const catalog::Index& index : table.indexes) {
     const IndexEntry entry =
         make_index_entry(table, index, values, locked.key, options_.index_evaluator);
-    if (is_new_key(index)) {
-      check_key_size(entry.key, {locked.key});
+    if (is_too_long(entry.key)) {
+      check_key_size(entry.key, {locked.key, make_old_key(index)});
     }
     if (!add_index_entry(entry)) {
       throw_unique_violation(*this, table, index, values, is_rewrite);
@@ -133,7 +144,7 @@ void Transaction::add_row(const catalog::Table& table, const RowValues& values,
 void Transaction::insert_row(const catalog::Table& table, const RowValues& values) {
   check_writable("INSERT");
   track_publications();
-  add_row(table, values, /*old_table=*/nullptr);
+  add_row(table, values, /*old_table=*/nullptr, /*old_row=*/nullptr);
 }
 
 // Returns the key and the value of `row` in the memory of the current write set.

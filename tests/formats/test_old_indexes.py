@@ -24,8 +24,19 @@ def test_row_with_a_key_above_the_limit_stays_writable(node, tmp_path, table):
         node.execute(statement.format(table))
     assert node.execute(f"SELECT id, length(body) FROM {table} WHERE rank = 11") == [(11, 40001)]
     for statement in ["INSERT INTO {} VALUES (3, 3, repeat('Ä', 40000))",
-                      "UPDATE {} SET body = repeat('Ä', 40000) WHERE id = 12"]:
+                      "UPDATE {} SET body = repeat('Ä', 40000) WHERE id = 12",
+                      "ALTER TABLE {} ALTER body TYPE text USING id || repeat('Ä', 40000)"]:
         assert capture_sql_state(node, statement.format(table)) == "54000"
+
+
+@pytest.mark.parametrize("definition", [
+    "ALTER TABLE notes ADD PRIMARY KEY (body)", "ALTER TABLE notes ADD UNIQUE (body)",
+    "CREATE INDEX ON notes (lower(body))", "CREATE INDEX ON notes (body) WHERE body <> 'x'"])
+def test_rewrite_refuses_a_new_key_above_the_limit(node, definition):
+    node.execute(f"CREATE TABLE notes AS SELECT 'x' AS body; {definition}")
+    rewrite = "ALTER TABLE notes ALTER body TYPE text USING repeat(body, {})"
+    assert capture_sql_state(node, rewrite.format(70000)) == "54000"
+    node.execute(rewrite.format(60000))
 
 
 def test_key_above_the_limit_does_not_block_the_migration(node, tmp_path):

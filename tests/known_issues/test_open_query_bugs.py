@@ -4,7 +4,6 @@ import psycopg
 import pytest
 
 from bench.system import wait_until
-from tests.integration.slot_support import capture_sql_state
 from tests.known_issues.support import list_open_bugs, mark_open_bug
 
 ITEMS = ["CREATE TABLE items AS SELECT generate_series(1, 3) AS id", "CREATE SEQUENCE numbers"]
@@ -59,10 +58,3 @@ def test_lock_wait_rechecks_a_union_that_is_not_lateral(node, connect):
         wait_until(lambda: node.execute(
             "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'"), "the lock wait")
     assert reader.pgconn.get_result().ntuples == 1
-
-
-@mark_open_bug("key-limit-rejects-stored-rows")
-def test_rewrite_refuses_a_new_key_above_the_limit(node):
-    node.execute("CREATE TABLE notes (body text UNIQUE); INSERT INTO notes VALUES ('x')")
-    assert capture_sql_state(
-        node, "ALTER TABLE notes ALTER body TYPE text USING repeat(body, 3000000)") == "54000"
