@@ -7,10 +7,13 @@
   that is already migrated, each new primary compares them with their tables, and rebuilds those that differ.
   Duplicates are reported as `migration_blocked`. From format 3, the catalog marks an index that is new, verified
   or rebuilt, and queries use no other index with that cast.
-- **Cost and scope.** A scan for each such index, and queries do without it until the cluster has format 3. Until
-  the migration has filled its copy of a unique index, a duplicate of an old row is accepted and then blocks the
-  rebuild. Only a table scan in each write could prevent that. Checks and row filters
-  follow the new cast without a validation. A cast that keeps the old result until the migration was rejected,
-  because it would truncate stored values again.
-- **Test.** `test_index_on_a_cast_to_seconds_is_rebuilt` in `tests/formats/test_unicode_migration.py`, and
-  `test_interval_index_is_read_only_after_its_verification` in `tests/formats/test_old_indexes.py`.
+- **Before the rebuild.** A unique index lacks the keys of old rows, and has keys that no row has. Each primary's
+  first writer of a new key scans the table and puts the missing keys into a Bloom filter. A writer whose key is in
+  that filter scans for the duplicate. One that finds an entry checks its row, and removes the entry if it is
+  outdated. A lookup of the truncated key was rejected, because it misses predicates and sums of casts.
+- **Cost and scope.** Those scans, 4 MiB for the filter, and a scan to verify each index. Queries do without the
+  index until the cluster has format 3. With millions of old rows, false positives of the filter cause further
+  scans. Checks and row filters follow the new cast without a validation. A cast that keeps the old result until
+  the migration was rejected, because it would truncate stored values again.
+- **Test.** `test_index_on_a_cast_to_seconds_is_rebuilt` in `tests/formats/test_unicode_migration.py`, and the
+  two tests of interval indexes in `tests/formats/test_old_indexes.py`.

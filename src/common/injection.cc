@@ -1,6 +1,7 @@
 #include "common/injection.h"
 
 #include <csignal>
+#include <cstdlib>
 #include <map>
 #include <mutex>
 #include <string>
@@ -15,8 +16,15 @@ struct Point {
   uint64_t hit_count = 0;
 };
 
+using PointMap = std::map<std::string, Point, std::less<>>;
+
+PointMap make_initial_points() {
+  const char* name = kEnabled ? std::getenv("WALSHIFT_HELD_POINT") : nullptr;
+  return name != nullptr ? PointMap{{name, {.action = Action::kHold}}} : PointMap();
+}
+
 std::mutex points_mutex;
-std::map<std::string, Point, std::less<>> points;
+PointMap points = make_initial_points();
 
 }  // namespace
 

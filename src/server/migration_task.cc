@@ -55,6 +55,7 @@ class BackgroundSession final : public sql::SessionContext {
 // Returns what prevented the migration, if anything did.
 std::optional<Problem> attempt_migration(const ServerContext& server, Term term,
                                          bool changes_rules) {
+  runtime::pause_at_injection_point("migration_before_attempt");
   std::string cause;
   try {
     BackgroundSession session(server, term);

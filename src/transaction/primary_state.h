@@ -8,6 +8,7 @@
 #include "runtime/wait.h"
 #include "transaction/counters.h"
 #include "transaction/key_update_log.h"
+#include "transaction/missing_key_filter.h"
 #include "transaction/publication_events.h"
 #include "transaction/workspace.h"
 #include "wal/wal.h"
@@ -37,6 +38,7 @@ class PrimaryState {
   Counters& get_counters() { return counters_; }
   KeyUpdateLog& get_key_update_log() { return key_update_log_; }
   KeyUpdateLog& get_exclusive_update_log() { return exclusive_update_log_; }
+  MissingKeyFilter& get_missing_key_filter() { return missing_key_filter_; }
   PublicationEvents& get_publication_events() { return publication_events_; }
 
   // Returns the end LSN, or nullopt if the barrier or `condition` rejects it. Throws 40001 if the
@@ -86,6 +88,7 @@ class PrimaryState {
   Counters counters_;
   KeyUpdateLog key_update_log_{spill_directory_};
   KeyUpdateLog exclusive_update_log_{spill_directory_, KeyUpdateKind::kExclusiveUpdate};
+  MissingKeyFilter missing_key_filter_;
   PublicationEvents publication_events_;
   runtime::Watermark resolved_watermark_;  // Records up to it are published or lost.
   std::atomic<Lsn> term_end_lsn_ = kMaxLsn;

@@ -61,6 +61,9 @@ class IndexEvaluator {
   virtual std::optional<RowValues> evaluate_key(const catalog::Table& table,
                                                 const catalog::Index& index,
                                                 const RowValues& row) = 0;
+
+  // Returns whether release 0.1.0 can have stored other keys in `index` than evaluate_key gives.
+  virtual bool may_have_outdated_keys(const catalog::Table& table, const catalog::Index& index) = 0;
 };
 
 // Returns the key of the row whose primary key columns, in index order, are `key_values`.

@@ -338,6 +338,8 @@ class Transaction {
   static void check_key_size(std::string_view key,
                              std::initializer_list<std::string_view> stored_keys);
   bool add_index_entry(const IndexEntry& entry);
+  bool add_new_index_key(const catalog::Table& table, const catalog::Index& index,
+                         const IndexEntry& entry, std::string_view row_key);
   void remove_index_entry(const IndexEntry& entry);
   IndexEntry search_index_entry(const catalog::Table& table, const catalog::Index& index,
                                 std::string_view row_key);
@@ -350,6 +352,14 @@ class Transaction {
 
   // transaction_ddl.cc
   void check_table_unchanged(const catalog::Table& table);
+  bool may_have_outdated_keys(const catalog::Table& table, const catalog::Index& index) const;
+  void remove_outdated_entry(const catalog::Table& table, const catalog::Index& index,
+                             std::string_view key, std::string_view written_row_key);
+  void collect_missing_keys(const catalog::Table& table, const catalog::Index& index);
+  std::optional<std::string> find_missing_entry_value(const catalog::Table& table,
+                                                      const catalog::Index& index,
+                                                      std::string_view key,
+                                                      std::string_view ignored_row_key);
 
   Database& database_;
   TransactionOptions options_;

@@ -308,9 +308,14 @@ std::optional<Transaction::LockedKey> Transaction::lock_conflicting_key(const ca
   if (!key) {
     return std::nullopt;
   }
-  const LockedKey locked = lock_key(*key);
+  remove_outdated_entry(table, index, *key, /*written_row_key=*/{});
+  LockedKey locked = lock_key(*key);
   if (!locked.value) {
-    return std::nullopt;
+    const auto value = find_missing_entry_value(table, index, *key, /*ignored_row_key=*/{});
+    if (!value) {
+      return std::nullopt;
+    }
+    locked.value = workspace_->copy_bytes(*value);
   }
   if (is_repeatable_read() && locked.lsn > view_.snapshot->lsn) {
     throw_concurrent_write("update");

@@ -61,6 +61,16 @@ bool Transaction::add_index_entry(const IndexEntry& entry) {
   return true;
 }
 
+// Like add_index_entry, for a key that the row at `row_key` has just received.
+bool Transaction::add_new_index_key(const catalog::Table& table, const catalog::Index& index,
+                                    const IndexEntry& entry, std::string_view row_key) {
+  if (!entry.is_unique()) {
+    return add_index_entry(entry);
+  }
+  remove_outdated_entry(table, index, entry.key, row_key);
+  return add_index_entry(entry) && !find_missing_entry_value(table, index, entry.key, row_key);
+}
+
 void Transaction::remove_index_entry(const IndexEntry& entry) {
   if (entry.key.empty()) {
     return;
@@ -135,7 +145,7 @@ void Transaction::add_row(const catalog::Table& table, const RowValues& values,
     if (is_too_long(entry.key)) {
       check_key_size(entry.key, {locked.key, make_old_key(index)});
     }
-    if (!add_index_entry(entry)) {
+    if (!add_new_index_key(table, index, entry, locked.key)) {
       throw_unique_violation(*this, table, index, values, is_rewrite);
     }
   }
@@ -212,7 +222,9 @@ void Transaction::update_row(const catalog::Table& table, const LockedRow& row,
     if (old_entry) {
       remove_index_entry(*old_entry);
     }
-    if (!add_index_entry(*new_entry)) {
+    const bool keeps_key = old_entry && old_entry->key == new_entry->key;
+    if (keeps_key ? !add_index_entry(*new_entry)
+                  : !add_new_index_key(table, index, *new_entry, new_key)) {
       throw_unique_violation(*this, table, index, new_values);
     }
   }

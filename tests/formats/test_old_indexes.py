@@ -9,7 +9,7 @@ import pytest
 from bench.system import wait_until
 from tests.formats.test_formats import restore_archive
 from tests.formats.test_unicode_migration import get_problem, has_unicode_rules
-from tests.integration.slot_support import capture_sql_state
+from tests.integration.slot_support import SUCCESS, capture_sql_state, hold_injection_point
 
 
 @pytest.mark.parametrize("table", ["notes", "pages"])
@@ -62,3 +62,29 @@ def test_interval_index_is_read_only_after_its_verification(node, tmp_path):
     node.execute("DROP INDEX pause_durations;"
                  "CREATE INDEX new_durations ON pauses ((duration::interval second))")
     assert uses_index(pause_query, "new_durations")
+
+
+@pytest.mark.parametrize("archive_name", ["old_keys.tar.xz", "migrated_old_keys.tar.xz"])
+def test_interval_index_is_unique_before_its_rebuild(node, tmp_path, monkeypatch, archive_name):
+    monkeypatch.setenv("WALSHIFT_HELD_POINT", "migration_before_attempt")
+    restore_archive(archive_name, node, tmp_path)
+    # Rows 1 and 2 have 4.75 s and 7.5 s, and their entries have 4 s and 7 s.
+    upsert = ("INSERT INTO scans VALUES (8, '{}') ON CONFLICT ((duration::interval second))"
+              " DO UPDATE SET duration = excluded.duration RETURNING id")
+    with hold_injection_point(node, "migration_before_attempt"), node.connect() as session:
+        for statement, expected in [
+                ("DELETE FROM scans WHERE id = 1; INSERT INTO scans VALUES (8, '4.75 s')", SUCCESS),
+                ("INSERT INTO scans VALUES (8, '4.75 s')", "23505"),
+                ("UPDATE scans SET duration = '7.5 s' WHERE id = 1", "23505"),
+                ("UPDATE scans SET duration = '4 s' WHERE id = 1", SUCCESS),
+                ("UPDATE scans SET id = -id; INSERT INTO scans VALUES (8, '7.5 s')", "23505"),
+                ("INSERT INTO scans VALUES (8, '9 s')", "23505"),
+                ("INSERT INTO scans VALUES (8, '4 s')", SUCCESS),
+                ("INSERT INTO scans VALUES (8, '4 s'), (9, '4 s')", "23505")]:
+            assert capture_sql_state(session, f"BEGIN; {statement}") == expected, statement
+            session.execute("ROLLBACK")
+        assert node.execute(upsert.format("7.5 s")) == [(2,)]
+        assert node.execute(upsert.format("7 s")) == [(8,)]
+    query = "SELECT id FROM scans WHERE duration::interval second = '7 s'"
+    wait_until(lambda: "scan_durations" in str(node.execute(f"EXPLAIN {query}")))
+    assert node.execute(query) == [(8,)]

@@ -65,6 +65,15 @@ def test_waiting_migration_admits_no_new_conflict(old_node, statement, error, dr
     old_node.execute(f"{drop}; {statement}")
 
 
+@pytest.mark.parametrize("change", ["DELETE FROM names", "UPDATE names SET name = id"])
+def test_remaining_row_of_a_conflict_keeps_its_key(old_node, change):
+    insert = "INSERT INTO names VALUES (7, 'MÜLLER')"
+    # One transaction, so that no attempt of the migration can add the entry of row 2.
+    for write in [insert, "UPDATE names SET name = 'MÜLLER' WHERE id = 4"]:
+        assert capture_sql_state(old_node, f"{change} WHERE id = 1; {write}") == "23505"
+    old_node.execute(f"{change} WHERE id <= 2; {insert}")
+
+
 @pytest.mark.parametrize("has_c_collation", [False, True])
 def test_no_copy_outlives_its_index_or_check(old_node, has_c_collation):
     old_node.execute(f"SELECT injection_points_attach('{SWITCH_POINT}', 'hold')")

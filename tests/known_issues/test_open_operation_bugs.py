@@ -3,11 +3,9 @@
 import shutil
 
 from bench.cluster import Cluster
-from bench.system import CommandError, run_command, wait_until
-from tests.formats.test_formats import restore_archive
-from tests.formats.test_unicode_migration import get_problem
+from bench.system import CommandError, run_command
 from tests.integration.slot_support import CREATE_TABLE, SUCCESS, capture_sql_state
-from tests.known_issues.support import (UNSHARE, check_result, launch_node, mark_open_bug,
+from tests.known_issues.support import (UNSHARE, launch_node, mark_open_bug,
                                         poll_condition, restore_primary)
 
 
@@ -32,15 +30,6 @@ def test_forced_primary_behind_a_partition_does_not_commit(cluster):
                          check=False, timeout=60)
     assert ("INSERT 0 1" not in result.stdout
             or capture_sql_state(cluster.nodes[0], "INSERT INTO items VALUES (1)") != SUCCESS)
-
-
-@mark_open_bug("blocked-migration-admits-conflicts", is_race=True)
-def test_blocked_migration_refuses_a_new_conflict(node, tmp_path):
-    restore_archive("ascii_rules.tar.xz", node, tmp_path)
-    wait_until(lambda: get_problem(node), "migration_blocked")
-    node.execute("DELETE FROM names WHERE id = 1")  # Trigger.
-    check_result(capture_sql_state(node, "INSERT INTO names VALUES (7, 'MÜLLER')"), "23505",
-                 known_failure=SUCCESS)
 
 
 @mark_open_bug("single-node-copy-elects-itself")

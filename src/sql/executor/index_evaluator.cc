@@ -27,11 +27,16 @@ class SessionIndexEvaluator final : public transaction::IndexEvaluator {
     return key;
   }
 
+  bool may_have_outdated_keys(const catalog::Table& table, const catalog::Index& index) override {
+    return !index.has_verified_keys && get_compiled_index(table, index).has_cast_to_seconds;
+  }
+
  private:
   // A pointer is null where the index has no expression.
   struct CompiledIndex {
     std::unique_ptr<StandaloneEvaluator> predicate;
     std::vector<std::unique_ptr<StandaloneEvaluator>> elements;
+    bool has_cast_to_seconds = false;
   };
 
   static constexpr size_t kMaxIndexCount = 256;
@@ -39,17 +44,18 @@ class SessionIndexEvaluator final : public transaction::IndexEvaluator {
   std::unique_ptr<StandaloneEvaluator> compile_expression(const std::string& text,
                                                           const catalog::Table& table,
                                                           const catalog::Index& index,
-                                                          types::Type type) {
+                                                          types::Type type,
+                                                          CompiledIndex& compiled) {
     if (text.empty()) {
       return nullptr;
     }
     BindEnvironment environment{*session_.get_transaction().get_catalog(),
                                 session_.get_functions()};
     environment.uses_unicode_rules |= index.replaced_oid != kInvalidOid;
-    return std::make_unique<StandaloneEvaluator>(
-        bind_table_expression(*parse_expression(text), table, type, "index expressions",
-                              environment),
-        session_);
+    StandaloneExpression bound = bind_table_expression(*parse_expression(text), table, type,
+                                                       "index expressions", environment);
+    compiled.has_cast_to_seconds |= has_cast_to_seconds(bound.expression);
+    return std::make_unique<StandaloneEvaluator>(std::move(bound), session_);
   }
 
   const CompiledIndex& get_compiled_index(const catalog::Table& table,
@@ -57,10 +63,11 @@ class SessionIndexEvaluator final : public transaction::IndexEvaluator {
     if (const auto cached = indexes_.find(index.storage_id); cached != indexes_.end()) {
       return cached->second;
     }
-    CompiledIndex compiled{compile_expression(index.predicate, table, index, types::kBool)};
+    CompiledIndex compiled;
+    compiled.predicate = compile_expression(index.predicate, table, index, types::kBool, compiled);
     for (const catalog::IndexElement& element : index.elements) {
       compiled.elements.push_back(
-          compile_expression(element.expression, table, index, element.type));
+          compile_expression(element.expression, table, index, element.type, compiled));
     }
     if (indexes_.size() == kMaxIndexCount) {
       indexes_.clear();
