@@ -11,8 +11,10 @@ A commit's wait for row memory ignored all but fatal interrupts, although it pre
 cancellation now rolls the transaction back (`test_commit_that_waits_for_row_memory_can_be_cancelled` in
 `tests/integration/test_session_memory.py`).
 
-**Still open.** RE2 and libpg_query have no way to stop a call, so a cancelled search keeps its thread and
-parsing overruns a timeout. A large client message waits for memory before it is read, and no statement runs
-then. A cancellation would have to discard the unread message, which was not tried.
+A large client message waits for memory before it is read, and that wait ignored cancellation because no statement
+ran yet. A cancel request now ends it: the session discards the message in small pieces and answers it with 57014.
+A cancel request from before the wait, while the session was idle, has no effect
+(`tests/integration/test_message_memory_waits.py`).
 
-`test_wait_of_a_message_for_memory_is_cancelled` in `tests/known_issues` shows the message's wait.
+**Still open.** RE2 and libpg_query have no way to stop a call, so a cancelled search keeps its thread and
+parsing overruns a timeout.

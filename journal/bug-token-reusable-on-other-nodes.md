@@ -16,6 +16,11 @@ the file `revoked_tokens`: every second, before a terminated session ends, and a
 log, which would add a commit to each move. If all members are killed within a second of a move, its old token is
 still accepted.
 
+**A withdrawn attempt** made a moved session wait for the file before its first response. That passed the test of a
+kill, but put about three syncs into every move. With syncs of 20 and 50 ms, the response took 74 and 144 ms instead
+of 3 and 5 (medians of nine moves, testing build, loaded machine), of a switchover's 200 ms. It also left a window
+that no fix can close: a used token must stay valid until the relay has its successor, because a kill can lose that.
+
 **Test.** `test_terminated_session_does_not_resume_on_another_node` in
 `tests/integration/test_former_primaries.py`, and the tests `*_after_a_restart` in
 `tests/integration/test_session_tokens.py`.

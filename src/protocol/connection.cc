@@ -48,7 +48,36 @@ auto Connection::record_wait() {
 
 std::optional<Message> Connection::read_message(TimePoint deadline,
                                                 runtime::Interrupts interrupts) {
-  const std::optional<std::string_view> frame = read_frame(1, deadline, interrupts);
+  return make_message(read_frame(1, deadline, interrupts));
+}
+
+std::optional<Message> Connection::read_cancelable_message(TimePoint deadline,
+                                                           WaitCallback before_wait) {
+  return make_message(read_frame(1, deadline, runtime::Interrupts::kFatalOnly, &before_wait));
+}
+
+std::optional<Message> Connection::discard_message(TimePoint deadline) {
+  const FrontendType type = peek_message_type();
+  size_t remaining_size = get_frame_size(1);
+  input_offset_ += remaining_size;
+  const auto wait = record_wait();
+  while (remaining_size > input_end_ - input_start_) {
+    remaining_size -= input_end_ - std::exchange(input_start_, input_end_);
+    runtime::yield_if_due(runtime::Interrupts::kFatalOnly);
+    if (const std::optional<size_t> size = transport_->try_read(reserve_input())) {
+      add_input(*size);
+    } else if (get_monotonic_time() >= deadline) {
+      return std::nullopt;
+    } else {
+      runtime::Task::get_current().check_interrupts(runtime::Interrupts::kFatalOnly);
+      wait_for_input(deadline);
+    }
+  }
+  input_start_ += remaining_size;
+  return Message{type, {}};
+}
+
+std::optional<Message> Connection::make_message(std::optional<std::string_view> frame) {
   if (!frame) {
     return std::nullopt;
   }
@@ -111,7 +140,8 @@ size_t Connection::get_frame_size(size_t type_size) const {
 }
 
 std::optional<std::string_view> Connection::read_frame(size_t type_size, TimePoint deadline,
-                                                       runtime::Interrupts interrupts) {
+                                                       runtime::Interrupts interrupts,
+                                                       const WaitCallback* before_wait) {
   if (message_memory_ && input_start_ != 0) [[unlikely]] {
     shrink_input();
   }
@@ -123,9 +153,15 @@ std::optional<std::string_view> Connection::read_frame(size_t type_size, TimePoi
       input_start_ += frame_size;
       return frame;
     }
-    if (frame_size > runtime::MemoryPool::kMaxExemptSize && !message_memory_ &&
-        !acquire_message_memory(frame_size, deadline, interrupts)) {
-      return std::nullopt;
+    if (frame_size > runtime::MemoryPool::kMaxExemptSize && !message_memory_) {
+      if (before_wait != nullptr) {
+        (*before_wait)();
+      }
+      if (!acquire_message_memory(
+              frame_size, deadline,
+              before_wait != nullptr ? runtime::Interrupts::kAll : interrupts)) {
+        return std::nullopt;
+      }
     }
     if (deadline == kNoDeadline && !message_memory_) {
       add_input(transport_->read_some(reserve_input(), kNoDeadline, interrupts));

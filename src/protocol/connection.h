@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <functional>
 #include <optional>
@@ -34,6 +36,15 @@ class Connection {
   std::optional<Message> read_message(
       TimePoint deadline = kNoDeadline,
       runtime::Interrupts interrupts = runtime::Interrupts::kFatalOnly);
+
+  // Like read_message, but any interrupt ends a large message's wait for memory, which
+  // `before_wait` precedes. Every other error is fatal.
+  using WaitCallback = absl::FunctionRef<void()>;
+  std::optional<Message> read_cancelable_message(TimePoint deadline, WaitCallback before_wait);
+
+  // Consumes the message whose wait was interrupted, and returns it without its body. After nullopt
+  // at `deadline`, no message can be read.
+  std::optional<Message> discard_message(TimePoint deadline);
 
   // Like read_message, but never waits.
   std::optional<Message> try_read_message() { return read_message(TimePoint::min()); }
@@ -126,7 +137,9 @@ class Connection {
   // `type_size` is 1 for a message and 0 for a startup packet. A frame includes its header.
   size_t get_frame_size(size_t type_size) const;  // 0 if the header is incomplete.
   std::optional<std::string_view> read_frame(size_t type_size, TimePoint deadline,
-                                             runtime::Interrupts interrupts);
+                                             runtime::Interrupts interrupts,
+                                             const WaitCallback* before_wait = nullptr);
+  std::optional<Message> make_message(std::optional<std::string_view> frame);
   bool acquire_message_memory(size_t frame_size, TimePoint deadline,
                               runtime::Interrupts interrupts);
   [[nodiscard]] auto record_wait();

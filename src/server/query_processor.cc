@@ -78,6 +78,15 @@ bool is_copy_message(FrontendType type) {
          type == FrontendType::kCopyFail;
 }
 
+protocol::Message check_idle_timeout(const std::optional<protocol::Message>& message) {
+  if (!message) {
+    throw Error(sql_state::kIdleInTransactionSessionTimeout,
+                "terminating connection due to idle-in-transaction timeout")
+        .mark_fatal();
+  }
+  return *message;
+}
+
 std::pair<BackendType, std::string_view> read_backend_message(MessageReader& output) {
   const auto type = output.read_fixed<BackendType>();
   return {type, output.read_bytes(output.read_big_endian<uint32_t>() - sizeof(uint32_t))};
@@ -150,9 +159,7 @@ class QueryProcessor {
         continue;
       }
       if (std::exchange(is_paused_by_flush_, false)) {
-        // The client may have been idle, and a late cancel request must not hit its next statement.
-        session_.get_status().task->clear_interrupts();
-        session_.end_statement();
+        clear_late_interrupts();
       }
       try {
         // What remains of an earlier COPY gets no response.
@@ -306,23 +313,51 @@ class QueryProcessor {
     // A client that pipelines reads never makes its session wait.
     runtime::yield_if_due(runtime::Interrupts::kFatalOnly);
     if (session_.has_request_memory()) [[unlikely]] {
-      if (const auto message = connection_.read_message(make_deadline(kRequestMemoryTimeout))) {
+      if (const auto message = try_read_message(make_deadline(kRequestMemoryTimeout))) {
         return *message;
       }
       session_.release_request_memory();
     }
-    TimePoint deadline = kNoDeadline;
-    if (block_.is_explicit()) {
-      const Duration timeout =
-          session_.get_settings().get_duration(Setting::kIdleInTransactionSessionTimeout);
-      deadline = timeout > 0ms ? make_deadline(timeout) : kNoDeadline;
+    return check_idle_timeout(try_read_message(get_idle_deadline()));
+  }
+
+  TimePoint get_idle_deadline() const {
+    if (!block_.is_explicit()) {
+      return kNoDeadline;
     }
-    if (const std::optional<protocol::Message> message = connection_.read_message(deadline)) {
-      return *message;
+    const Duration timeout =
+        session_.get_settings().get_duration(Setting::kIdleInTransactionSessionTimeout);
+    return timeout > 0ms ? make_deadline(timeout) : kNoDeadline;
+  }
+
+  // A message whose wait for memory was interrupted has no body, and gets request_error_.
+  std::optional<protocol::Message> try_read_message(TimePoint deadline) {
+    if (message_offset_ == UINT64_MAX) [[unlikely]] {
+      return connection_.read_message(deadline);  // Answered input cannot fail.
     }
-    throw Error(sql_state::kIdleInTransactionSessionTimeout,
-                "terminating connection due to idle-in-transaction timeout")
-        .mark_fatal();
+    try {
+      return connection_.read_cancelable_message(deadline, [this] {
+        if (is_paused_by_flush_ || session_.get_status().state != SessionState::kActive) {
+          clear_late_interrupts();
+        }
+      });
+    } catch (const Error& error) {
+      if (error.is_fatal()) {
+        throw;
+      }
+      if (!request_error_ && !is_skipping_until_sync_ &&
+          !is_copy_message(connection_.peek_message_type())) {
+        request_error_ = error;
+      }
+    }
+    session_.release_request_memory();
+    return check_idle_timeout(connection_.discard_message(get_idle_deadline()));
+  }
+
+  // The client may have been idle, and a late cancel request must not hit its next statement.
+  void clear_late_interrupts() {
+    session_.get_status().task->clear_interrupts();
+    session_.end_statement();
   }
 
   void dispatch_message(const protocol::Message& message) {

@@ -6,7 +6,6 @@ import subprocess
 import time
 
 import psycopg2
-import pytest
 from relay_support import RawSession
 from test_link_failures import read_final_sql_states, wait_for_lock_wait
 from test_session_resumption import start_proxied_gateway
@@ -81,23 +80,6 @@ def test_chains_of_lock_waiters_leave_memory_for_the_holder(start_cluster, conne
     wait_until(lambda: capture_sql_state(probe, INSERT_WIDE_ROW) == "57014", "a full memory pool")
     holder.execute("SET statement_timeout = '3s'")
     check_result(capture_sql_state(holder, INSERT_WIDE_ROW), SUCCESS, known_failure="57014")
-
-
-@mark_open_bug("cancellation-ignored", is_race=True)
-def test_wait_of_a_message_for_memory_is_cancelled(start_cluster, connect):
-    [node] = start_cluster(1, {"memory_budget": "64MB"}).nodes
-    connect(node).execute("SELECT pg_advisory_lock(1)")
-    for waiter_count in range(100):
-        session = connect(node)
-        session.pgconn.send_query_params(b"SELECT pg_advisory_xact_lock(1), $1::text",
-                                         [b"x" * 900_000])
-        if not poll_condition(
-                lambda: not session.pgconn.flush() and count_lock_waiters(node) > waiter_count, 2):
-            break
-    else:
-        pytest.fail("no message waits for memory")
-    session.cancel()
-    assert poll_response(session, 2)
 
 
 @mark_open_bug("slow-consumer-counts-as-stalled", is_race=True)
