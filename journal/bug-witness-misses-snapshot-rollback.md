@@ -6,8 +6,7 @@
 - **Cause:** the snapshot rolls back the process, the witness and the disk together. A running node also
   ignored a peer that remembered more of its WAL.
 - **Fix:** partial. A running node now recovers like an older copy when its primary, or any
-  peer while it has none, remembers more. That needs a
-  cluster that was never forced or restored, where the report cannot stem from another history.
+  peer while it has none, remembers more.
 - **Test:** `MemberFaultTest.RunningNodeWithLessThanAPeerRemembersRecovers` in
   `tests/unit/consensus/member_fault_test.cc`.
 - **What remains:** if the only nodes that saw the later acknowledgments are down, every bit that the
@@ -19,7 +18,12 @@
   states of B and C are equal in both. Treating each jump of the wall clock as a reboot would stop the first
   election after every suspend or clock step, and miss a guest whose clock resumes too. Writing each commit to
   C as well would stop commits whenever one node is down.
-- **After a force or restore:** the check of a running node stays off, because a peer's report does not say to
-  which history it refers, and a false alarm can block an election. Discarding the reports at each new epoch
-  would weaken the check at startup after a force that a majority has refused. A report with its term could
-  close this case; that has not been built.
+- **After a force or restore:** the first fix left the check off there, because a report did not say to which
+  history it referred, and a false alarm can block an election. It also ignored a standby's reply that came
+  before the resumed node had timed out its old primary, and a voter probes only once per connection. Now each
+  node also keeps the highest report of the latest epoch, with its term, and sends both from format 3 on. A
+  running node accepts a report of its primary's term, or, without a primary, one of its log's epoch or a later
+  one. The check at startup still uses the highest report of all epochs, which matters after a force that a
+  majority has refused.
+- **Tests of that:** `MemberFaultTest.NodeFromAMemorySnapshotElectsNobodyInAnyEpoch` and
+  `RunningNodeIgnoresAReportOfAnEarlierEpoch`, in the simulator only. A peer of 0.2.0 gets the earlier rule.

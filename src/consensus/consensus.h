@@ -6,6 +6,7 @@
 #include <random>
 #include <vector>
 
+#include "common/history_epoch.h"
 #include "consensus/link_quality.h"
 #include "consensus/messages.h"
 #include "consensus/replay_progress.h"
@@ -103,6 +104,7 @@ struct MemberState {
   // The committed WAL on the member's disk, by the latest report and by the highest one.
   Lsn durable_lsn = kInvalidLsn;
   Lsn highest_durable_lsn = kInvalidLsn;
+  EpochReport epoch_report;
 
   // Replies to this node's probes.
   bool has_replied = false;
@@ -133,9 +135,11 @@ struct MemberState {
     return is_connected && progress.acknowledgment.is_voter && progress.acknowledged_at > since;
   }
 
-  void record_durable_lsn(Lsn lsn) {
+  void record_durable_lsn(Lsn lsn, Term term) {
     durable_lsn = lsn;
     highest_durable_lsn = std::max(highest_durable_lsn, lsn);
+    const bool is_same_epoch = get_history_epoch(term) == get_history_epoch(epoch_report.term);
+    epoch_report = {term, is_same_epoch ? std::max(epoch_report.durable_lsn, lsn) : lsn};
   }
 };
 
@@ -206,6 +210,9 @@ class Consensus {
 
   // Returns whether the primary appears to commit without this standby's acknowledgments.
   bool can_peers_commit() const;
+
+  // Returns whether the latest heartbeat has shown commits that this standby has not received.
+  bool has_backlog() const;
 
   // Returns whether the log may be extended to `end` with records from an upstream.
   bool can_replicate(wal::LogPosition end) const;
@@ -303,6 +310,7 @@ class Consensus {
   void process_message(MemberState& sender, const ProbeReply& reply, TimePoint now);
   void compare_disk_with_witness();
   void mark_disk_outdated(std::string_view cause);
+  bool is_rollback_evident(NodeId sender_id, const ProbeReply& reply) const;
   void set_recovery_target(Lsn primary_end_lsn);
   bool is_disk_verified() const;
   std::vector<Member> list_unconfirmed_members() const;

@@ -65,6 +65,7 @@ void Consensus::forget_lost_commits(Lsn primary_end_lsn) {
   for (auto& [id, member] : members_) {
     member.durable_lsn = std::min(member.durable_lsn, primary_end_lsn);
     member.highest_durable_lsn = std::min(member.highest_durable_lsn, primary_end_lsn);
+    member.epoch_report.durable_lsn = std::min(member.epoch_report.durable_lsn, primary_end_lsn);
   }
 }
 

@@ -23,17 +23,26 @@ struct Probe {
   auto get_fields() { return std::tie(sent_at); }
 };
 
+// The most committed WAL that a member has had on disk, by the primaries of one history epoch.
+struct EpochReport {
+  Term term = 0;  // Of the latest such primary, or 0 if there is no report.
+  Lsn durable_lsn = kInvalidLsn;
+
+  auto get_fields() { return std::tie(term, durable_lsn); }
+};
+
 struct ProbeReply {
   TimePoint probe_sent_at = kNever;
   Term term = 0;
   bool is_recovering = false;
   Lsn highest_durable_lsn = kInvalidLsn;  // Committed WAL that the recipient once had on disk.
   bool is_forced_primary = false;
-  Membership membership;  // The newest one that the sender has heard of.
+  Membership membership;     // The newest one that the sender has heard of.
+  EpochReport epoch_report;  // About the recipient.
 
   auto get_fields() {
     return std::tie(probe_sent_at, term, is_recovering, highest_durable_lsn, is_forced_primary,
-                    codec::version_1::kSized, membership);
+                    codec::version_1::kSized, membership, codec::kSinceVersion3, epoch_report);
   }
 };
 

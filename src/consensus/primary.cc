@@ -136,7 +136,7 @@ void Consensus::evaluate_quorum(TimePoint now) {
   }
   for (auto& [id, member] : members_) {
     if (const Acknowledgment& report = member.progress.acknowledgment; report.term == state_.term) {
-      member.record_durable_lsn(std::min(report.flush_position.lsn, commit_lsn_));
+      member.record_durable_lsn(std::min(report.flush_position.lsn, commit_lsn_), state_.term);
     }
   }
 

@@ -51,9 +51,28 @@ void Consensus::mark_disk_outdated(std::string_view cause) {
 }
 
 void Consensus::process_message(MemberState& sender, const Probe& probe, TimePoint /*now*/) {
-  send_message(sender.id,
-               ProbeReply{probe.sent_at, state_.term, state_.is_recovering,
-                          sender.highest_durable_lsn, is_forced_primary_, announced_membership_});
+  send_message(sender.id, ProbeReply{probe.sent_at, state_.term, state_.is_recovering,
+                                     sender.highest_durable_lsn, is_forced_primary_,
+                                     announced_membership_, sender.epoch_report});
+}
+
+// Committed WAL is never truncated, so a shorter log means an older disk. A node that has caught
+// up since it started has everything, unless its machine has resumed from a memory snapshot. It
+// ignores a report that may stem from another history than its own.
+bool Consensus::is_rollback_evident(NodeId sender_id, const ProbeReply& reply) const {
+  const wal::LogPosition end = environment_.get_flush_position();
+  if (catch_up_lsn_ == kInvalidLsn) {
+    return reply.highest_durable_lsn > end.lsn;
+  }
+  const bool follows_other_node = primary_id_ != kNoNode && primary_id_ != sender_id;
+  const EpochReport& report = reply.epoch_report;
+  if (report.term == 0) {  // As from every peer before version 3.
+    return reply.highest_durable_lsn > end.lsn && get_history_epoch(state_.term) == 0 &&
+           !follows_other_node;
+  }
+  return report.durable_lsn > end.lsn &&
+         (follows_other_node ? report.term == state_.term
+                             : get_history_epoch(report.term) >= get_history_epoch(end.term));
 }
 
 void Consensus::process_message(MemberState& sender, const ProbeReply& reply, TimePoint now) {
@@ -66,13 +85,7 @@ void Consensus::process_message(MemberState& sender, const ProbeReply& reply, Ti
     observe_term(reply.term, now);
   }
   observe_membership(reply.membership);
-  // Committed WAL is never truncated, so a shorter log means an older disk. A node that has caught
-  // up since it started has everything, unless its machine has resumed from a memory snapshot. It
-  // ignores a report that may stem from another history than its primary's.
-  const bool is_same_history =
-      get_history_epoch(state_.term) == 0 && (primary_id_ == kNoNode || primary_id_ == sender.id);
-  if (reply.highest_durable_lsn > environment_.get_flush_position().lsn && !is_forced_primary_ &&
-      !state_.is_recovering && (catch_up_lsn_ == kInvalidLsn || is_same_history)) {
+  if (!is_forced_primary_ && !state_.is_recovering && is_rollback_evident(sender.id, reply)) {
     step_down(now);
     if (catch_up_lsn_ != kInvalidLsn) {
       started_at_ = now;

@@ -38,7 +38,7 @@ void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat,
   set_announced_membership(heartbeat.membership);
   const std::vector<Member>& members = announced_membership_.members;
   for (size_t index = 0; index < std::min(members.size(), heartbeat.durable_lsns.size()); ++index) {
-    get_member(members[index].id).record_durable_lsn(heartbeat.durable_lsns[index]);
+    get_member(members[index].id).record_durable_lsn(heartbeat.durable_lsns[index], heartbeat.term);
   }
   advance_commit_lsn(std::min(heartbeat.commit_lsn, environment_.get_insert_position().lsn));
 
@@ -159,6 +159,10 @@ bool Consensus::can_peers_commit() const {
   return !are_commits_stalled_ &&
          announced_membership_.find_quorum_value(
              get_commit_quorum, [&](NodeId id) { return members_.at(id).is_connected; });
+}
+
+bool Consensus::has_backlog() const {
+  return !is_primary() && !conflict_ && heartbeat_commit_lsn_ > commit_lsn_;
 }
 
 bool Consensus::can_replicate(wal::LogPosition end) const {

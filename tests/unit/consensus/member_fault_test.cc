@@ -7,6 +7,17 @@
 namespace walshift::consensus {
 namespace {
 
+void force_first_node(SimulatedCluster& cluster) {
+  cluster.isolate_node(1);
+  cluster.run_for(200ms);  // Node 1 flushes every commit.
+  cluster.crash_node(1);
+  cluster.get_node(1).disk.state = {
+      .term = get_next_epoch_term(1), .is_recovering = false, .is_primary_forced = true};
+  cluster.blocked_links.clear();
+  cluster.start_node(1);
+  ASSERT_TRUE(cluster.run_until_commit(5s));
+}
+
 TEST(MemberFaultTest, RemovalMustNotDependOnAVoterThatCannotWrite) {
   using Node = SimulatedCluster::Node;
   for (bool Node::* fault : {&Node::is_disk_stalled, &Node::has_full_disk}) {
@@ -123,6 +134,57 @@ TEST(MemberFaultTest, RunningNodeWithLessThanAPeerRemembersRecovers) {
   EXPECT_FALSE(consensus.is_voter());
   EXPECT_FALSE(cluster.run_until([&] { return consensus.is_voter(); }, 1s));
   EXPECT_TRUE(cluster.run_until([&] { return consensus.is_voter(); }, 2s));
+}
+
+// Node 2 returns to a snapshot after it has committed with node 1, which then fails. Node 3 lacks
+// those commits, but has heard of them.
+TEST(MemberFaultTest, NodeFromAMemorySnapshotElectsNobodyInAnyEpoch) {
+  for (const bool is_forced : {false, true}) {
+    for (const Duration reconnection_delay : {0s, 2s}) {
+      SCOPED_TRACE(fmt::format("is_forced {}, delay {}", is_forced, reconnection_delay / 1s));
+      SimulatedCluster cluster(3, 1);
+      ASSERT_TRUE(cluster.run_until_commit(5s));
+      if (is_forced) {
+        force_first_node(cluster);
+      }
+      cluster.run_for(2s);
+      ASSERT_EQ(cluster.find_primary(), 1);
+      SimulatedCluster::Node& node = cluster.get_node(2);
+      Consensus& peer = *cluster.get_node(3).consensus;
+      const Lsn lost_lsn = node.get_flush_position().lsn + 1'000'000;
+      peer.handle_message(1,
+                          Heartbeat{.term = peer.get_term(),
+                                    .end_lsn = lost_lsn,
+                                    .history = node.get_term_history(),
+                                    .membership = peer.get_membership(),
+                                    .durable_lsns = {lost_lsn, lost_lsn}},
+                          cluster.get_time());
+      cluster.crash_node(1);
+      cluster.isolate_node(2);
+      cluster.run_for(reconnection_delay);
+      cluster.blocked_links.clear();
+      node.consensus->handle_connection_change(3, true, cluster.get_time());
+      EXPECT_FALSE(cluster.run_until([&] { return cluster.find_primary() != kNoNode; }, 5s));
+      EXPECT_TRUE(node.consensus->is_recovering());
+    }
+  }
+}
+
+TEST(MemberFaultTest, RunningNodeIgnoresAReportOfAnEarlierEpoch) {
+  SimulatedCluster cluster(3, 1);
+  ASSERT_TRUE(cluster.run_until_commit(5s));
+  force_first_node(cluster);
+  cluster.run_for(2s);
+  cluster.isolate_node(2);
+  cluster.run_for(2s);
+  Consensus& consensus = *cluster.get_node(2).consensus;
+  consensus.handle_message(3,
+                           ProbeReply{.term = 1,
+                                      .highest_durable_lsn = kMaxLsn,
+                                      .membership = consensus.get_membership(),
+                                      .epoch_report = {1, kMaxLsn}},
+                           cluster.get_time());
+  EXPECT_TRUE(consensus.is_voter());
 }
 
 }  // namespace
