@@ -14,12 +14,21 @@ disk of 100 MB, because of the WAL's preallocation. There, a standby pauses a st
 committed, until there is space, for at most 10 s. `test_standby_catches_up_with_a_backlog_larger_than_its_disk`
 in `tests/integration/test_exhausted_resources.py` shows it. With the first version, a tester (a model) stalled
 commits for 1.7 s by killing the other standby during a pause. So a pause ends once the connected peers are no
-commit quorum, or two heartbeats show that commits wait (`MemberFaultTest.StandbyLearnsThatCommitsNeedIt`). A
-standby that commits need can thus still fill its disk. A checkpoint that needs more than the remaining space
-can still fill a small disk.
+commit quorum, or two heartbeats show that commits wait (`MemberFaultTest.StandbyLearnsThatCommitsNeedIt`).
 
-**Open.** A further tester (a model) reproduced two cases on a disk of 150 MiB. If the primary of three nodes is
-killed during the catch-up, the standby stops pausing and fills its disk, and no node can commit (5 of 5 runs).
-And a slot that lagged while the standby was away retains the whole backlog there, because its advance is at the
-end (3 of 3; `test_standby_catches_up_after_a_slot_has_lagged` in `tests/known_issues`). Left to try: always pause
-below half of the reserve, and reseed in the second case.
+A further tester (a model) reproduced two more cases on a disk of 150 MiB.
+
+**A standby that commits need.** If the primary of three nodes was killed during the catch-up, the standby stopped
+pausing and filled its disk, and no node could commit again (5 of 5 runs). Below 3/4 of the reserve, a standby now
+pauses even then, but only while it lacks committed WAL and has more than the three segments that a slot can keep.
+That can delay commits by up to 10 s if no WAL can be removed. Test:
+`test_backlog_does_not_fill_a_standby_that_commits_need`.
+
+**A slot's lag.** A slot that lagged while the standby was away retained the whole backlog there, because its
+advance, drop or invalidation is at the end (3 of 3 runs). Below its reserve, a standby that lacks committed WAL
+now releases just enough of the slots' oldest segments. It invalidates the slots that still need those segments at
+the end, as it would have done had it never been away. A reseed was rejected, because it needs space for a second
+copy. Test: `test_backlog_invalidates_only_slots_that_still_lag`.
+
+**Open.** A small disk can still fill if a checkpoint needs more than the remaining space or over 10 s, or if one
+transaction's WAL exceeds the disk.

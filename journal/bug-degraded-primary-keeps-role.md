@@ -21,6 +21,12 @@
   session's stack, snapshot and iterator (`test_hung_read_is_cancelled` in `tests/known_issues`). The permanent
   write stall of RocksDB before 8.7 has never been observed here, so it has no test and no fix; by the rule for
   stalled replay, such a primary transfers leadership.
+- **Why the hung read has no small fix:** no signal ends a read that waits for a disk, so the session must abandon
+  it. Two designs were examined by reading, and neither was built. Abandoning the RocksDB call needs point reads,
+  scans and readahead jobs to keep their snapshot and database alive, including a session's temporary store.
+  Abandoning only the system call needs a second thread and a copy for every uncached block, and makes the read
+  fail inside RocksDB, which ignores some such failures when it opens a table. Either way each retry leaves
+  another blocked thread. A primary with a hung read already transfers leadership.
 
 The detection of packet loss was ported from the [withdrawn work](withdrawn-work.md).
 

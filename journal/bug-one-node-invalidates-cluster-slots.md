@@ -24,8 +24,11 @@ and `test_large_transaction_does_not_fill_a_standby_that_retains_a_slot` in `tes
 Cost: two more fields in each acknowledgment of version 3, and the smallest disk now limits a large transaction.
 A standby whose disk fills with the backlog of a slot still invalidates it, which is the documented protection.
 
-Open: a further tester (a model) showed that a primary invalidates the slot at once if the only node with its WAL
-has not started yet.
+A further tester (a model) showed that a primary invalidated the slot at once if the only node with its WAL had not
+started yet. Nodes that lack the WAL now wait up to 30 s for members that are unreachable or have not reported.
+Meanwhile a standby answers queries, because `cluster up --node` would otherwise wait out that time, and readers of
+the slot get 57P03. The wait is bounded because a slot shown as valid must become readable. Test:
+`test_slot_waits_for_the_only_node_with_its_segment`.
 
-`test_refused_transactions_invalidate_no_slot` in `tests/known_issues` shows that the WAL of two refused commits
+Open: `test_refused_transactions_invalidate_no_slot` in `tests/known_issues` shows that the WAL of two refused commits
 can invalidate a slot.

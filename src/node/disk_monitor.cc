@@ -43,16 +43,22 @@ void DiskMonitor::limit_backlog() {
   wal::Wal& wal = node_.get_wal();
   const Lsn flush_lsn = wal.get_flush_watermark().get_lsn();
   const DiskSpace space = get_disk_space(options_.directory);
-  // Within the reserve, where checkpoints start. The WAL's preallocation takes some of the rest.
-  const uint64_t usable_size =
-      subtract_saturating(space.available_size, space.reserve_size / 8 * 7);
-  if (usable_size > 0) {
-    pause_deadline_ = make_deadline(kMaxStreamPause);
-  }
-  const bool can_free_space =
-      get_monotonic_time() < pause_deadline_ && space.can_take_checkpoint() &&
-      flush_lsn > wal.get_retention().get_oldest_lsn() + 2 * wal::WalOptions().segment_size;
-  node_.set_backlog_limit(usable_size > 0 || can_free_space ? flush_lsn + usable_size : kMaxLsn);
+  const auto compute_limit = [&](uint64_t free_size, uint64_t kept_segment_count,
+                                 TimePoint& pause_deadline) {
+    const uint64_t usable_size = subtract_saturating(space.available_size, free_size);
+    if (usable_size > 0) {
+      pause_deadline = make_deadline(kMaxStreamPause);
+    }
+    const bool can_free_space = get_monotonic_time() < pause_deadline &&
+                                space.can_take_checkpoint() &&
+                                flush_lsn > wal.get_retention().get_oldest_lsn() +
+                                                kept_segment_count * wal::WalOptions().segment_size;
+    return usable_size > 0 || can_free_space ? flush_lsn + usable_size : kMaxLsn;
+  };
+  // Both are within the reserve, where checkpoints start. The WAL's preallocation takes some of the
+  // rest. A slot can keep three segments on any disk, and commits must not wait for those.
+  node_.set_backlog_limits(compute_limit(space.reserve_size / 8 * 7, 2, soft_pause_deadline_),
+                           compute_limit(space.reserve_size / 4 * 3, 3, hard_pause_deadline_));
 }
 
 void DiskMonitor::check_free_space() {

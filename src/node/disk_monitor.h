@@ -30,7 +30,9 @@ class DiskMonitor {
   const Replayer& replayer_;
   Checkpointer& checkpointer_;
   bool is_space_exhausted_ = false;
-  TimePoint pause_deadline_;  // After it, a lack of space no longer pauses the WAL stream.
+  // After its deadline, a limit of the backlog no longer pauses the WAL stream.
+  TimePoint soft_pause_deadline_;
+  TimePoint hard_pause_deadline_;
   bool has_requested_reseed_ = false;
   TimePoint next_file_check_time_;
   runtime::Worker worker_;

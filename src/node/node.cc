@@ -204,7 +204,8 @@ Role Node::get_role() const {
   if (get_writable_term() != 0) {
     return Role::kPrimary;
   }
-  if (has_checksum_failure() || slot_service_.lacks_slot_wal()) {
+  if (has_checksum_failure() ||
+      (slot_service_.lacks_slot_wal() && !slot_service_.is_waiting_for_members())) {
     return Role::kRecovering;
   }
   const Lsn required_lsn =
@@ -336,9 +337,10 @@ void Node::export_seed(const Path& output_directory, NodeId recipient_id) {
   store_->export_checkpoint(get_store_directory(output_directory));
 }
 
-bool Node::should_pause_stream() {
+bool Node::should_pause_stream(bool delays_commits) {
   const Lsn end_lsn = wal_.get_insert_watermark().get_lsn();
-  return end_lsn > backlog_limit_ && replicator_.get_commit_watermark().get_lsn() >= end_lsn;
+  return end_lsn > (delays_commits ? hard_backlog_limit_ : soft_backlog_limit_) &&
+         replicator_.get_commit_watermark().get_lsn() >= end_lsn;
 }
 
 Lsn Node::find_seed_start(Lsn corrupt_lsn) {

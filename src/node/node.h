@@ -91,8 +91,11 @@ class Node final : private replication::Listener {
   // Throws 53100 if this standby would refuse writes that the current primary accepts.
   void check_promotion() const;
 
-  // A standby pauses its stream beyond `lsn`, while no commit waits for it.
-  void set_backlog_limit(Lsn lsn) { backlog_limit_ = lsn; }
+  // A standby pauses its stream beyond `hard_lsn`, or beyond `soft_lsn` if no commit waits for it.
+  void set_backlog_limits(Lsn soft_lsn, Lsn hard_lsn) {
+    soft_backlog_limit_ = soft_lsn;
+    hard_backlog_limit_ = hard_lsn;
+  }
 
   // Returns whether a seed has needed a checkpoint since the last call.
   bool take_checkpoint_request() { return is_checkpoint_required_.exchange(false); }
@@ -124,7 +127,7 @@ class Node final : private replication::Listener {
   consensus::ReplayProgress get_replay_progress() const override;
   void on_reopen_required() override { options_.on_reopen_required(); }
   void export_seed(const Path& output_directory, NodeId recipient_id) override;
-  bool should_pause_stream() override;
+  bool should_pause_stream(bool delays_commits) override;
   Lsn find_seed_start(Lsn corrupt_lsn) override;
   void verify_seed_file(const Path& path) override;
 
@@ -133,7 +136,8 @@ class Node final : private replication::Listener {
   const Checkpoint initial_checkpoint_;
   // A seed can outlast checkpointer_, so the disk monitor forwards its request.
   std::atomic<bool> is_checkpoint_required_ = false;
-  std::atomic<Lsn> backlog_limit_ = kMaxLsn;
+  std::atomic<Lsn> soft_backlog_limit_ = kMaxLsn;
+  std::atomic<Lsn> hard_backlog_limit_ = kMaxLsn;
   std::atomic<Term> writable_term_ = 0;
   mutable std::mutex migration_problem_mutex_;
   std::optional<Problem> migration_problem_;

@@ -538,7 +538,8 @@ void SlotService::Acquisition::check_primary_contact() const {
 }
 
 void SlotService::Acquisition::report_read_error(const Error& error) {
-  if (error.get_state() == sql_state::kUndefinedFile && service_.has_standby_with_slot_wal()) {
+  if (error.get_state() == sql_state::kUndefinedFile &&
+      (service_.can_restore_slot_wal() || service_.has_standby_with_slot_wal())) {
     throw Error(sql_state::kCannotConnectNow, "this node lacks WAL of replication slot \"{}\"",
                 slot_.name)
         .with_hint("Start the consumer again, on another node.")

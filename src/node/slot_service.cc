@@ -28,6 +28,9 @@ constexpr Duration kMinimumOutageDuration = 2s;
 // A primary that lacks the WAL of a slot has invalidated the slot after this time.
 constexpr Duration kReseedDelay = 1s;
 
+// How long a node that lacks the WAL of a slot waits for members that may have it.
+constexpr Duration kMemberWaitTimeout = 30s;
+
 // Invalidating a slot that lags less than this would free next to nothing.
 constexpr uint64_t kMinimumReclaimableSize = uint64_t{32} << 20;
 
@@ -211,6 +214,7 @@ void SlotService::run_maintenance() {
   }
   const DiskSpace space = get_disk_space(options_.directory);
   replicator_.set_disk_report({wal_.get_retention().get_oldest_lsn(), space.get_usable_size()});
+  discard_backlog_wal(space);
   const slot::Limits limits = compute_limits(space);
   {
     const std::lock_guard lock(mutex_);
@@ -227,32 +231,52 @@ void SlotService::set_limits(const SlotLimits& limits) {
   limits_ = limits;
 }
 
+// Returns the LSN before which the slots must release their WAL to restore the reserve.
+Lsn SlotService::compute_disk_limit(const DiskSpace& space, Lsn applied_lsn) const {
+  if (space.available_size >= space.reserve_size) {
+    return kInvalidLsn;
+  }
+  return std::min(
+      wal_.get_retention().get_oldest_lsn() + (space.reserve_size - space.available_size),
+      subtract_saturating(applied_lsn, kMinimumReclaimableSize));
+}
+
+// The record that advances, drops or invalidates a slot may follow more WAL than the disk can hold.
+// A slot that still needs the discarded WAL at the end of the backlog is invalidated.
+void SlotService::discard_backlog_wal(const DiskSpace& space) {
+  const Lsn applied_lsn = database_.get_applied_watermark().get_lsn();
+  const Lsn limit_lsn = compute_disk_limit(space, applied_lsn);
+  if (limit_lsn <= wal_.get_retention().get_oldest_lsn() || !replicator_.get_status().has_backlog) {
+    return;
+  }
+  const Lsn segment_end_lsn = std::min(wal_.find_segment_end(limit_lsn), applied_lsn);
+  const std::lock_guard lock(mutex_);
+  discarded_lsn_ = std::max(discarded_lsn_.load(), state_machine_.get_restart_lsn(segment_end_lsn));
+}
+
 slot::Limits SlotService::compute_limits(const DiskSpace& space) {
   const SlotLimits configured = [this] {
     const std::lock_guard lock(mutex_);
     return limits_;
   }();
   const Lsn applied_lsn = database_.get_applied_watermark().get_lsn();
+  slot::Limits limits{.minimum_restart_lsn = discarded_lsn_};
   // During redo and catch-up, the slots' positions and holders are outdated.
   if (applied_lsn < replicator_.get_catch_up_lsn().value_or(kMaxLsn)) {
-    return {};
+    return limits;
   }
   const replication::Status status = replicator_.get_status();
   const Duration available_duration = update_available_duration(status.leadership);
-  slot::Limits limits;
   if (available_duration >= configured.idle_timeout) {
     limits.idle_timeout = configured.idle_timeout;
   }
   if (configured.max_wal_keep_size) {
-    limits.minimum_restart_lsn = subtract_saturating(applied_lsn, *configured.max_wal_keep_size);
-  }
-  if (space.available_size < space.reserve_size) {
-    const Lsn required_lsn =
-        wal_.get_retention().get_oldest_lsn() + (space.reserve_size - space.available_size);
     limits.minimum_restart_lsn =
         std::max(limits.minimum_restart_lsn,
-                 std::min(required_lsn, subtract_saturating(applied_lsn, kMinimumReclaimableSize)));
+                 subtract_saturating(applied_lsn, *configured.max_wal_keep_size));
   }
+  limits.minimum_restart_lsn =
+      std::max(limits.minimum_restart_lsn, compute_disk_limit(space, applied_lsn));
   if (!lacks_slot_wal()) {
     is_slot_wal_verified_ = true;
   } else if (!try_restore_slot_wal(status.leadership, available_duration)) {
@@ -328,6 +352,23 @@ bool SlotService::has_standby_with_slot_wal() const {
       });
 }
 
+bool SlotService::can_restore_slot_wal() const {
+  return lacks_slot_wal() && !options_.is_seeded && discarded_lsn_ == kInvalidLsn &&
+         !replicator_.get_status().peers.empty();
+}
+
+bool SlotService::is_waiting_for_members() const {
+  const replication::Status status = replicator_.get_status();
+  return can_restore_slot_wal() && get_monotonic_time() < member_wait_deadline_.load() &&
+         std::ranges::any_of(
+             status.peers,
+             [&](const replication::PeerStatus& peer) {
+               return !peer.is_reachable ||
+                      (status.leadership.is_primary && peer.version >= kFormatVersion3 &&
+                       peer.disk.oldest_lsn == kMaxLsn);
+             });
+}
+
 // A standby below its reserve invalidates the cluster slots for every node.
 void SlotService::check_standby_disk_space(uint64_t logged_size) const {
   if (const std::lock_guard lock(mutex_);
@@ -354,11 +395,17 @@ void SlotService::check_standby_disk_space(uint64_t logged_size) const {
 // only for a slot that the primary keeps, because a reseed of every standby would stop all commits.
 bool SlotService::try_restore_slot_wal(const replication::Leadership& leadership,
                                        Duration available_duration) {
-  if (options_.is_seeded || (leadership.is_primary && !has_standby_with_slot_wal())) {
-    return false;
+  const TimePoint now = get_monotonic_time();
+  member_wait_deadline_ = std::min(member_wait_deadline_.load(), now + kMemberWaitTimeout);
+  const bool is_waiting = is_waiting_for_members();
+  if (!can_restore_slot_wal() || (leadership.is_primary && !has_standby_with_slot_wal())) {
+    return is_waiting;
   }
-  if ((leadership.is_primary || available_duration >= kReseedDelay) &&
-      !has_requested_reseed_.exchange(true)) {
+  if (is_waiting) {
+    last_member_wait_time_ = now;
+  }
+  const Duration elapsed = std::min(available_duration, now - last_member_wait_time_.load());
+  if ((leadership.is_primary || elapsed >= kReseedDelay) && !has_requested_reseed_.exchange(true)) {
     log_warning("a slot needs WAL before {}, which is missing; the node will copy it from a peer",
                 format_lsn(wal_.get_retention().get_oldest_lsn()));
     replicator_.request_reseed();
@@ -371,7 +418,8 @@ void SlotService::save_local_slots() {
     const std::lock_guard file_lock(file_mutex_);
     std::unique_lock lock(mutex_);
     const auto update_retention = [this] {
-      retention_hold_->advance_to(std::min(state_machine_.get_retained_lsn(), get_applied_lsn()));
+      retention_hold_->advance_to(std::min(
+          std::max(state_machine_.get_retained_lsn(), discarded_lsn_.load()), get_applied_lsn()));
     };
     // Also before the write, which fails on a full disk.
     update_retention();

@@ -203,6 +203,9 @@ class SlotService final : private slot::Environment {
   // Returns true while the node lacks WAL of a valid cluster slot. Usually lock-free.
   bool lacks_slot_wal() const;
 
+  // Returns true while the node lacks such WAL, and waits for an absent member that may have it.
+  bool is_waiting_for_members() const;
+
   // For the primary: throws 53100 if a commit that has logged `logged_size` bytes would take a
   // standby so near its reserve that slots are at risk.
   void check_standby_disk_space(uint64_t logged_size) const;
@@ -292,11 +295,14 @@ class SlotService final : private slot::Environment {
   void run_maintenance();
   void apply_slot_record_unlocked(const wal::Record& record);
   slot::Limits compute_limits(const DiskSpace& space);
+  Lsn compute_disk_limit(const DiskSpace& space, Lsn applied_lsn) const;
+  void discard_backlog_wal(const DiskSpace& space);
   bool are_sessions_lost_unlocked(const replication::PeerStatus& peer) const;
   bool has_primary(const replication::Leadership& leadership) const;
   bool is_isolated() const;
   Duration update_available_duration(const replication::Leadership& leadership);
   bool has_standby_with_slot_wal() const;
+  bool can_restore_slot_wal() const;
   bool try_restore_slot_wal(const replication::Leadership& leadership, Duration available_duration);
   void remove_unused_counters_unlocked();
   void expire_reader_holds_unlocked(bool is_disk_short);
@@ -311,6 +317,9 @@ class SlotService final : private slot::Environment {
   std::atomic<bool> is_rich_ = false;
   std::atomic<bool> is_slot_wal_verified_ = false;
   std::atomic<bool> has_requested_reseed_ = false;
+  std::atomic<Lsn> discarded_lsn_ = kInvalidLsn;  // No slot retains the WAL before it.
+  std::atomic<TimePoint> member_wait_deadline_ = kNoDeadline;
+  std::atomic<TimePoint> last_member_wait_time_;
   std::atomic<bool> has_timed_out_ = false;  // A command has, and no record was applied since.
   std::atomic<TimePoint> isolation_time_ = kNoDeadline;  // Set while there is no primary.
   std::atomic<TimePoint> last_outage_time_;              // When the node last had no primary.

@@ -89,11 +89,18 @@ bool Receiver::receive_from(NodeId source_id) {
       failing_since_ = kNoDeadline;
       consensus_.set_fallback_source(is_fallback ? source_id : kNoNode);
     }
-    while (size > 0 && listener_.should_pause_stream() && consensus_.can_peers_commit()) {
+    while (size > 0 && should_pause_stream()) {
       runtime::sleep_for(options_.heartbeat_interval / 4);
     }
     return is_fallback && size == 0 && get_monotonic_time() >= retry_time;
   });
+}
+
+// A backlog that fills the disk would delay commits forever.
+bool Receiver::should_pause_stream() const {
+  const bool delays_commits = !consensus_.can_peers_commit();
+  return listener_.should_pause_stream(delays_commits) &&
+         (!delays_commits || consensus_.has_backlog());
 }
 
 void Receiver::receive_from_other_members() {

@@ -473,6 +473,7 @@ class Replicator::Implementation final : private consensus::Environment {
     status_.upstream_id = upstream_id;
     status_.is_voter = consensus_.is_voter();
     status_.is_primary_disk_full = consensus_.is_primary_disk_full();
+    status_.has_backlog = consensus_.has_backlog();
     for (PeerStatus& peer : status_.peers) {
       peer = make_peer_status(peer.id);
     }

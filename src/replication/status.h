@@ -38,6 +38,7 @@ struct Status {
   bool is_stream_stalled = false;  // One of the problems.
   std::vector<Problem> problems;
   bool is_primary_disk_full = false;
+  bool has_backlog = false;  // This standby has yet to receive WAL that is committed.
 };
 
 }  // namespace walshift::replication

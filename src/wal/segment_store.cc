@@ -110,6 +110,12 @@ void SegmentStore::remove_unretained_segments(RetentionRegistry& retention) {
   }
 }
 
+Lsn SegmentStore::find_segment_end(Lsn lsn) const {
+  const std::lock_guard lock(mutex_);
+  const auto next = start_lsns_.upper_bound(lsn);
+  return next == start_lsns_.end() ? kMaxLsn : *next;
+}
+
 void SegmentStore::scan_segment(Lsn lsn, const std::function<void(const Record&)>& visit) const {
   std::unique_lock lock(mutex_);
   if (const auto next = start_lsns_.upper_bound(lsn); next != start_lsns_.begin()) {

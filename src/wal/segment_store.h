@@ -32,6 +32,8 @@ class SegmentStore {
 
   void remove_unretained_segments(RetentionRegistry& retention);
 
+  Lsn find_segment_end(Lsn lsn) const;
+
   // Calls `visit` for the valid records of the segment that has `lsn`, unless it was removed.
   void scan_segment(Lsn lsn, const std::function<void(const Record&)>& visit) const;
 

@@ -416,6 +416,8 @@ void Wal::visit_record_before(Lsn lsn, const std::function<void(const Record&)>&
 
 void Wal::remove_unretained_segments() { segments_->remove_unretained_segments(retention_); }
 
+Lsn Wal::find_segment_end(Lsn lsn) const { return segments_->find_segment_end(lsn); }
+
 void Wal::run_flusher() {
   runtime::set_thread_name("wal-flush");
   const auto has_pending_records = [&] {

@@ -163,6 +163,9 @@ class Wal {
   // Deletes the segments that no holder needs. Blocks on the disk.
   void remove_unretained_segments();
 
+  // Returns the start of the first segment after `lsn`, or kMaxLsn if there is none.
+  Lsn find_segment_end(Lsn lsn) const;
+
  private:
   Wal(const WalOptions& options, const LogExtent& extent);
 

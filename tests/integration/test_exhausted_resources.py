@@ -11,6 +11,8 @@ import pytest
 
 from bench.server import parse_lsn
 from bench.system import is_process_running, run_command, wait_until
+from tests.integration.slot_support import (CREATE_TABLE, both_scopes, create_slot, get_slot_column,
+                                            insert_items, peek_item_ids)
 from tests.integration.test_backup import format_create_command
 from tests.known_issues.support import restart_on_small_disk
 
@@ -67,18 +69,61 @@ def test_very_slow_table_writes_move_the_primary(start_cluster, restart_with_fau
             faults.table_write_delay_ms = 0
 
 
-def test_standby_catches_up_with_a_backlog_larger_than_its_disk(start_cluster):
+def start_with_small_standby(start_cluster):
+    """Returns the primary, and a standby with a disk of 100 MiB."""
     cluster = start_cluster(3)
     standby = cluster.get_standbys()[0]
     restart_on_small_disk(standby, 100)
     primary = cluster.get_primary()
+    primary.execute(CREATE_TABLE)
     primary.execute("CREATE TABLE notes AS SELECT '' AS body")
-    standby.pause()
-    for index in range(200):
+    return primary, standby
+
+
+def write_wal(primary, update_count):
+    """Each update logs 1 MB, or 2 MB in rich mode."""
+    for index in range(update_count):
         primary.execute(f"UPDATE notes SET body = repeat('{index % 10}', 1000000)")
+
+
+def wait_for_applied_lsn(standby, lsn):
+    wait_until(lambda: parse_lsn(standby.get_status()["applied_lsn"]) >= lsn, "replay", 40)
+
+
+def test_standby_catches_up_with_a_backlog_larger_than_its_disk(start_cluster):
+    primary, standby = start_with_small_standby(start_cluster)
+    standby.pause()
+    write_wal(primary, 200)
     standby.resume()
-    end_lsn = cluster.get_wal_lsn()
-    wait_until(lambda: parse_lsn(standby.get_status()["applied_lsn"]) >= end_lsn, "replay", 40)
+    wait_for_applied_lsn(standby, primary.cluster.get_wal_lsn())
+
+
+def test_backlog_does_not_fill_a_standby_that_commits_need(start_cluster):
+    primary, standby = start_with_small_standby(start_cluster)
+    cluster = primary.cluster
+    standby.pause()
+    write_wal(primary, 200)
+    end_lsn = parse_lsn(primary.get_status()["applied_lsn"])
+    primary.kill()
+    standby.resume()
+    wait_for_applied_lsn(standby, end_lsn)
+    insert_items(cluster.get_primary(), 1)
+
+
+@both_scopes
+def test_backlog_invalidates_only_slots_that_still_lag(start_cluster, scope):
+    primary, standby = start_with_small_standby(start_cluster)
+    create_slot(standby, "orders")
+    create_slot(standby, "abandoned", scope)
+    standby.pause()
+    write_wal(primary, 80)
+    primary.execute("SELECT pg_replication_slot_advance('orders', pg_current_wal_lsn())")
+    insert_items(primary, 1)
+    write_wal(primary, 20)
+    standby.resume()
+    wait_for_applied_lsn(standby, primary.cluster.get_wal_lsn())
+    wait_until(lambda: get_slot_column(standby, "abandoned", "wal_status") == "lost")
+    assert peek_item_ids(standby, "orders") == [1]
 
 
 def test_reads_continue_while_a_commit_waits_for_space(cluster, restart_with_faults):

@@ -119,6 +119,32 @@ def test_slot_survives_a_segment_that_only_the_primary_lacks(start_cluster):
         assert peek_item_ids(node, "orders") == [0, 1, 2]
 
 
+@pytest.mark.parametrize("does_node_return", [False, True])
+def test_slot_waits_for_the_only_node_with_its_segment(start_cluster, does_node_return):
+    cluster = start_cluster(3)
+    fill_segments(cluster)
+    cluster.stop()
+    *damaged_nodes, intact_node = cluster.nodes
+    for node in damaged_nodes:
+        list_segments(node)[0].unlink()
+        node.start()
+    insert_items(cluster.get_primary(), 2)
+    for node in damaged_nodes:
+        wait_until(lambda: capture_sql_state(node, "SELECT 1") == SUCCESS)
+        with pytest.raises(psycopg.OperationalError, match="lacks WAL"):
+            peek_item_ids(node, "orders")
+    if not does_node_return:
+        primary = cluster.get_primary()
+        wait_until(lambda: get_slot_column(primary, "orders", "wal_status") == "lost", timeout=60)
+        return
+    intact_node.start()
+    for node in cluster.nodes:
+        wait_until(lambda: capture_sql_state(node, PEEK_CHANGES, ["orders"]) in (SUCCESS, "55000"))
+    cluster.wait_for_recovery()
+    for node in cluster.nodes:
+        assert peek_item_ids(node, "orders") == [0, 1, 2]
+
+
 def test_segment_that_every_node_lacks_invalidates_its_slot(start_cluster):
     cluster = start_cluster(3)
     fill_segments(cluster)

@@ -5,7 +5,6 @@ import signal
 
 import psycopg2
 
-from bench.server import parse_lsn
 from bench.system import wait_until
 from tests.integration.node_support import flip_bit
 from tests.integration.slot_support import (CREATE_TABLE, SUCCESS, capture_sql_state, create_slot,
@@ -54,23 +53,3 @@ def test_large_transaction_can_use_the_space_above_the_reserve(start_cluster):
     sql_state = capture_sql_state(
         node, "INSERT INTO notes SELECT repeat('x', 1000) FROM generate_series(1, 2000)")
     check_result(sql_state, SUCCESS, known_failure="53100")
-
-
-@mark_open_bug("backlog-fills-standby-disk", is_race=True)
-def test_standby_catches_up_after_a_slot_has_lagged(start_cluster):
-    cluster = start_cluster(3)
-    standby = cluster.get_standbys()[0]
-    restart_on_small_disk(standby, 100)
-    primary = cluster.get_primary()
-    primary.execute("CREATE TABLE notes AS SELECT '' AS body")
-    create_slot(standby, "orders")  # Trigger.
-    standby.pause()
-    for index in range(200):
-        primary.execute(f"UPDATE notes SET body = repeat('{index % 10}', 1000000)")
-    primary.execute("SELECT pg_replication_slot_advance('orders', pg_current_wal_lsn())")
-    standby.resume()
-    end_lsn = cluster.get_wal_lsn()
-    has_caught_up = poll_condition(
-        lambda: parse_lsn(standby.get_status()["applied_lsn"]) >= end_lsn, 15)
-    standby.kill()
-    assert has_caught_up
