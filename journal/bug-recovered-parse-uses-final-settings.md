@@ -15,4 +15,5 @@ privileges, and a new `search_path` plans a statement again, as in PostgreSQL.
 **Test.** `test_moved_statement_keeps_the_time_zone_of_its_parse` in `tests/integration/test_link_failures.py`.
 
 **Cost.** 3 bytes for each relayed Parse, and the zone's name if a literal depends on it. The fix needs cluster
-version 3, because a node of release 0.2.0 would pass the logged message on to the client.
+version 3, because a node of release 0.2.0 would pass the logged message on to the client. Until then, such a
+commit [is not recovered](bug-recovered-statement-changes-types.md).

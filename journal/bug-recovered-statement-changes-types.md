@@ -29,4 +29,7 @@ so a later `TimeZone` changed its literals (`test_recovered_statement_keeps_its_
 And behind a gateway of release 0.2.0, the commit record lacked the
 types.
 
-`test_open_upgrade_bugs.py` in `tests/known_issues` shows the bug below cluster version 3.
+**Below cluster version 3,** the types cannot be logged. A commit therefore logs no response if a Parse of its
+request depended on another `search_path`, role or time zone than the committed one, and a lost response then gives
+08007 (`test_recovery_in_an_upgrade_needs_the_settings_of_each_parse`). The bug remains there for a partly answered
+request, and if a table changes before the recovery, which `test_open_upgrade_bugs.py` in `tests/known_issues` shows.

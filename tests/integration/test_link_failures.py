@@ -397,26 +397,50 @@ def test_recovered_response_does_not_wait_for_a_table_lock(shared_node, proxy, g
         encode_execution("add") + encode_execution("read") + SYNC)) == b"2C2DDCZ"
 
 
-def test_cancel_request_ends_the_lock_waits_of_a_recovery_in_an_upgrade(walshift_binary, tmp_path,
-                                                                        base_port):
-    with (Cluster(get_old_binary(), tmp_path / "data", base_port, 2) as cluster,
-          contextlib.ExitStack() as stack):
-        [node] = cluster.get_standbys()
-        cluster.binary = walshift_binary
-        node.restart()
-        cluster.wait_for_recovery()
-        if cluster.get_primary() is not node:
-            cluster.switch_primary(node)
-        node.execute("CREATE TABLE items (id int)")
-        proxy = stack.enter_context(contextlib.closing(LinkProxy(node)))
-        gateway = stack.enter_context(start_gateway(cluster, [proxy.address]))
-        session, holder = lock_table_before_recovery(stack, node, proxy, gateway)
-        wait_for_lock_wait(node)
-        session.connection.cancel()
-        assert join_message_types(session.read_response()) == b"112CZ"
-        holder.execute("COMMIT")
-        assert join_message_types(
-            session.exchange_messages(encode_execution("read") + SYNC)) == b"2DCZ"
+@pytest.fixture
+def upgraded_primary(walshift_binary, tmp_path, base_port, stack):
+    """A primary whose standby runs the previous release, with a proxy and a gateway."""
+    cluster = stack.enter_context(Cluster(get_old_binary(), tmp_path / "data", base_port, 2))
+    [node] = cluster.get_standbys()
+    cluster.binary = walshift_binary
+    node.restart()
+    cluster.wait_for_recovery()
+    if cluster.get_primary() is not node:
+        cluster.switch_primary(node)
+    node.execute("CREATE TABLE items (id int)")
+    proxy = stack.enter_context(contextlib.closing(LinkProxy(node)))
+    return node, proxy, stack.enter_context(start_gateway(cluster, [proxy.address]))
+
+
+def test_cancel_request_ends_the_lock_waits_of_a_recovery_in_an_upgrade(upgraded_primary, stack):
+    node, proxy, gateway = upgraded_primary
+    session, holder = lock_table_before_recovery(stack, node, proxy, gateway)
+    wait_for_lock_wait(node)
+    session.connection.cancel()
+    assert join_message_types(session.read_response()) == b"112CZ"
+    holder.execute("COMMIT")
+    assert join_message_types(session.exchange_messages(encode_execution("read") + SYNC)) == b"2DCZ"
+
+
+def test_recovery_in_an_upgrade_needs_the_settings_of_each_parse(upgraded_primary, stack):
+    node, proxy, gateway = upgraded_primary
+    node.execute("CREATE ROLE sales SUPERUSER")
+    insert = encode_statement(f"{INSERT} RETURNING timestamptz '2020-01-01 00:00'")
+    for row_count, (before, after, is_recovered) in enumerate([
+            ("SET LOCAL search_path = sales, public", "SHOW role", False),
+            ("SET LOCAL ROLE sales", "RESET ROLE", False),
+            ("RESET TimeZone", "SET TimeZone = 'Asia/Tokyo'", False),
+            ("SET TimeZone = 'Asia/Tokyo'", "SET LOCAL app.tenant = 1", True),
+            ("SET search_path = sales, public", "SHOW role", True)], 1):
+        session = RawSession(stack, gateway)
+        proxy.drops_output = True
+        session.send_request(encode_statement(before) + insert + encode_statement(after) + SYNC)
+        wait_until(lambda: len(node.execute("TABLE items")) == row_count, "the commit")
+        proxy.cut_link()
+        if is_recovered:
+            assert read_sql_states(session.read_response()) == []
+        else:
+            assert read_final_sql_states(session) == [b"08007"]
 
 
 def test_cancel_request_ends_when_the_node_has_handled_it(shared_node, gateway, stack):

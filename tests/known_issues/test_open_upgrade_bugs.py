@@ -8,7 +8,7 @@ import pytest
 from relay_support import LinkProxy, RawSession
 from test_link_failures import get_old_binary
 from test_power_losses import append_torn_record
-from test_wire_protocol import SYNC, encode_bind, encode_execute, encode_parse, encode_statement
+from test_wire_protocol import SYNC, encode_bind, encode_execute, encode_parse
 
 from bench.gateway import start_gateway
 from bench.system import wait_until
@@ -61,15 +61,15 @@ def test_waiting_drop_keeps_a_newer_slot(upgraded_node):
 @mark_open_bug("recovered-statement-changes-types")
 def test_recovered_statement_keeps_its_parameter_types(upgraded_node, stack):
     node = upgraded_node
-    node.execute(f"{CREATE_TABLE}; CREATE SCHEMA sales; CREATE TABLE sales.items (id real)")
+    node.execute("CREATE TABLE items (id real)")
     proxy = stack.enter_context(contextlib.closing(LinkProxy(node)))
     session = RawSession(stack, stack.enter_context(start_gateway(node.cluster, [proxy.address])))
     execution = encode_bind(struct.pack("!f", 7), statement="add", formats=[1]) + encode_execute()
     proxy.drops_output = True
-    session.send_request(encode_statement("SELECT set_config('search_path', 'sales', true)")
-                         + encode_parse("INSERT INTO items VALUES ($1)", "add") + execution + SYNC)
-    wait_until(lambda: node.execute("TABLE sales.items"), "the commit")
-    proxy.cut_link()  # Trigger.
+    session.send_request(encode_parse("INSERT INTO items VALUES ($1)", "add") + execution + SYNC)
+    wait_until(lambda: node.execute("TABLE items"), "the commit")
+    node.execute(f"DROP TABLE items; {CREATE_TABLE}")  # Trigger.
+    proxy.cut_link()
     session.read_response()
     session.exchange_messages(execution + SYNC)
     check_result(node.execute("TABLE items"), [(7,)],

@@ -140,6 +140,7 @@ void ResumeReporter::write_point(gateway::ResumePoint& point) {
   has_announced_side_effect_ = false;
   statement_types_size_ = 0;
   unsent_statement_types_.clear();
+  parse_settings_.clear();
 }
 
 void ResumeReporter::write_resume_point(bool is_skipping_until_sync) {
@@ -181,9 +182,37 @@ void ResumeReporter::check_slot_name(std::string_view slot_name) {
   wait_for_relay();
 }
 
+void ResumeReporter::record_parse_settings(std::string_view statement_name) {
+  const auto record_setting = [this](Setting setting) {
+    const std::string& text = session_.get_settings().get_text(setting);
+    if (auto& value = parse_settings_.try_emplace(setting, text).first->second; value != text) {
+      value.reset();
+    }
+  };
+  const PreparedStatementPtr statement = session_.get_statements().load_statement(statement_name);
+  if (!statement->get_parameter_types().empty() || statement->find_result_columns() != nullptr) {
+    record_setting(Setting::kSearchPath);
+    record_setting(Setting::kRole);  // For "$user" in the path.
+  }
+  if (statement->get_literal_zone()) {
+    record_setting(Setting::kTimeZone);
+  }
+}
+
+// A recovery repeats each Parse with the committed settings, unless its types are logged.
+bool ResumeReporter::keeps_parse_settings() const {
+  const Settings& settings = session_.get_settings();
+  const auto& values = settings.get_overrides().session_values;
+  return std::ranges::all_of(parse_settings_, [&](const auto& entry) {
+    const auto value = values.find(entry.first);
+    return entry.second ==
+           (value != values.end() ? value->second : settings.get_default(entry.first)).text;
+  });
+}
+
 void ResumeReporter::write_statement_types(std::string_view statement_name) {
   if (session_.get_node().get_wal().get_cluster_version() < kFormatVersion3) {
-    return;
+    return record_parse_settings(statement_name);
   }
   std::string message;
   protocol::MessageWriter(message, protocol::BackendType::kStatementTypes)
@@ -208,7 +237,7 @@ std::string ResumeReporter::make_commit_tag() {
   CommitTag tag{attachment_.get_identity().session_id, connection.get_input_offset()};
   if (commit_offset_ == tag.input_offset && connection.get_flush_count() == point_flush_count_ &&
       connection.get_output().size() <= kMaxLoggedResponseSize + statement_types_size_ &&
-      session_.can_move()) {
+      session_.can_move() && keeps_parse_settings()) {
     tag.response = {point_offset_, connection.get_output(), commit_ends_request_,
                     list_changed_variables(/*is_committing=*/true)};
     for (const auto& [offset, message] : unsent_statement_types_) {

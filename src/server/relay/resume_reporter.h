@@ -3,6 +3,7 @@
 #include "gateway/messages.h"
 #include "server/relay/token_authority.h"
 #include "server/session/session_relay.h"
+#include "server/settings/setting_definitions.h"
 
 namespace walshift::gateway {
 class LinkStream;
@@ -63,6 +64,8 @@ class ResumeReporter final : public SessionRelay {
   void write_token();
   void write_point(gateway::ResumePoint& point);
   gateway::SessionState list_changed_variables(bool is_committing);
+  void record_parse_settings(std::string_view statement_name);
+  bool keeps_parse_settings() const;
 
   Session& session_;
   TokenAuthority::Attachment& attachment_;
@@ -80,6 +83,9 @@ class ResumeReporter final : public SessionRelay {
   // On a link of version 2, only a commit tag gets these messages. The keys are offsets in the
   // output.
   std::map<size_t, std::string, std::greater<>> unsent_statement_types_;
+  // Before cluster version 3, the values on which the Parse messages since then have depended, or
+  // nullopt if those differ.
+  std::map<Setting, std::optional<std::string>> parse_settings_;
   bool has_announced_side_effect_ = false;
 
   // The arguments of expect_commit, for the message that ends at commit_offset_.
