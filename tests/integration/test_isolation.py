@@ -443,6 +443,20 @@ def test_referential_action_and_index_build_exclude_each_other(runners, action):
                       setup=FOREIGN_KEY_SETUP.format(key="PRIMARY KEY", action=action))
 
 
+def test_update_of_an_unreferenced_key_locks_no_child_table(runners):
+    setup = """DROP TABLE IF EXISTS badges, notes, members;
+        CREATE TABLE members (id int PRIMARY KEY, email text UNIQUE, badge int UNIQUE);
+        CREATE TABLE notes (member_id int REFERENCES members ON DELETE CASCADE);
+        CREATE TABLE badges (badge int REFERENCES members (badge) ON UPDATE CASCADE);
+        INSERT INTO members VALUES (1, 'a', 1), (2, 'b', 2);
+        INSERT INTO badges VALUES (1), (2)"""
+    compare_schedules(runners, "READ COMMITTED", [
+        ["a: LOCK notes", "b: SET LOCAL lock_timeout = '100ms'",
+         f"b: UPDATE members SET {assignment}", "b: COMMIT"]
+        for assignment in ["email = id", "email = id, badge = id * id", "id = -id"]],
+        setup=setup, final_read="TABLE badges ORDER BY 1")
+
+
 def test_row_lock_modes_match_postgres(runners, level):
     locks = [f"SELECT * FROM t WHERE id = 1 FOR {mode}"
              for mode in ["KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE"]]

@@ -56,6 +56,25 @@ bool is_key_changed(const Row& old_row, const Row& new_row, const Columns& colum
          });
 }
 
+bool removes_parent_key(const KeyChange& change, const Reference& reference) {
+  const Columns& columns = reference.key->parent_columns;
+  return count_nulls(change.old_row, columns) == 0 &&
+         is_key_changed(change.old_row, change.new_row, columns);
+}
+
+// `child` is null if it has been dropped.
+void append_references(const catalog::TablePtr& child, const catalog::TablePtr& parent,
+                       std::vector<Reference>& references) {
+  if (child == nullptr) {
+    return;
+  }
+  for (const ForeignKey& key : child->foreign_keys) {
+    if (key.parent_oid == parent->oid) {
+      references.push_back({child, &key, parent});
+    }
+  }
+}
+
 Error describe_violation(Error error, const Reference& reference, std::string detail,
                          SessionContext& session) {
   const catalog::Catalog& catalog = *session.get_transaction().get_catalog();
@@ -302,24 +321,22 @@ class Enforcer {
  private:
   struct ChangedTable {
     catalog::TablePtr table;
-    std::optional<std::vector<Reference>> incoming_references;
+    std::optional<std::vector<Reference>> unlocked_references;
+    std::vector<Reference> incoming_references;  // Those whose child table is locked.
   };
 
   // Processes the next KeyChange of `changes`.
   void process_change(ChangedTable& changed_table, SpillQueue& changes) {
     runtime::yield_if_due();
-    auto& [table, incoming_references] = changed_table;
+    const catalog::TablePtr& table = changed_table.table;
     KeyChange change;
     auto& [old_row, new_row] = change;
     changes.read_row().unpack_values(old_row);
     changes.read_row().unpack_values(new_row);
     if (!old_row.empty()) {
-      if (!incoming_references) {
-        incoming_references = open_incoming_references(table);
-      }
-      for (const Reference& reference : *incoming_references) {
-        const Columns& columns = reference.key->parent_columns;
-        if (count_nulls(old_row, columns) == 0 && is_key_changed(old_row, new_row, columns)) {
+      open_incoming_references(changed_table, change);
+      for (const Reference& reference : changed_table.incoming_references) {
+        if (removes_parent_key(change, reference)) {
           run_action(reference, change);
         }
       }
@@ -336,31 +353,38 @@ class Enforcer {
     return transaction_.get_catalog()->share_table(oid);
   }
 
-  std::vector<Reference> open_incoming_references(const catalog::TablePtr& parent) {
-    std::vector<Reference> references;
-    for (const Oid oid : parent->child_oids) {
-      const Table* unlocked_child = transaction_.get_catalog()->find_table(oid);
-      if (unlocked_child == nullptr || !unlocked_child->has_foreign_key_to(parent->oid)) {
-        continue;
-      }
+  // Locks the child tables that `change` affects, and moves their keys to `incoming_references`.
+  void open_incoming_references(ChangedTable& changed_table, const KeyChange& change) {
+    auto& [parent, unlocked, references] = changed_table;
+    if (!unlocked) {
       // The lock on the parent prevents new foreign keys to it.
-      const bool may_write =
-          std::ranges::any_of(unlocked_child->foreign_keys, [&](const ForeignKey& key) {
-            return key.parent_oid == parent->oid &&
-                   (writes_child(key.delete_action) || writes_child(key.update_action));
-          });
-      if (const catalog::TablePtr child =
-              open_table(oid, may_write ? LockMode::kRowExclusive : LockMode::kRowShare)) {
-        for (const ForeignKey& key : child->foreign_keys) {
-          if (key.parent_oid == parent->oid) {
-            references.push_back({child, &key, parent});
-          }
+      unlocked.emplace();
+      for (const Oid oid : parent->child_oids) {
+        const catalog::TablePtr child = transaction_.get_catalog()->share_table(oid);
+        if (child != nullptr && child->has_foreign_key_to(parent->oid)) {
+          append_references(child, parent, *unlocked);
         }
       }
     }
-    std::ranges::sort(references, {},
-                      [](const Reference& reference) { return reference.key->oid; });
-    return references;
+    const auto is_affected = [&](const Reference& each) {
+      return removes_parent_key(change, each);
+    };
+    const size_t old_count = references.size();
+    for (auto next = std::ranges::find_if(*unlocked, is_affected); next != unlocked->end();
+         next = std::ranges::find_if(*unlocked, is_affected)) {
+      const catalog::TablePtr child = next->child;
+      const bool may_write = std::ranges::any_of(*unlocked, [&](const Reference& each) {
+        return each.child == child &&
+               (writes_child(each.key->delete_action) || writes_child(each.key->update_action));
+      });
+      std::erase_if(*unlocked, [&](const Reference& each) { return each.child == child; });
+      append_references(
+          open_table(child->oid, may_write ? LockMode::kRowExclusive : LockMode::kRowShare), parent,
+          references);
+    }
+    if (references.size() > old_count) {
+      std::ranges::sort(references, {}, [](const Reference& each) { return each.key->oid; });
+    }
   }
 
   // Locks and visits the child rows whose foreign key is not distinct from that of `child_row`.
