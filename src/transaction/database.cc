@@ -37,6 +37,10 @@ std::unique_ptr<Transaction> Database::begin(const TransactionOptions& options) 
 }
 
 void Database::apply_record(const wal::Record& record) {
+  if (record.type == wal::RecordType::kTermStart &&
+      wal_.get_term_at(record.end_lsn) > primary_state_->get_term()) {
+    primary_state_->mark_superseded(record.start_lsn);
+  }
   applier_->apply_record(record);
   if (injection::reach_point("slow_apply")) {
     runtime::sleep_for(100ms, runtime::Interrupts::kNone);

@@ -68,6 +68,13 @@ class PrimaryState {
     return catalog_append_count_ > 0 || catalog_end_lsn_ > resolved_watermark_.get_lsn();
   }
 
+  // Throws 40001 if the state as of `lsn`, by default the newest, can have commits of a later term,
+  // which this term's locks have not excluded. Call it after the read.
+  void check_not_superseded(Lsn lsn = kMaxLsn) const;
+
+  // For the applier, before it applies the later term that starts at `start_lsn`.
+  void mark_superseded(Lsn start_lsn);
+
   // For the applier. `end_lsn` is the end of the term's last committed record.
   void publish_lsn(Lsn lsn);
   void end_term(Lsn end_lsn);
@@ -90,8 +97,8 @@ class PrimaryState {
   KeyUpdateLog exclusive_update_log_{spill_directory_, KeyUpdateKind::kExclusiveUpdate};
   MissingKeyFilter missing_key_filter_;
   PublicationEvents publication_events_;
-  runtime::Watermark resolved_watermark_;  // Records up to it are published or lost.
-  std::atomic<Lsn> term_end_lsn_ = kMaxLsn;
+  runtime::Watermark resolved_watermark_;    // Records up to it are published or lost.
+  std::atomic<Lsn> term_end_lsn_ = kMaxLsn;  // The start of the next term.
   std::atomic<size_t> catalog_append_count_ = 0;
   std::atomic<Lsn> catalog_end_lsn_ = kInvalidLsn;  // Written under mutex_.
 

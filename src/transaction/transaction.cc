@@ -171,7 +171,11 @@ catalog::CatalogPtr Transaction::get_newest_catalog() {
     return snapshot_catalog;
   }
   const catalog::CatalogPtr newest = database_.get_catalog();
-  return catalog_changes_.empty() ? newest : newest->apply_changes(catalog_changes_);
+  if (catalog_changes_.empty()) {
+    return newest;
+  }
+  primary_state_->check_not_superseded();
+  return newest->apply_changes(catalog_changes_);
 }
 
 // Until its first use, the snapshot of REPEATABLE READ can still advance past a lock wait. Later
@@ -190,10 +194,17 @@ const Snapshot& Transaction::use_snapshot() {
 const StatementView& Transaction::prepare_read() {
   if (use_snapshot().lsn < view_.dependency_lsn && !is_snapshot_fixed_) {
     get_primary_state().wait_until_visible(view_.dependency_lsn);
-    view_.snapshot = database_.get_snapshot();
+    SnapshotPtr snapshot = database_.get_snapshot();
+    if (snapshot->catalog != committed_catalog_) {
+      primary_state_->check_not_superseded(snapshot->lsn);  // The plan relies on its table locks.
+    }
+    view_.snapshot = std::move(snapshot);
   } else if (dependency_lsn_ != kInvalidLsn && !is_snapshot_fixed_) {
     // The snapshot can have passed the dependency with the WAL of a later term.
     primary_state_->wait_until_visible(std::min(dependency_lsn_, view_.dependency_lsn));
+  }
+  if (view_.write_count > 0) {
+    primary_state_->check_not_superseded(view_.snapshot->lsn);
   }
   return view_;
 }
@@ -239,7 +250,12 @@ bool Transaction::acquire_object_lock(uint64_t object_id, LockMode mode, WaitPol
   if (outcome == LockTable::Outcome::kAcquiredAfterWait ||
       (outcome == LockTable::Outcome::kAcquired &&
        (is_catalog_outdated || mode > LockMode::kRowExclusive))) {
-    set_snapshot(database_.get_snapshot());
+    SnapshotPtr snapshot = database_.get_snapshot();
+    // A plain reader plans again, and then needs no lock, as on a standby.
+    if (mode != LockMode::kAccessShare || workspace_->has_writes_or_explicit_locks()) {
+      primary_state_->check_not_superseded(snapshot->lsn);
+    }
+    set_snapshot(std::move(snapshot));
   }
   return false;
 }

@@ -75,6 +75,7 @@ std::optional<Transaction::LockedKey> Transaction::try_lock_key(
                  database_, key, workspace.get_value_buffer())) {
     version = {*lsn, workspace.get_value_buffer()};
   }
+  primary_state_->check_not_superseded();
   if (version.value) {
     version.value = workspace.copy_bytes(*version.value);
   } else if (is_repeatable_read() && is_in_snapshot(key)) {
@@ -140,6 +141,7 @@ std::optional<RowValues> Transaction::read_confirmed_version(const catalog::Tabl
       !database_.read_newest_value(row.key, buffer)) {
     return std::nullopt;
   }
+  primary_state_->check_not_superseded();
   RowValues values;
   table.decode_row(buffer, values);
   return values;
@@ -156,7 +158,7 @@ bool Transaction::is_uncommitted_insert(std::string_view key) {
   if (primary_state_->get_lock_table().get_pending_lsn(key) != kInvalidLsn || is_in_snapshot(key)) {
     return false;
   }
-  prepare_read();
+  primary_state_->check_not_superseded(prepare_read().snapshot->lsn);
   return !is_in_snapshot(key);
 }
 

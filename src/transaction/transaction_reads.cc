@@ -2,7 +2,7 @@
 #include "transaction/database.h"
 #include "transaction/keys.h"
 #include "transaction/overlay.h"
-#include "transaction/workspace.h"
+#include "transaction/primary_state.h"
 
 namespace walshift::transaction {
 namespace {
@@ -164,6 +164,7 @@ std::unique_ptr<Scan> Transaction::open_latest_scan(const catalog::Table& table,
                                                     const ScanRange& range) {
   const StatementView view{database_.get_snapshot(),
                            get_workspace().get_write_set().get_write_count()};
+  primary_state_->check_not_superseded(view.snapshot->lsn);
   return std::make_unique<MergingScan>(
       ReadSource{database_, database_.store_, view, workspace_.get()}, table, range);
 }

@@ -2,7 +2,7 @@
 #include "transaction/conflict_errors.h"
 #include "transaction/database.h"
 #include "transaction/keys.h"
-#include "transaction/workspace.h"
+#include "transaction/primary_state.h"
 
 namespace walshift::transaction {
 
@@ -13,7 +13,9 @@ bool Transaction::has_latest_key(const catalog::Table& table, const catalog::Ind
   if (const Write* write = workspace.get_write_set().find_write(key)) {
     return write->value.has_value();
   }
-  return database_.read_newest_value(key, workspace.get_value_buffer()).has_value();
+  const bool has_key = database_.read_newest_value(key, workspace.get_value_buffer()).has_value();
+  primary_state_->check_not_superseded();
+  return has_key;
 }
 
 bool Transaction::lock_referenced_key(const catalog::Table& table, const catalog::Index& index,
@@ -50,6 +52,7 @@ bool Transaction::lock_referenced_key(const catalog::Table& table, const catalog
   std::string entry;
   for (bool has_waited = false;; has_waited = true) {
     const bool has_entry = database_.read_newest_value(key, entry).has_value();
+    primary_state_->check_not_superseded();
     if (has_entry && lock_if_match(get_indexed_row_key(table, index, key, entry))) {
       return true;
     }
