@@ -16,10 +16,23 @@ longer does.
 **Test.** `test_abbreviation_has_the_offset_of_the_session_zone`, `test_copy_drops_no_row` and
 `test_interval_default_keeps_its_value_in_a_type_change` in `tests/integration/test_text_values.py`.
 
-`AT TIME ZONE 'CST'` still ignores the session's zone, unlike in PostgreSQL 18. It is immutable, so stored
-indexes and checks depend on its result.
-
 A tester of these fixes (a model) found that a POSIX zone such as `CST-8` lost its abbreviation, and that `time`
-rejected those without a fixed offset, such as `MSK`. Both are fixed. `time`, `timestamp` and `date` still reject
-an abbreviation that only the session's zone has, such as `WIB`: their input is immutable here, so a stored
-definition with such a literal would fail in other sessions.
+rejected those without a fixed offset, such as `MSK`. Both are fixed.
+
+## Zone arguments, and types without a zone
+
+`AT TIME ZONE 'CST'` ignored the session's zone, and was 14 hours off in `Asia/Shanghai`. `time`, `timestamp` and
+`date` rejected `WIB` in `Asia/Jakarta`.
+
+**Cause.** These functions are immutable, and stored indexes, checks and row filters depend on their results.
+
+**Fix.** `AT TIME ZONE`, `date_trunc` and `make_timestamptz` ask the session's zone first. Those stored expressions
+bind a variant that does not, so their results are unchanged, and a session that overrides an index's constant
+does not use that index. A plan with such a constant or literal is no longer shared between zones.
+
+**Cost.** Unlike in PostgreSQL, a check means the same in every session, and a stored definition still rejects a
+`timestamp` literal with `WIB`. An index that takes an overridden abbreviation from a column finds rows by its usual
+meaning.
+
+**Test.** `test_zone_argument_has_the_offset_of_the_session_zone`, `test_only_its_own_zone_knows_a_rare_abbreviation`
+and `test_indexes_and_checks_keep_the_usual_meaning_of_an_abbreviation`.

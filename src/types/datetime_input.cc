@@ -321,7 +321,7 @@ class DatetimeParser {
       check_syntax(prefix_ == Prefix::kNone &&
                    (word != "t" || type_ == kTime || has_fields(kWholeDate)));
       prefix_ = word == "t" ? Prefix::kTime : Prefix::kJulianDay;
-    } else if (is_session_abbreviation(word)) {
+    } else if (overrides_abbreviation(session_zone_, word)) {
       add_fields(kZone);
       abbreviation_ = word;
     } else if (const auto abbreviation = find_zone_abbreviation(word)) {
@@ -364,17 +364,6 @@ class DatetimeParser {
       check_syntax(zone_.has_value());
       add_fields(kZone);
     }
-  }
-
-  // As in PostgreSQL 18, the session's zone overrides the usual meaning of an abbreviation.
-  bool is_session_abbreviation(std::string_view word) const {
-    if (type_ != kTimestamptz) {
-      return false;
-    }
-    const std::optional<int> first = find_abbreviation_offset(session_zone_, word, INT64_MIN);
-    const std::optional<ZoneAbbreviation> usual = find_zone_abbreviation(word);
-    return first && !(usual && usual->offset_minutes * 60 == first &&
-                      find_abbreviation_offset(session_zone_, word, INT64_MAX) == first);
   }
 
   // Validates the given fields even if the date is incomplete.

@@ -1,5 +1,7 @@
 #include "types/zone_history.h"
 
+#include <absl/strings/ascii.h>
+
 #include <map>
 #include <vector>
 
@@ -121,6 +123,17 @@ std::optional<int> find_abbreviation_offset(const TimeZone& zone, std::string_vi
   const auto next =
       std::ranges::upper_bound(entry->second, unix_time, {}, &OffsetChange::unix_time);
   return (next == entry->second.begin() ? next : next - 1)->offset_seconds;
+}
+
+bool overrides_abbreviation(const TimeZone& zone, std::string_view abbreviation) {
+  // A zone's "+08" is no abbreviation, and means the opposite as a POSIX offset.
+  if (!std::ranges::all_of(abbreviation, absl::ascii_isalpha)) {
+    return false;
+  }
+  const std::optional<int> first = find_abbreviation_offset(zone, abbreviation, INT64_MIN);
+  const std::optional<ZoneAbbreviation> usual = find_zone_abbreviation(abbreviation);
+  return first && !(usual && usual->offset_minutes * 60 == first &&
+                    find_abbreviation_offset(zone, abbreviation, INT64_MAX) == first);
 }
 
 }  // namespace walshift::types

@@ -109,6 +109,54 @@ def test_abbreviation_has_the_offset_of_the_session_zone(connection, literal, of
             assert float(result.get_value(0, 0)) == offset * 3600, zone
 
 
+NOON = "timestamp '2020-07-01 12:00'"
+
+
+@pytest.mark.parametrize("abbreviation, offsets", [
+    ("CST", {"UTC": -6, "Asia/Shanghai": 8, "America/Havana": -5, "CST-3": 3}),
+    ("wib", {"Asia/Jakarta": 7}), ("MSK", {"UTC": 3}), ("+08", {"Asia/Singapore": -8})])
+def test_zone_argument_has_the_offset_of_the_session_zone(connection, abbreviation, offsets):
+    utc = "timestamptz '2020-07-01 12:00Z'"
+    differences = [f"{utc} AT TIME ZONE '{abbreviation}' - {NOON}",
+                   f"{utc} - {NOON} AT TIME ZONE '{abbreviation}'",
+                   f"{utc} - date_trunc('day', {utc}, '{abbreviation}') - interval '12 h'"]
+    for zone, offset in offsets.items():
+        connection.execute(f"SET TimeZone = '{zone}'")
+        for difference in differences:
+            rows = connection.execute(f"SELECT extract(epoch FROM {difference})").fetchall()
+            assert rows == [(offset * 3600,)], (zone, difference)
+
+
+@pytest.mark.parametrize("type_name", ["timestamp", "date", "time"])
+@pytest.mark.parametrize("text", ["'2020-07-01 12:00 WIB'", "('2020-07-01 12:00 ' || 'WIB')"])
+def test_only_its_own_zone_knows_a_rare_abbreviation(connection, type_name, text):
+    query = f"SELECT {text}::{type_name} = {NOON}::{type_name}".encode()
+    for zone, is_valid in ("Asia/Jakarta", True), ("UTC", False):
+        connection.execute(f"SET TimeZone = '{zone}'")
+        for result in connection.pgconn.exec_(query), connection.pgconn.exec_params(query, []):
+            assert (result.ntuples == 1 and result.get_value(0, 0) == b"t") == is_valid, zone
+
+
+def test_indexes_and_checks_keep_the_usual_meaning_of_an_abbreviation(connection):
+    hour = "extract(hour FROM start AT TIME ZONE 'CST')"
+    insert = f"INSERT INTO shifts VALUES ('2020-07-01 12:00Z') ON CONFLICT (({hour})) DO NOTHING"
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"""
+            SET TimeZone = 'Asia/Shanghai';
+            CREATE TABLE shifts (start timestamptz CONSTRAINT is_early CHECK ({hour} = 6));
+            CREATE UNIQUE INDEX hours ON shifts (({hour})); {insert}""")
+        for zone, expected in ("UTC", 6), ("Asia/Shanghai", 20):
+            connection.execute(f"SET TimeZone = '{zone}'; {insert}")
+            for value in 6, 20:
+                query = f"SELECT FROM shifts WHERE {hour} = {value}"
+                assert connection.execute(query).rowcount == (value == expected), (zone, value)
+            plan = str(connection.execute("EXPLAIN " + query).fetchall())
+            assert ("hours" in plan) == (zone == "UTC")
+        connection.execute("DROP INDEX hours; ALTER TABLE shifts DROP CONSTRAINT is_early;"
+                           f"ALTER TABLE shifts ALTER start TYPE int USING {hour}")
+        assert connection.execute("TABLE shifts").fetchall() == [(20,)]
+
+
 def test_time_accepts_an_abbreviation_without_a_fixed_offset(connection):
     rows = connection.execute("SELECT time '10:00 MSK'::text, time '10:00 SGT'::text").fetchall()
     assert rows == [("10:00:00", "10:00:00")]

@@ -52,7 +52,9 @@ StandaloneExpression bind_table_expression(const Node& expression, const catalog
                                            types::Type type, std::string_view clause_name,
                                            const BindEnvironment& environment) {
   ImplicitCasts implicit_casts;
-  BindState state{.environment = environment, .implicit_casts = &implicit_casts};
+  BindState state{.environment = environment,
+                  .is_session_independent = !environment.time_zone,
+                  .implicit_casts = &implicit_casts};
   Scope scope(state);
   VariableRange row;
   scope.add_relation({.name = table.name, .columns = allocate_table_row(table, row, scope)});

@@ -33,16 +33,23 @@ void infer_parameter_type(Expression& parameter, Oid type, CastContext context, 
   }
 }
 
-// True if `literal` has the same value in every time zone.
-bool has_explicit_zone(std::string_view literal, Oid type) {
-  static const types::FormatOptions shifted{*types::TimeZone::parse_setting("1")};
-  // Any other word can be an abbreviation that some zone defines in its own way.
+// True if a word of `literal` can be an abbreviation that some zone defines in its own way.
+bool may_have_abbreviation(std::string_view literal) {
   constexpr std::string_view kPlainWords[] = {"t", "z", "bc", "epoch", "infinity", "null"};
   for (types::Scanner scanner(literal); !scanner.is_at_end(); scanner.read_character()) {
     const std::string word = types::convert_to_lower(scanner.read_while(absl::ascii_isalpha));
     if (!word.empty() && std::ranges::count(kPlainWords, word) == 0) {
-      return false;
+      return true;
     }
+  }
+  return false;
+}
+
+// True if `literal` has the same value in every time zone.
+bool has_explicit_zone(std::string_view literal, Oid type) {
+  static const types::FormatOptions shifted{*types::TimeZone::parse_setting("1")};
+  if (may_have_abbreviation(literal)) {
+    return false;
   }
   try {
     return types::compare_values(types::parse_text(literal, type),
@@ -73,6 +80,13 @@ void fold_cast(Expression& constant, types::Type type, CastContext context, Bind
     if (!state.literal_zone && !has_explicit_zone(constant.value.get_text(), type.oid)) {
       state.literal_zone = environment.time_zone;
     }
+  }
+  // These types ignore an abbreviation, but reject one that the session does not know.
+  if (const Oid target = types::get_scalar_type(type.oid);
+      (target == types::kTimestamp || target == types::kDate || target == types::kTime) &&
+      (is_literal || types::is_string_type(source)) && !constant.value.is_null() &&
+      may_have_abbreviation(constant.value.get_text())) {
+    state.literal_zone = environment.time_zone;
   }
   try {
     constant.value = types::cast_value(
@@ -182,6 +196,9 @@ Expression make_call(const ResolvedFunction& resolved, std::vector<Expression> a
     if (collation == types::Collation::kC || !scope.state.uses_unicode_rules) {
       call.function = call.function->ascii_variant.get();
     }
+  }
+  if (scope.state.is_session_independent && call.function->session_independent_variant) {
+    call.function = call.function->session_independent_variant.get();
   }
   if (!call.function->output_columns.empty()) {
     auto fields = std::make_shared<std::vector<RecordField>>();

@@ -4,7 +4,10 @@
 
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/implication.h"
+#include "sql/functions/function.h"
 #include "sql/parser/parser.h"
+#include "types/text.h"
+#include "types/zone_history.h"
 
 namespace walshift::sql {
 namespace {
@@ -48,6 +51,27 @@ BoundIndex bind_index(const catalog::Table& table, const catalog::Index& index, 
   return bound;
 }
 
+// True if the session's zone gives an abbreviation in `expression` another meaning than it has in
+// the stored keys.
+bool has_overridden_abbreviation(const Expression& expression, BindState& state) {
+  const auto is_overridden = [&](const Expression& node) {
+    if (node.kind != ExpressionKind::kConstant || !types::is_string_type(node.type.oid) ||
+        node.value.is_null() || !state.environment.time_zone) {
+      return false;
+    }
+    const std::string name = types::convert_to_lower(node.value.get_text());
+    if (!types::find_zone_abbreviation(name)) {
+      return false;
+    }
+    state.literal_zone = state.environment.time_zone;
+    return types::overrides_abbreviation(*state.literal_zone, name);
+  };
+  return contains_node(expression, [&](const Expression& node) {
+    return node.function != nullptr && node.function->session_independent_variant &&
+           contains_node(node, is_overridden);
+  });
+}
+
 bool contains_all(const std::vector<Expression>& set, const std::vector<Expression>& subset) {
   return std::ranges::all_of(subset, [&](const Expression& element) {
     return std::ranges::any_of(
@@ -68,10 +92,13 @@ BoundIndexes bind_indexes(const catalog::Table& table, const std::vector<OutputC
       Scope scope(state);
       scope.add_relation({.name = table.name, .columns = columns});
       BoundIndex bound = bind_index(table, index, scope);
-      // The migration verifies or rebuilds the others.
-      if (index.has_verified_keys ||
-          !(std::ranges::any_of(bound.keys, has_cast_to_seconds) ||
-            (bound.predicate && has_cast_to_seconds(*bound.predicate)))) {
+      const auto has_other_keys = [&](const Expression& expression) {
+        // The migration verifies or rebuilds an index with such a cast.
+        return (!index.has_verified_keys && has_cast_to_seconds(expression)) ||
+               has_overridden_abbreviation(expression, state);
+      };
+      if (std::ranges::none_of(bound.keys, has_other_keys) &&
+          !(bound.predicate && has_other_keys(*bound.predicate))) {
         indexes.push_back(std::move(bound));
       }
     }

@@ -78,6 +78,7 @@ void bind_new_row(ModifyTarget& target, Scope& scope) {
   const Table& table = *target.table;
   scope.relations[0].columns = allocate_table_row(table, target.new_row, scope);
   const ScopedValue names(scope.state.named_sequence_oids, {});
+  const ScopedValue independence(scope.state.is_session_independent, true);
   Scope check_scope(scope.state);
   check_scope.add_relation({.name = table.name, .columns = scope.relations[0].columns});
   for (const catalog::CheckConstraint& check : table.checks) {

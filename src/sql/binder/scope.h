@@ -27,6 +27,7 @@ struct BindState {
   std::vector<VariableIndex> index_constant_operands;
   bool needs_literals = false;
   bool uses_unicode_rules = environment.uses_unicode_rules;
+  bool is_session_independent = false;  // See Function::session_independent_variant.
   std::optional<types::TimeZone> literal_zone;
   ImplicitCasts* implicit_casts = nullptr;  // Filled if it is set.
   size_t join_count = 0;                    // Includes WITH queries.

@@ -372,10 +372,12 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
   }
   if (using_expression || !keeps_stored_values(column.type, type)) {
     const auto old_value = parse_expression(types::quote_identifier(name));
+    BindEnvironment environment = context_.make_bind_environment();
+    environment.time_zone = context_.get_session().get_format_options().time_zone;
     conversions_.push_back(
         {column.number,
          bind_table_expression(using_expression ? using_expression : *old_value, *original_, type,
-                               "transform expressions", context_.make_bind_environment())});
+                               "transform expressions", environment)});
     needs_rewrite_ = true;
   }
   // A string constant keeps the type that it had as the default of the old column.

@@ -37,8 +37,22 @@ types::TimeZone get_zone(const FunctionCall& call, Oid type);
 // Returns the volatility of a function that calls get_zone with `type`.
 Volatility get_volatility(Oid type);
 
-// Throws 22023 if `name` is not a time zone or an abbreviation.
-types::TimeZone resolve_zone(std::string_view name);
+// A time zone, or an abbreviation whose offset that zone's history determines.
+struct NamedZone {
+  types::TimeZone zone;
+  std::string abbreviation;
+
+  int64_t convert_to_local(WallTime time) const;
+  WallTime convert_to_utc(int64_t local_time) const;
+};
+
+// Throws 22023 if `name` is not a time zone or an abbreviation. Without a `session`, only those
+// with a usual fixed offset are known.
+NamedZone resolve_zone(std::string_view name, const SessionContext* session);
+
+// Adds an immutable function that calls resolve_zone, with its session_independent_variant.
+void add_zone_function(FunctionRegistry& registry, Function function,
+                       types::Value (*evaluate)(const FunctionCall&, const SessionContext*));
 
 // Returns the Monday on or before `day`.
 absl::CivilDay get_week_start(absl::CivilDay day);

@@ -39,10 +39,11 @@ int64_t build_time(std::span<const Value> fields) {
 }
 
 // Unlike in AT TIME ZONE, a numeric offset is positive east of Greenwich.
-int64_t convert_zone_time_to_utc(int64_t local_time, std::string_view zone) {
+int64_t convert_zone_time_to_utc(int64_t local_time, std::string_view zone,
+                                 const SessionContext& session) {
   Scanner scanner(zone);
   if (absl::ascii_isalpha(scanner.peek_character())) {
-    return resolve_zone(zone).convert_to_utc(local_time);
+    return resolve_zone(zone, &session).convert_to_utc(local_time);
   }
   const std::optional<int64_t> offset =
       zone.starts_with('+') || zone.starts_with('-') ? read_zone_offset(scanner) : std::nullopt;
@@ -55,9 +56,10 @@ int64_t convert_zone_time_to_utc(int64_t local_time, std::string_view zone) {
 Value build_timestamp(const FunctionCall& call) {
   const int64_t local_time =
       make_timestamp(kEpochDay + build_date(call.arguments), build_time(call.arguments.subspan(3)));
-  return Value::from_integer(call.arguments.size() > 6
-                                 ? convert_zone_time_to_utc(local_time, call[6].get_text())
-                                 : get_zone(call, call.result_type.oid).convert_to_utc(local_time));
+  return Value::from_integer(
+      call.arguments.size() > 6
+          ? convert_zone_time_to_utc(local_time, call[6].get_text(), call.session)
+          : get_zone(call, call.result_type.oid).convert_to_utc(local_time));
 }
 
 Value build_interval(const FunctionCall& call) {

@@ -141,14 +141,15 @@ Value extract_float_field(const FunctionCall& call) {
   return cast_value(extract_field(call), kNumeric, kFloat8, CastContext::kImplicit);
 }
 
-Value truncate_timestamp(const FunctionCall& call) {
+Value truncate_timestamp(const FunctionCall& call, const SessionContext* session) {
   const TimeUnit unit = get_unit(convert_to_lower(call[0].get_text()), call.result_type.oid);
   const int64_t time = call[1].get_integer();
   if (!is_finite_timestamp(time)) {
     return call[1];
   }
-  const TimeZone zone = call.arguments.size() == 3 ? resolve_zone(call[2].get_text())
-                                                   : get_zone(call, call.result_type.oid);
+  const NamedZone zone = call.arguments.size() == 3
+                             ? resolve_zone(call[2].get_text(), session)
+                             : NamedZone{get_zone(call, call.result_type.oid)};
   const int64_t local_time = zone.convert_to_local(time);
   const Interval length = get_unit_length(unit);
   if (unit < TimeUnit::kDay) {
@@ -180,10 +181,13 @@ void add_datetime_field_functions(FunctionRegistry& registry) {
                         get_volatility(type));
   }
   for (const Oid type : {kTimestamp, kTimestamptz}) {
-    registry.add_scalar("date_trunc", {kText, type}, type, truncate_timestamp,
-                        get_volatility(type));
+    registry.add_scalar(
+        "date_trunc", {kText, type}, type,
+        [](const FunctionCall& call) { return truncate_timestamp(call, &call.session); },
+        get_volatility(type));
   }
-  registry.add_scalar("date_trunc", {kText, kTimestamptz, kText}, kTimestamptz, truncate_timestamp);
+  add_zone_function(registry, {"date_trunc", {kText, kTimestamptz, kText}, kTimestamptz},
+                    truncate_timestamp);
   registry.add_scalar("date_trunc", {kText, kInterval}, kInterval, truncate_interval_argument);
 }
 

@@ -5,6 +5,8 @@
 #include "types/cast.h"
 #include "types/interval.h"
 #include "types/numeric.h"
+#include "types/text.h"
+#include "types/zone_history.h"
 
 namespace walshift::sql {
 namespace {
@@ -112,8 +114,8 @@ void add_arithmetic_operators(FunctionRegistry& registry) {
   });
 }
 
-Value convert_time_zone(const FunctionCall& call) {
-  const TimeZone zone = resolve_zone(call[0].get_text());
+Value convert_time_zone(const FunctionCall& call, const SessionContext* session) {
+  const NamedZone zone = resolve_zone(call[0].get_text(), session);
   const int64_t time = call[1].get_integer();
   if (!is_finite_timestamp(time)) {
     return call[1];
@@ -273,12 +275,45 @@ Value test_finiteness(const FunctionCall& call) {
 
 }  // namespace
 
-TimeZone resolve_zone(std::string_view name) {
+int64_t NamedZone::convert_to_local(WallTime time) const {
+  const std::optional<int> offset =
+      abbreviation.empty() ? std::nullopt : find_abbreviation_offset(zone, abbreviation, time);
+  return offset ? time + *offset * kMicrosecondsPerSecond : zone.convert_to_local(time);
+}
+
+WallTime NamedZone::convert_to_utc(int64_t local_time) const {
+  const WallTime time = zone.convert_to_utc(local_time);
+  return abbreviation.empty() ? time
+                              : check_timestamp_range(local_time - (convert_to_local(time) - time));
+}
+
+NamedZone resolve_zone(std::string_view name, const SessionContext* session) {
+  if (session != nullptr && name.find('/') == std::string_view::npos) {
+    std::string abbreviation = convert_to_lower(name);
+    const TimeZone session_zone = session->get_format_options().time_zone;
+    if (overrides_abbreviation(session_zone, abbreviation)) {
+      return {session_zone, std::move(abbreviation)};
+    }
+    if (const std::optional<TimeZone> zone = find_defining_zone(abbreviation)) {
+      return {*zone, std::move(abbreviation)};
+    }
+  }
   const auto zone = TimeZone::find_by_abbreviation_or_name(name);
   if (!zone) {
     throw Error(sql_state::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
   }
-  return *zone;
+  return {*zone};
+}
+
+void add_zone_function(FunctionRegistry& registry, Function function,
+                       Value (*evaluate)(const FunctionCall&, const SessionContext*)) {
+  function.is_parallel_safe = true;
+  function.evaluate = [evaluate](const FunctionCall& call) { return evaluate(call, nullptr); };
+  function.session_independent_variant = std::make_shared<Function>(function);
+  function.evaluate = [evaluate](const FunctionCall& call) {
+    return evaluate(call, &call.session);
+  };
+  registry.add_function(std::move(function));
 }
 
 Volatility get_volatility(Oid type) {
@@ -306,8 +341,8 @@ void add_datetime_functions(FunctionRegistry& registry) {
     registry.add_scalar("age", {type}, kInterval, compute_age, Volatility::kStable);
     registry.add_scalar("date_bin", {kInterval, type, type}, type, compute_bin_start);
   }
-  registry.add_scalar("timezone", {kText, kTimestamp}, kTimestamptz, convert_time_zone);
-  registry.add_scalar("timezone", {kText, kTimestamptz}, kTimestamp, convert_time_zone);
+  add_zone_function(registry, {"timezone", {kText, kTimestamp}, kTimestamptz}, convert_time_zone);
+  add_zone_function(registry, {"timezone", {kText, kTimestamptz}, kTimestamp}, convert_time_zone);
   registry.add_scalar("to_timestamp", {kFloat8}, kTimestamptz, convert_unix_time);
   registry.add_scalar("+", {kDate, kTime}, kTimestamp, combine_date_and_time<0>);
   registry.add_scalar("+", {kTime, kDate}, kTimestamp, combine_date_and_time<1>);

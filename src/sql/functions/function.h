@@ -111,6 +111,9 @@ struct Function {
 
   // Set if the result depends on the collation: the same function under CharacterRules::kAscii.
   std::shared_ptr<const Function> ascii_variant;
+  // Set if the session's zone can override an abbreviation in an argument: the same function with
+  // only the usual abbreviations, for stored expressions.
+  std::shared_ptr<const Function> session_independent_variant;
 
   bool is_operator() const { return !std::isalpha(name[0]) && name[0] != '_'; }
   bool is_set_returning() const { return generate != nullptr; }
