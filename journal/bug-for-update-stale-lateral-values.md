@@ -8,8 +8,11 @@
 - **Fix.** The recheck evaluates the conditions and outputs of such a subquery, or of a one-row VALUES list, on
   the same rows of its FROM list. The plan carries those rows through joins and sorts, with a variable that
   tells whether an outer join produced any. A one-row subquery that is not lateral is computed again too, so
-  that its `LEFT JOIN` can start to match. A lateral `UNION ALL` is scanned again, until a row qualifies.
+  that its `LEFT JOIN` can start to match. A `UNION ALL`, also in a view, is scanned again until a row qualifies.
 - **Cost and scope.** As in PostgreSQL, a function or a subquery with an aggregate, a sort or a limit keeps its
-  old row, and the first qualifying row of a `UNION ALL` replaces each of several. Unlike there, a `UNION ALL`
-  keeps its old row if it is not lateral, is volatile, locks rows or reads a correlated `WITH` query.
-- **Test.** `test_recheck_of_a_lateral_subquery_matches_postgres` in `tests/integration/test_isolation.py`.
+  old row, and the first qualifying row of a lateral `UNION ALL` replaces each of several. One that is not lateral
+  tries its old row first, where PostgreSQL returns the first row repeatedly. Unlike there, a `UNION ALL` keeps its
+  old row if it locks rows, has a volatile item in a `FROM` or reads a correlated `WITH` query: a second scan
+  beside the suspended first one would repeat their side effects or discard their stored rows.
+- **Test.** `test_recheck_of_a_lateral_subquery_matches_postgres` and
+  `test_recheck_finds_another_row_of_a_union_as_in_postgres_18` in `tests/integration/test_isolation.py`.

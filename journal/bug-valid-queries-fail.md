@@ -17,7 +17,13 @@ Listed by a review (a model) of the project's manual, journal and earlier work.
 **Test.** `tests/integration/sql_cases/condition_order.sql`, and
 `test_abbreviation_has_the_offset_of_the_session_zone` in `tests/integration/test_text_values.py`.
 
+**Fixed later.**
+- A `NOT MATERIALIZED` query that is correlated or reads another `WITH` query was computed whole. Its copies now
+  keep outer variables and share stored `WITH` queries (`condition_order.sql`).
+- `pg_get_viewdef` got 0A000 after a rename of a column of `USING` or `NATURAL`. The table now gets column aliases
+  (`test_view_definition_survives_a_renamed_join_column` in `tests/integration/test_catalog_definitions.py`).
+
 **Still open.**
-- A `NOT MATERIALIZED` query with several references is computed whole if it is correlated or reads a stored
-  `WITH` query.
-- The definition of some views gets 0A000 after a rename.
+- A `NOT MATERIALIZED` query that reads a stored and correlated `WITH` query is computed whole.
+- A view with a construct that the printer lacks, such as a row comparison or a join alias, gets 0A000 from
+  `pg_get_viewdef` after a rename.

@@ -13,3 +13,8 @@ first. Its result is kept until the row that it reads changes, so a later join t
 repeat the call. Unlike in PostgreSQL, it does not run for a row that a join removes.
 
 **Test.** `test_condition_drops_only_the_selected_slots` in `tests/integration/test_volatile_calls.py`.
+
+**Other counts.** The same tester found that `sum(nextval(...)) BETWEEN 1 AND 6` evaluated the aggregate once,
+where PostgreSQL does so for each bound. The binder had already replaced it with a variable when it tested for
+volatility, and now also tests the aggregate and window calls that the operand has added. Two different windows
+each evaluated an equal volatile key, and now share the first value. `test_call_counts_match_postgresql` has both.

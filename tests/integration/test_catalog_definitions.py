@@ -204,6 +204,24 @@ def test_views_show_current_names(sessions):
         sessions, (f"CREATE VIEW v (first) AS {query}; {changes}" for query in VIEWS))
 
 
+@pytest.mark.parametrize("join", [
+    "a JOIN b USING (id)", "a NATURAL LEFT JOIN b", "a x JOIN a y USING (id) JOIN b USING (id)",
+    "a FULL JOIN b USING (id)", "a JOIN (TABLE b) s USING (id)"])
+@pytest.mark.parametrize("change", [
+    "ALTER TABLE a RENAME id TO code", "ALTER TABLE b RENAME id TO code",
+    "ALTER TABLE b RENAME id TO code; ALTER TABLE b RENAME size TO id",
+    "ALTER TABLE a DROP unused; ALTER TABLE a RENAME id TO code",
+    "ALTER TABLE a RENAME id TO code; ALTER TABLE a ADD id int"])
+def test_view_definition_survives_a_renamed_join_column(connection, join, change):
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"""
+            CREATE TABLE a (unused, id) AS VALUES (0, 1), (0, 2);
+            CREATE TABLE b (id, size) AS VALUES (2, 1), (3, 2);
+            CREATE VIEW v AS SELECT id, size FROM {join} ORDER BY id; {change}""")
+        [(definition,)] = connection.execute("SELECT pg_get_viewdef('v')")
+        assert connection.execute(definition).fetchall() == connection.execute("TABLE v").fetchall()
+
+
 def test_view_definition_can_be_run(sessions):
     query = "SELECT pg_get_viewdef('v')"
     for view in [*VIEWS, "SELECT j.id FROM (items JOIN depot.lines USING (id)) j"]:

@@ -357,6 +357,13 @@ def test_recheck_of_a_subquery_matches_postgres(runners, condition):
     ", LATERAL (SELECT amount UNION SELECT 0) s (value) WHERE value = 10",
     "LEFT JOIN LATERAL (SELECT amount UNION ALL SELECT 0) s (value) ON value = 10",
     "LEFT JOIN LATERAL (SELECT amount UNION ALL SELECT 0) s (value) ON value = 11",
+    *(f"LEFT JOIN {union} s (value) ON value = amount" for union in [
+        "(SELECT 10 UNION ALL SELECT 11)", "(SELECT 10 UNION SELECT 11)",
+        "(SELECT low FROM tiers UNION ALL SELECT 12)",
+        "(SELECT n + 1 FROM (SELECT 9 UNION ALL SELECT 10 UNION ALL SELECT 11) u (n) WHERE n < 11)",
+        "(SELECT 10, random() < 2 UNION ALL SELECT 11, false)",
+        "LATERAL (SELECT amount, random() < 2 UNION ALL SELECT 0, false)"]),
+    "LEFT JOIN (SELECT 1 UNION ALL SELECT 2) s (value) ON amount = 11",
 ])
 def test_recheck_of_a_lateral_subquery_matches_postgres(runners, join):
     compare_schedules(runners, "READ COMMITTED", [
@@ -364,6 +371,28 @@ def test_recheck_of_a_lateral_subquery_matches_postgres(runners, join):
          f"b: SELECT * FROM t {join} ORDER BY {key} FOR UPDATE OF t", "a: COMMIT"]
         for amount in (10, 11, 12) for key in ("id", "-id")
     ], setup=SUBQUERY_SETUP)
+
+
+@pytest.mark.parametrize("source", [
+    "(SELECT 10 UNION ALL SELECT 11)", "amounts", "(SELECT n + 0 FROM amounts WHERE n > 0)",
+    "(SELECT 10, random() UNION ALL SELECT 11, 0)"])
+@pytest.mark.parametrize("statement", [
+    "SELECT id FROM t, {} s (n) WHERE n = amount FOR UPDATE OF t",
+    "DELETE FROM t USING {} s (n) WHERE n = amount RETURNING id"])
+def test_recheck_finds_another_row_of_a_union_as_in_postgres_18(runners, source, statement):
+    """Version 15 returns no row for a union of constants."""
+    results, _ = runners[0].run_schedule("READ COMMITTED", [
+        "b: CREATE VIEW amounts (n) AS SELECT 10 UNION ALL SELECT 11", f"a: {INCREMENT}",
+        f"b: {statement.format(source)}", "a: COMMIT", "b: ROLLBACK"])
+    assert results[2][1][1] == [(1,)]
+
+
+def test_recheck_keeps_each_row_of_a_union_that_still_matches(runners):
+    """PostgreSQL returns the first row twice."""
+    query = "SELECT n FROM t, (SELECT 1 UNION ALL SELECT 2) s (n) WHERE id = 1 ORDER BY n"
+    results, _ = runners[0].run_schedule("READ COMMITTED", [
+        f"a: {INCREMENT}", f"b: {query} FOR UPDATE OF t", "a: COMMIT", f"b: {query}"])
+    assert results[1][1] == results[3][1]
 
 
 @pytest.mark.parametrize("subquery, row_count", [

@@ -75,6 +75,12 @@ OTHER_QUERIES = [
     f" abs({CALL} * p.step) n WHERE p.id > 2) x ON x.id = o.id ORDER BY 1",
     f"SELECT {CALL} BETWEEN 2 AND 4, {CALL} NOT BETWEEN SYMMETRIC {CALL} AND 9 FROM orders",
     f"SELECT (SELECT {CALL}) BETWEEN 1 AND 1",
+    *(f"SELECT {call} {window} + 1 BETWEEN 1 AND 20 FROM orders" for window in ("", "OVER ()")
+      for call in (f"sum({CALL})", f"count(*) FILTER (WHERE {CALL} > 2)")),
+    f"SELECT id, rank() OVER (ORDER BY {CALL}), rank() OVER (ORDER BY {CALL} DESC),"
+    f" count(*) OVER (ORDER BY {CALL}), {CALL} FROM orders ORDER BY id",
+    f"SELECT rank() OVER w, count(*) OVER w FROM orders WINDOW w AS (PARTITION BY {CALL} % 2"
+    f" ORDER BY {CALL} % 2)",
     f"SELECT {CALL}, rank() OVER (ORDER BY {CALL} DESC), count(*) OVER (ORDER BY {CALL} DESC)"
     " FROM orders",
     f"SELECT {CALL} % 2, {CALL} % 2 < 2, count(*) OVER (PARTITION BY {CALL} % 2) FROM orders",

@@ -175,6 +175,17 @@ Expression bind_in_list(const Node& node, Scope& scope) {
       make_junction(is_negated ? ExpressionKind::kAnd : ExpressionKind::kOr, std::move(terms)));
 }
 
+// True if one of the aggregate or window `calls` from `first_variable` on has a volatile input.
+bool has_volatile_input(const auto& calls, VariableIndex first_variable) {
+  for (size_t i = calls.size(); i-- > 0 && calls[i].variable >= first_variable;) {
+    if (has_volatile_call(calls[i].call) ||
+        (calls[i].filter && has_volatile_call(*calls[i].filter))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 Expression bind_between(const Node& node, Scope& scope) {
   const std::string& kind = node["kind"].get_string();
   SharedOperands shared(scope);
@@ -186,8 +197,11 @@ Expression bind_between(const Node& node, Scope& scope) {
       return *entry->second;
     }
     const ScopedValue rebinding(scope.state.is_rebinding, scope.state.is_rebinding || !is_first);
+    const auto first_variable = static_cast<VariableIndex>(scope.state.variable_types.size());
     std::vector<Expression> fields = bind_row_fields(operand, scope);
-    if (std::ranges::any_of(fields, has_volatile_call)) {
+    if (std::ranges::any_of(fields, has_volatile_call) ||
+        (scope.query != nullptr && (has_volatile_input(scope.query->aggregates, first_variable) ||
+                                    has_volatile_input(scope.query->windows, first_variable)))) {
       return fields;
     }
     return entry->second.emplace(share_fields(std::move(fields), shared, scope));

@@ -123,6 +123,7 @@ class Printer {
   int indentation_ = 0;
   bool qualifies_columns_ = false;
   absl::flat_hash_map<VariableIndex, ColumnLabel> labels_;
+  std::vector<const Node*> enclosing_joins_;  // In the current FROM clause.
   std::vector<std::string> common_table_names_;
   std::vector<std::string> relation_names_;  // Of the current query and those that enclose it.
 };

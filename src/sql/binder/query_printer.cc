@@ -54,6 +54,39 @@ std::string format_set_operator(const Node& operation) {
          (operation["all"] ? " ALL " : " ");
 }
 
+// Returns the `names` that a view has for the remaining columns of `table`, if one of `joins` could
+// match other columns by their current names. Otherwise returns nothing.
+std::vector<std::string> list_former_names(const catalog::Table& table,
+                                           const catalog::ViewSource& source,
+                                           std::span<const std::string> names,
+                                           std::span<const Node* const> joins) {
+  const auto is_join_key = [&](const std::string& name) {
+    return std::ranges::any_of(joins, [&](const Node* join) {
+      return (*join)["isNatural"] ||
+             std::ranges::count((*join)["usingClause"].get_strings(), name) > 0;
+    });
+  };
+  std::vector<std::string> former_names;
+  bool is_needed = false;
+  for (size_t i = 0; i < names.size(); ++i) {
+    if (const catalog::Column& column = table.get_column(source.columns[i]); !column.is_dropped) {
+      former_names.push_back(names[i]);
+      is_needed |= column.name != names[i] && (is_join_key(names[i]) || is_join_key(column.name));
+    }
+  }
+  // A column that was added later must not have one of those names.
+  for (const catalog::Column& column : table.columns) {
+    if (is_needed && !column.is_dropped && std::ranges::count(source.columns, column.number) == 0) {
+      std::string name = column.name;
+      for (int number = 1; std::ranges::count(former_names, name) > 0; ++number) {
+        name = fmt::format("{}_{}", column.name, number);
+      }
+      former_names.push_back(std::move(name));
+    }
+  }
+  return is_needed ? former_names : std::vector<std::string>();
+}
+
 }  // namespace
 
 std::string Printer::print_query(const Node& node, ResultColumns columns) {
@@ -67,6 +100,7 @@ std::string Printer::print_query(const Node& node, ResultColumns columns) {
   const ScopedValue current_scope(scope_, &scope);
   const ScopedValue relation_names(relation_names_, relation_names_);
   const ScopedValue qualifies_columns(qualifies_columns_, true);
+  const ScopedValue enclosing_joins(enclosing_joins_, {});
   for (const auto& table : bind_with_clause(node["withClause"], scope)) {
     common_table_names_.push_back(table->name);
   }
@@ -298,12 +332,14 @@ std::string Printer::print_from_item(const Node& node, std::span<const ScopeRela
   relation_names_.push_back(name);
 
   std::string text = node["lateral"] ? "LATERAL " : "";
+  std::vector<std::string> former_names;
   if (table != nullptr) {
     // A WITH query can have the same name.
     const bool is_hidden = std::ranges::count(common_table_names_, table->name) > 0;
     text = catalog.format_table_name(
         *table, is_hidden ? std::span<const std::string>() : options_.environment.search_path);
-    for (size_t i = column_aliases.size(); i < column_names.size(); ++i) {
+    former_names = list_former_names(*table, *source, column_names, enclosing_joins_);
+    for (size_t i = column_aliases.size(); i < column_names.size() && former_names.empty(); ++i) {
       column_names[i] = table->get_column(source->columns[i]).name;
     }
   } else if (node.has_type("RangeVar")) {
@@ -323,7 +359,9 @@ std::string Printer::print_from_item(const Node& node, std::span<const ScopeRela
                        join_texts(calls), node["ordinality"] ? " WITH ORDINALITY" : "");
   }
   const bool lists_columns = column_aliases || node.has_type("RangeFunction");
-  if (node["alias"] || name != own_name) {
+  if (!former_names.empty()) {
+    text += ' ' + quote_identifier(name) + format_name_list(former_names);
+  } else if (node["alias"] || name != own_name) {
     text += ' ' + quote_identifier(name) + (lists_columns ? format_name_list(column_names) : "");
   }
   for (size_t i = 0; i < column_names.size(); ++i) {
@@ -341,8 +379,10 @@ std::string Printer::print_join(const Node& node, std::span<const ScopeRelation>
     throw_unsupported("the alias of a join");
   }
   const size_t left_index = scope_->relations.size();
+  enclosing_joins_.push_back(&node);
   const std::string left = print_from_item(node["larg"], relations);
   std::string right = print_from_item(node["rarg"], relations);
+  enclosing_joins_.pop_back();
   if (options_.is_pretty && node["rarg"].has_type("JoinExpr")) {
     right = '(' + right + ')';
   }

@@ -89,7 +89,13 @@ struct ItemRecheck {
   bool recheck_item(const FromItem& item, AcceptRow accept_row) const {
     execution.check_stack_depth();
     if (const auto entry = step.rescans.find(&item); entry != step.rescans.end()) {
-      for (RowStream rows = entry->second.open_stream(execution); rows.advance();) {
+      const auto is_null = [&](VariableIndex each) {
+        return execution.get_variable(each).is_null();
+      };
+      if (!std::ranges::all_of(entry->second.columns, is_null) && accept_row()) {
+        return true;
+      }
+      for (RowStream rows = entry->second.plan.open_stream(execution); rows.advance();) {
         if (accept_row()) {
           return true;
         }

@@ -40,6 +40,12 @@ struct SemiJoin {
   Expressions conditions;  // They read the variables of that row.
 };
 
+struct Rescan {
+  Operator plan;
+  // The columns of an uncorrelated item. Its current row is tried first, unless all are NULL.
+  Variables columns;
+};
+
 // Locks the rows that `input` read from the snapshot. If one has changed since, the conditions are
 // evaluated again on its newest version and the same rows of the other tables, as in PostgreSQL.
 struct LockRows {
@@ -55,7 +61,7 @@ struct LockRows {
   // produced no row of the item.
   absl::flat_hash_map<const FromItem*, VariableIndex> presence_variables;
   // The items that a recheck scans again, until a row satisfies the conditions.
-  absl::flat_hash_map<const FromItem*, Operator> rescans;
+  absl::flat_hash_map<const FromItem*, Rescan> rescans;
   Variables input_variables;
 
   RowStream open_stream(Execution& execution) const;

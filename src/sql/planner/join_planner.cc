@@ -665,9 +665,12 @@ Operator Planner::add_row_locks(Operator input, const FromItems& items,
 
 void Planner::plan_rescans(const FromItem& item, LockRows& step) {
   if (is_rescanned_item(item)) {
-    step.rescans.emplace(&item, plan_source(item, {}));
-    // The suspended first scan continues with its own values of the variables inside `item`.
     const Usage usage(item);
+    step.rescans.emplace(
+        &item,
+        Rescan{plan_source(item, {}),
+               usage.is_correlated() ? Variables() : list_variables(collect_live_variables(item))});
+    // The suspended first scan continues with its own values of the variables inside `item`.
     step.input_variables.insert(step.input_variables.end(), usage.read_variables.begin(),
                                 usage.read_variables.end());
   } else if (get_presence_variable(item) && item.query && item.query->from) {

@@ -82,6 +82,7 @@ class QueryCopier {
     }
     if (item.query) {
       copy_definitions(item.query);
+      item.common_table = nullptr;  // Only the original can become that WITH query again.
     }
     for (auto& operand : item.right_queries) {
       copy_definitions(operand);

@@ -70,12 +70,12 @@ void copy_common_tables(BoundStatement& statement) {
   visit_levels(statement, LevelOrder::kInnerFirst, [&](const QueryLevel& level) {
     visit_leaf_items(level.from, [&](FromItem& item, bool) {
       const CommonTable* table = item.common_table;
-      if (table == nullptr || !table->is_copyable || !can_inline(*table)) {
+      if (item.kind != FromKind::kCommonTable || !table->is_copyable || !can_inline(*table)) {
         return;
       }
       const Usage usage(table->query);
       const size_t variable_count = statement.variable_types.size();
-      if (usage.common_tables.empty() && !usage.is_correlated() &&
+      if (!usage.reads_correlated_table() &&
           copied_size + usage.expression_size <= kMaxCopiedQuerySize) {
         item.kind = FromKind::kSubquery;
         item.query = copy_query(table->query, statement.variable_types);
@@ -117,7 +117,8 @@ void inline_common_tables(BoundStatement& statement) {
   for (const auto& [table, item] : references) {
     item->kind = FromKind::kSubquery;
     item->query = std::move(const_cast<CommonTable*>(table)->query);
-    item->common_table = repeatedly_read_tables.contains(table) ? table : nullptr;
+    item->common_table =
+        repeatedly_read_tables.contains(table) && !table->is_copyable ? table : nullptr;
   }
 }
 
@@ -140,9 +141,7 @@ bool can_postpone(Expression& output, size_t read_count) {
   });
   const Usage usage(output);
   return node_count <= kMaxPostponedNodeCount && node_count * read_count <= kMaxCopiedNodeCount &&
-         !has_shared_subquery && !has_side_effects(usage) &&
-         std::none_of(usage.common_tables.begin(), usage.common_tables.end(),
-                      [](const CommonTable* table) { return Usage(*table).is_correlated(); });
+         !has_shared_subquery && !has_side_effects(usage) && !usage.reads_correlated_table();
 }
 
 // Moves the outputs of the subquery `item` that can fail to where `level` reads them. The subquery
@@ -439,7 +438,7 @@ bool replace_equal_nodes(Expression& root, const Expression& original,
   return is_replaced;
 }
 
-// As in PostgreSQL, the outputs reuse the value of a volatile key of a window.
+// As in PostgreSQL, the outputs and the later keys reuse the value of a volatile key of a window.
 // The key becomes a kLet, whose variable the window saves with each row.
 void share_window_keys(Query& query, std::vector<types::Type>& variable_types) {
   for (WindowCall& window : query.windows) {
@@ -456,6 +455,18 @@ void share_window_keys(Query& query, std::vector<types::Type>& variable_types) {
       bool is_shared = false;
       for (OutputColumn& output : query.outputs) {
         is_shared |= replace_equal_nodes(output.expression, key, variable);
+      }
+      const auto replace_key = [&](Expression& other_key) {
+        if (&other_key != &key && are_expressions_equal(other_key, key)) {
+          other_key = variable;
+          is_shared = true;
+        }
+      };
+      for (WindowCall& other : query.windows) {
+        if (&other == &window || (&other > &window && !have_equal_keys(other, original))) {
+          std::ranges::for_each(other.partition_by, replace_key);
+          std::ranges::for_each(other.order_by, replace_key, &SortKey::expression);
+        }
       }
       if (is_shared) {
         variable_types.push_back(variable.type);
@@ -534,7 +545,6 @@ void remove_unused_results(const QueryLevel& level, bool is_volatile_statement) 
 }  // namespace
 
 BoundStatement rewrite_statement(BoundStatement statement) {
-  copy_common_tables(statement);
   const bool is_volatile_statement = Usage(statement).is_volatile;
   if (is_volatile_statement) {
     visit_levels(statement, LevelOrder::kInnerFirst, [&](const QueryLevel& level) {
@@ -552,6 +562,7 @@ BoundStatement rewrite_statement(BoundStatement statement) {
     });
   }
   inline_common_tables(statement);
+  copy_common_tables(statement);
   visit_levels(statement, LevelOrder::kInnerFirst, [&](const QueryLevel& level) {
     visit_leaf_items(level.from, [&](FromItem& item, bool is_nullable) {
       if (item.kind == FromKind::kSubquery) {

@@ -87,6 +87,17 @@ bool is_single_row(const FromItem& item) {
   return is_simple_query(*item.query) && (!item.query->from || is_single_row(*item.query->from));
 }
 
+// Returns the UNION ALL from which `item` only selects rows, or null.
+const FromItem* find_union_all(const FromItem& item) {
+  if (item.kind == FromKind::kBarrier) {
+    return find_union_all(item.children[0]);
+  }
+  if (item.kind == FromKind::kSubquery && item.query->from && is_simple_query(*item.query)) {
+    return find_union_all(*item.query->from);
+  }
+  return is_union_all(item) ? &item : nullptr;
+}
+
 // Returns whether a test in `parent` reads its row and an outer one. That test becomes no join.
 bool reads_both_sides(const Usage& test_usage, const Query& parent) {
   const Usage from_usage(parent.from);
@@ -182,12 +193,13 @@ bool is_recomputed_item(const FromItem& item) {
 }
 
 bool is_rescanned_item(const FromItem& item) {
-  if (!is_union_all(item)) {
+  const FromItem* operation = find_union_all(item);
+  if (operation == nullptr || is_recomputed_item(item)) {
     return false;
   }
   // A second scan would discard the rows of a correlated WITH query while the first reads them.
   const Usage usage(item);
-  return usage.is_correlated() && !usage.is_volatile && usage.row_locked_tables.empty() &&
+  return Usage(*operation).side_effect_paths.empty() && usage.row_locked_tables.empty() &&
          !usage.reads_correlated_table();
 }
 

@@ -19,7 +19,7 @@ bool is_simple_query(const Query& query);
 // query, so that a recheck computes its row again.
 bool is_recomputed_item(const FromItem& item);
 
-// Returns whether `item` is a lateral UNION ALL that a recheck scans again.
+// Returns whether `item` is a UNION ALL, or a view of one, that a recheck scans again.
 bool is_rescanned_item(const FromItem& item);
 
 }  // namespace walshift::sql

@@ -55,6 +55,11 @@ WITH s AS NOT MATERIALIZED (SELECT id, amount, 8 / amount AS share FROM purchase
 WITH s AS NOT MATERIALIZED (SELECT id, 8 / amount AS share FROM purchases), t AS NOT MATERIALIZED (SELECT * FROM s UNION ALL SELECT * FROM s) SELECT share FROM t WHERE id > 2 UNION ALL SELECT share FROM t WHERE id = 1
 WITH s AS NOT MATERIALIZED (SELECT id % 2 AS parity, sum(8 / amount) AS total, rank() OVER (PARTITION BY id % 2) AS position FROM purchases GROUP BY 1) SELECT * FROM s a, s b WHERE a.parity = 1 AND b.parity = 1
 WITH s AS NOT MATERIALIZED (SELECT p.id, n, generate_series(1, 2) AS step, (SELECT count(*) FROM notes WHERE kind = p.kind AND p.id IN (SELECT id FROM paid)) AS total, nullif(p.id + 1, 2) = ANY (ARRAY[1, 3]) AS is_listed FROM purchases p, unnest(ARRAY[p.id, 7]) n) SELECT * FROM s a, LATERAL (SELECT * FROM s b WHERE b.id > a.id OFFSET 0) c
+WITH p AS MATERIALIZED (TABLE purchases), s AS NOT MATERIALIZED (SELECT id, 8 / amount AS share FROM p) SELECT a.share, b.share FROM s a, s b WHERE a.id = 1 AND b.id = 2
+WITH p AS (SELECT id, 8 / amount AS share FROM purchases), s AS NOT MATERIALIZED (TABLE p) SELECT a.share, b.share FROM s a, s b WHERE a.id = 1 AND b.id = 2
+WITH s AS NOT MATERIALIZED (WITH p AS (TABLE purchases) SELECT id, 8 / p.amount AS share FROM p JOIN p q USING (id)) SELECT a.share, b.share FROM s a, s b WHERE a.id = 1 AND b.id = 2
+SELECT (WITH s AS NOT MATERIALIZED (SELECT id, n / amount AS share FROM purchases) SELECT a.share + b.share FROM s a, s b WHERE a.id = 1 AND b.id = 2) FROM generate_series(1, 4) n
+WITH p AS (TABLE purchases) SELECT (WITH s AS NOT MATERIALIZED (SELECT id, n / amount AS share FROM p) SELECT share + (SELECT share FROM s WHERE id = 2) FROM s WHERE id = 1) FROM generate_series(1, 4) n
 -- An equality with another table's constant guards a condition.
 SELECT count(*) FROM purchases a JOIN purchases b ON b.amount = a.amount AND a.amount = 2 WHERE 8 / b.amount > 0
 SELECT count(*) FROM generate_series(0, 2) a, generate_series(0, 2) b WHERE 8 / a > 0 AND a = b AND b = 2
