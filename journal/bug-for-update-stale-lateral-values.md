@@ -14,5 +14,6 @@
   tries its old row first, where PostgreSQL returns the first row repeatedly. Unlike there, a `UNION ALL` keeps its
   old row if it locks rows, has a volatile item in a `FROM` or reads a correlated `WITH` query: a second scan
   beside the suspended first one would repeat their side effects or discard their stored rows.
+  PostgreSQL 18 finds the other row of a union only in plans that do not look the locked row up in an index.
 - **Test.** `test_recheck_of_a_lateral_subquery_matches_postgres` and
-  `test_recheck_finds_another_row_of_a_union_as_in_postgres_18` in `tests/integration/test_isolation.py`.
+  `test_recheck_finds_another_row_of_a_union` in `tests/integration/test_isolation.py`.

@@ -379,12 +379,21 @@ def test_recheck_of_a_lateral_subquery_matches_postgres(runners, join):
 @pytest.mark.parametrize("statement", [
     "SELECT id FROM t, {} s (n) WHERE n = amount FOR UPDATE OF t",
     "DELETE FROM t USING {} s (n) WHERE n = amount RETURNING id"])
-def test_recheck_finds_another_row_of_a_union_as_in_postgres_18(runners, source, statement):
-    """Version 15 returns no row for a union of constants."""
+def test_recheck_finds_another_row_of_a_union(runners, source, statement):
+    """PostgreSQL does too, except in a plan that looks the locked row up in an index."""
     results, _ = runners[0].run_schedule("READ COMMITTED", [
         "b: CREATE VIEW amounts (n) AS SELECT 10 UNION ALL SELECT 11", f"a: {INCREMENT}",
         f"b: {statement.format(source)}", "a: COMMIT", "b: ROLLBACK"])
     assert results[2][1][1] == [(1,)]
+
+
+@pytest.mark.parametrize("condition", [
+    "id = 1", "amount = 10", "amount / 2 = 5", "id = (SELECT 1)"])
+def test_outer_condition_limits_the_locks_of_a_subquery(runners, condition):
+    query = f"SELECT * FROM (SELECT * FROM t ORDER BY code FOR UPDATE) s WHERE {condition}"
+    compare_schedules(runners, "READ COMMITTED", [
+        [f"a: {query}", "b: SELECT * FROM t ORDER BY id FOR UPDATE SKIP LOCKED"],
+        [f"a: {INCREMENT}", f"b: {query}", "a: COMMIT"]])
 
 
 def test_recheck_keeps_each_row_of_a_union_that_still_matches(runners):

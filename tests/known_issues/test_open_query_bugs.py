@@ -12,6 +12,9 @@ CASES = {
     "valid-queries-fail/renamed-column": (
         [*ITEMS, "CREATE VIEW pairs AS SELECT id FROM items WHERE (id, id) < (1, 2)",
          "ALTER TABLE items RENAME id TO code"], "SELECT pg_get_viewdef('pairs') <> ''", True),
+    "outer-guard-follows-row-function": (
+        ITEMS, "SELECT count(*) FROM (SELECT id::text, generate_series(1, 1, id - 1) FROM items) s"
+        " WHERE id LIKE '2%'", 1),
     "uncorrelated-subquery-runs-repeatedly": (
         [*ITEMS, "SELECT id FROM items a WHERE id IN (SELECT id FROM items b WHERE id IN"
          " (SELECT n FROM (SELECT nextval('numbers') AS n) s WHERE b.id = a.id))"],

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "sql/binder/implication.h"
+#include "sql/planner/infallible.h"
 
 namespace walshift::sql {
 namespace {
@@ -66,6 +67,18 @@ class IndexMatcher {
     return comparison && is_key(*comparison->inner, position) ? comparison : std::nullopt;
   }
 
+  // True if a value of `equality` can fail, and an operand of `conjunction` that reads no column
+  // may be there to prevent that.
+  static bool needs_guard(const KeyEquality& equality, const Expression& conjunction) {
+    return std::ranges::any_of(
+               equality.sources,
+               [](const KeySource& source) {
+                 return !is_infallible(*source.value) ||
+                        (source.any_test != nullptr && !is_infallible(*source.any_test));
+               }) &&
+           std::ranges::any_of(conjunction.arguments, is_foldable);
+  }
+
   // Returns values of which the key at `position` must have one for `condition` to hold. Clears
   // `is_sufficient` if the condition can be false even then.
   std::optional<KeyEquality> match_equality(const Expression& condition, size_t position,
@@ -76,7 +89,8 @@ class IndexMatcher {
       case ExpressionKind::kAnd:
         is_sufficient = false;
         for (const Expression& operand : condition.arguments) {
-          if (auto equality = match_equality(operand, position, is_sufficient)) {
+          if (auto equality = match_equality(operand, position, is_sufficient);
+              equality && !needs_guard(*equality, condition)) {
             return equality;
           }
         }

@@ -17,8 +17,8 @@ bool is_infallible_call(const Expression& call) {
   if (is_comparison(call)) {
     return type != types::kRecord && !types::is_array_type(type);
   }
-  return name == "lower" || name == "upper" ||
-         (type == types::kJsonb && (name == "->" || name == "->>"));
+  return name == "lower" || name == "upper" || name == "json_typeof" ||
+         (type == types::kJsonb && (name == "->" || name == "->>" || name == "jsonb_typeof"));
 }
 
 bool is_infallible_cast(types::Type source, types::Type target) {

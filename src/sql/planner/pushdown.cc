@@ -171,10 +171,7 @@ Conditions translate_outputs(const Expressions& conditions, const Query& query,
 // `conditions` read the result of `query` from `variables`.
 void push_into_query(Query& query, VariableRange variables, const Expressions& conditions,
                      SkippedSteps steps) {
-  bool locks_rows = false;
-  visit_leaf_items(query.from ? &*query.from : nullptr,
-                   [&](const FromItem& item, bool) { locks_rows |= item.locks_rows; });
-  if (query.limit || query.offset || locks_rows) {
+  if (query.limit || query.offset) {
     return;
   }
   Conditions translated = translate_outputs(conditions, query, variables, steps);
@@ -311,7 +308,8 @@ void push_into_item(FromItem& item, Expressions conditions) {
   }
 }
 
-// Sets the condition of the volatile items of one FROM clause, and of its subqueries.
+// Sets the condition of the volatile items and lateral functions of one FROM clause, and of its
+// volatile subqueries.
 class PrefilterBuilder {
  public:
   // The rows of `item` that fail a condition have no effect on the result. The planner applies the
@@ -366,12 +364,14 @@ class PrefilterBuilder {
       }
     }
     leaf_variables_.push_back(make_variable_set(item.variables));
-    if (!usage.is_volatile || item.common_table != nullptr) {
+    const bool is_lateral_function = item.kind == FromKind::kFunction && !source_variables.empty();
+    if (!(usage.is_volatile || is_lateral_function) || item.common_table != nullptr) {
       return;
     }
     for (const Expression* condition : late) {
       if (const Usage condition_usage(*condition);
           !condition_usage.is_volatile && condition_usage.row_locked_tables.empty() &&
+          (usage.is_volatile || condition_usage.subqueries.empty()) &&
           condition_usage.expression_size <= kMaxCopiedNodeCount * sizeof(Expression) &&
           !condition_usage.is_correlated(source_variables)) {
         append_condition(item.condition, *condition);

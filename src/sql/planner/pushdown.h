@@ -11,8 +11,9 @@ bool has_identical_equal_values(Oid type);
 // grouping and into the subqueries of `level`, where it can remove the same rows earlier.
 void push_down_conditions(const QueryLevel& level);
 
-// Copies the conditions of `level` that must follow a view or subquery to the volatile items in
-// it, so that they prevent calls whose rows they would discard. See FromItem::condition.
+// Copies the conditions of `level` that must follow a view or subquery to the volatile items and
+// lateral functions in it, so that they prevent calls whose rows they would discard. See
+// FromItem::condition.
 void add_prefilters(const QueryLevel& level);
 
 }  // namespace walshift::sql

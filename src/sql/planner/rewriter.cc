@@ -574,7 +574,11 @@ BoundStatement rewrite_statement(BoundStatement statement) {
     remove_unused_results(level, is_volatile_statement);
     level.visit_roots(move_constant_operands_first);
     push_down_conditions(level);
-    if (is_volatile_statement) {
+    bool has_function = false;
+    visit_leaf_items(level.from, [&](const FromItem& item, bool) {
+      has_function |= item.kind == FromKind::kFunction;
+    });
+    if (is_volatile_statement || has_function) {
       add_prefilters(level);
     }
   });

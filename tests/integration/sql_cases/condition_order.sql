@@ -64,3 +64,17 @@ WITH p AS (TABLE purchases) SELECT (WITH s AS NOT MATERIALIZED (SELECT id, n / a
 SELECT count(*) FROM purchases a JOIN purchases b ON b.amount = a.amount AND a.amount = 2 WHERE 8 / b.amount > 0
 SELECT count(*) FROM generate_series(0, 2) a, generate_series(0, 2) b WHERE 8 / a > 0 AND a = b AND b = 2
 SELECT count(b) FROM generate_series(0, 2) a LEFT JOIN generate_series(0, 2) b ON a = b AND 8 / b > 0 WHERE a = 2
+-- A condition outside a subquery or view guards a set-returning call in it.
+CREATE TABLE baskets (id int PRIMARY KEY, kind text, items jsonb)
+INSERT INTO baskets VALUES (0, 'new', '[]'), (1, 'new', '[1, 2]'), (2, 'old', '3')
+CREATE VIEW basket_items AS SELECT id, kind, items, value FROM baskets, jsonb_array_elements(items)
+SELECT id FROM (SELECT * FROM baskets, jsonb_array_elements(items)) s WHERE jsonb_typeof(items) = 'array'
+SELECT id FROM (SELECT * FROM baskets LEFT JOIN jsonb_array_elements(items) ON true) s WHERE kind LIKE 'n%'
+SELECT id, item FROM (SELECT *, jsonb_array_elements(items) AS item FROM baskets) s WHERE jsonb_typeof(items) = 'array'
+SELECT id, value FROM basket_items WHERE jsonb_typeof(items) = 'array'
+SELECT id, value FROM (TABLE basket_items ORDER BY id) s WHERE kind LIKE 'n%'
+-- A condition without columns guards the index key in its branch of an OR.
+SELECT id FROM baskets WHERE id = 1 OR ('abc' ~ '^[0-9]+$' AND id = 'abc'::text::int)
+SELECT id FROM baskets WHERE (0 = 0 AND id = 1) OR (0 <> 0 AND id = 4 / 0)
+SELECT id FROM baskets WHERE id = 1 OR (0 <> 0 AND id IN (0, 4 / 0))
+SELECT id FROM baskets WHERE id = 1 OR (2 <> 0 AND id = 4 / 2)
