@@ -7,10 +7,13 @@ Cause: the primary's writers learned only of the creation of cluster slots, so t
 [record a later slot](publications-of-open-writes.md).
 
 Fix: `CREATE_REPLICATION_SLOT` announces a local slot to the primary before it takes the snapshot. The SQL
-function has no snapshot to copy from. A standby that cannot reach the primary within 5 s continues without the
-announcement, because local slots need no quorum; the row can then still be missing.
+function has no snapshot to copy from. At first, a standby that could not reach the primary within 5 s continued
+without the announcement, so the row could still be missing. It now answers 40001 if a valid cluster slot uses
+`pgoutput`, the only plugin that reads publications.
 
-Test: `test_cluster_slot_has_the_row_that_a_local_snapshot_lacks` in
-`tests/integration/test_publication_changes.py`. Cost: a record and a round trip per such creation on a standby.
+Tests: `test_cluster_slot_has_the_row_that_a_local_snapshot_lacks` and
+`test_local_snapshot_beside_a_cluster_subscriber_needs_the_primary` in
+`tests/integration/test_publication_changes.py`.
 
-`test_slots_behind_a_partition` in `tests/known_issues` shows the loss behind a partition.
+Cost: a record and a round trip per such creation on a standby. Beside such a cluster slot, a standby without a
+primary creates a local slot only without a snapshot.

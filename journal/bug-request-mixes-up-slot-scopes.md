@@ -9,5 +9,9 @@ Fix: the second use gets 55006, and a copy compares the scope. Cost: such a requ
 
 Test: `test_request_does_not_mix_up_two_slots_of_one_name` in `tests/integration/test_slots.py`.
 
-Not changed: if only one slot has the name, a session uses it whatever its `logical_slot_scope`. The tester noted
-that a repeated drop then removes the other slot. Programs for 0.2.0 can rely on that rule.
+The tester also noted that a repeated drop removed the other slot: if only one slot has the name, a session uses it
+whatever its `logical_slot_scope`. Programs for 0.2.0 can rely on that rule. So the node now remembers a name that it
+has found ambiguous, and for that name the session's scope decides until both slots are gone
+(`test_repeated_drop_keeps_the_slot_of_the_other_scope` in `tests/integration/test_slot_ambiguity.py`).
+
+Open: the node forgets that name when it restarts.

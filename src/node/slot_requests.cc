@@ -146,12 +146,16 @@ void SlotService::release_slot(Scope scope, slot::SessionId session, const std::
 // Guessing which one a consumer means could skip transactions.
 Scope SlotService::resolve_scope(SlotUser user, const std::string& name) const {
   const std::lock_guard lock(mutex_);
+  if (user.chosen_scope && ambiguous_names_.contains(name)) {
+    return *user.chosen_scope;  // A repeated drop must not remove the other slot.
+  }
   if (state_machine_.get_slot_set(Scope::kLocal).find_slot(name) == nullptr) {
     return Scope::kCluster;
   }
   if (state_machine_.get_slot_set(Scope::kCluster).find_slot(name) == nullptr) {
     return Scope::kLocal;
   }
+  ambiguous_names_.insert(name);
   if (!user.chosen_scope) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "both a local and a cluster replication slot are named \"{}\"", name)
@@ -328,15 +332,26 @@ bool SlotService::wait_for_primary(TimePoint deadline) {
       ->wait_for_completion(deadline);
 }
 
-// A local slot needs no quorum, so its creation continues after a timeout.
 void SlotService::announce_local_snapshot(const std::string& name) {
   const replication::Leadership leadership = replicator_.get_status().leadership;
   if (leadership.is_primary) {
     database_.announce_slot_creation(leadership.term);
-  } else if (has_primary(leadership)) {
-    slot::check_slot_name_length(name);
-    submit_command(Scope::kCluster, {.operation = Operation::kSync, .name = name})
-        ->wait_for_completion(make_deadline(kSnapshotAnnouncementTimeout));
+    return;
+  }
+  slot::check_slot_name_length(name);
+  const bool is_required = std::ranges::any_of(list_applied_slots(), [](const slot::Slot& slot) {
+    return slot.scope == Scope::kCluster && slot.is_valid() && slot.plugin == "pgoutput";
+  });
+  // Otherwise a local slot needs no quorum, and its creation continues after a timeout.
+  if ((is_required || has_primary(leadership)) &&
+      !submit_command(Scope::kCluster, {.operation = Operation::kSync, .name = name})
+           ->wait_for_completion(make_deadline(kSnapshotAnnouncementTimeout)) &&
+      is_required) {
+    throw Error(sql_state::kSerializationFailure,
+                "cannot take a snapshot for replication slot \"{}\": no primary has responded",
+                name)
+        .with_detail("A cluster slot's stream could lack rows that this snapshot lacks too.")
+        .with_hint("Retry, or create the slot with NOEXPORT_SNAPSHOT.");
   }
 }
 

@@ -57,7 +57,7 @@ Outcome acquire_slot(Slot& slot, const Command& command) {
   }
   slot.holder = command.session;
   slot.role_oid = command.role_oid;
-  slot.was_acquired = slot.create_record_lsn != kInvalidLsn;
+  slot.was_acquired = slot.create_record_lsn != kInvalidLsn || slot.start_lsn != kInvalidLsn;
   return Outcome::kSuccess;
 }
 

@@ -5,6 +5,7 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+import psycopg2
 import pytest
 
 from bench.system import wait_until
@@ -193,6 +194,18 @@ def test_cluster_slot_has_the_row_that_a_local_snapshot_lacks(start_cluster, rol
             copier.execute("SET logical_slot_scope = 'local'")
             copier.execute("CREATE_REPLICATION_SLOT copy LOGICAL pgoutput EXPORT_SNAPSHOT")
         assert bytes(message[0] for message in peek_changes(consumer, "older", OPTIONS)) == b"BRIC"
+
+
+def test_local_snapshot_beside_a_cluster_subscriber_needs_the_primary(start_cluster):
+    cluster = start_cluster(2)
+    primary, [standby] = cluster.get_primary(), cluster.get_standbys()
+    standby.execute("SELECT pg_create_logical_replication_slot('older', 'pgoutput')")
+    with open_cursor(standby) as copier:
+        copier.execute("SET logical_slot_scope = 'local'")
+        primary.kill()
+        with pytest.raises(psycopg2.errors.SerializationFailure, match="no primary has responded"):
+            copier.execute("CREATE_REPLICATION_SLOT copy LOGICAL pgoutput EXPORT_SNAPSHOT")
+        copier.execute("CREATE_REPLICATION_SLOT copy LOGICAL pgoutput NOEXPORT_SNAPSHOT")
 
 
 def test_slot_of_a_standby_is_older_than_a_write_on_a_primary_that_lags(start_cluster):

@@ -10,30 +10,13 @@ from bench.cluster import REPOSITORY
 from bench.system import create_directory, run_command, wait_until
 from tests.fault.network import drop_packets, enter_private_namespaces
 from tests.fault.testbed import start_nodes, wait_for_roles
-from tests.integration.slot_support import (CREATE_SLOT, CREATE_TABLE, SUCCESS, capture_sql_state,
-                                            open_cursor)
-from tests.known_issues.support import COUNT_INSERTS, check_result, mark_open_bug
+from tests.integration.slot_support import CREATE_SLOT, SUCCESS, capture_sql_state
+from tests.known_issues.support import check_result, mark_open_bug
 
 
 def wait_for_slot_commands(standby):
     wait_until(lambda: capture_sql_state(standby, "SELECT pg_sync_replication_slots()") == SUCCESS,
                "the standby's earlier slot commands")
-
-
-def count_copied_and_streamed_rows(primary, standby):
-    primary.execute(f"{CREATE_TABLE}; CREATE PUBLICATION feed")
-    standby.execute("SELECT pg_create_logical_replication_slot('orders', 'pgoutput')")
-    with primary.connect(autocommit=False) as writer:
-        writer.execute("INSERT INTO items VALUES (1)")
-        primary.execute("ALTER PUBLICATION feed ADD TABLE items")
-        with (open_cursor(standby, options="-c logical_slot_scope=local") as copier,
-              drop_packets([(standby, primary)])):  # Trigger.
-            copier.execute("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ")
-            copier.execute("CREATE_REPLICATION_SLOT copy LOGICAL pgoutput USE_SNAPSHOT")
-            copier.execute("TABLE items")
-            copied_row_count = copier.rowcount
-            writer.commit()
-    return copied_row_count + primary.fetch_value(COUNT_INSERTS)
 
 
 def count_switches_after_a_cancelled_creation(primary, standby):
@@ -52,8 +35,6 @@ def count_switches_after_a_cancelled_creation(primary, standby):
 
 
 @pytest.mark.parametrize("scenario, expected, known_failure", [
-    pytest.param(count_copied_and_streamed_rows, 1, 0,
-                 marks=mark_open_bug("local-snapshot-loses-open-write")),
     pytest.param(count_switches_after_a_cancelled_creation, 0, 1,
                  marks=mark_open_bug("late-return-to-lean-mode", is_race=True))])
 def test_slots_behind_a_partition(walshift_binary, scenario, expected, known_failure):

@@ -130,7 +130,7 @@ def test_exceeded_quota_invalidates_an_abandoned_slot(node, restart_with_faults,
 
 
 @mark_open_bug("position-from-lost-history-accepted")
-def test_new_slot_refuses_a_position_from_a_lost_history(node, tmp_path, base_port):
+def test_used_slot_refuses_a_position_from_a_lost_history(node, tmp_path, base_port):
     restored = restore_backup(node.cluster.binary, tmp_path, base_port, 1, "--dsn", node.dsn)
     create_slot(node, "orders")
     write_filler(node, 1)
@@ -138,7 +138,8 @@ def test_new_slot_refuses_a_position_from_a_lost_history(node, tmp_path, base_po
     with restored:
         primary = restored.get_primary()
         create_slot(primary, "orders")
-        write_filler(primary, 2)  # Trigger.
+        peek_item_ids(primary, "orders")  # Trigger.
+        write_filler(primary, 2)
         try:
             with open_stream(primary, lost_lsn):
                 pass
@@ -158,15 +159,16 @@ def test_unacknowledged_creation_leaves_no_slot_after_a_restart(node, connect):
 
 
 @mark_open_bug("request-mixes-up-slot-scopes")
-def test_repeated_drop_keeps_the_slot_of_the_other_scope(start_cluster, connect):
+def test_drop_repeated_after_a_restart_keeps_the_other_slot(start_cluster, connect):
     cluster = start_cluster(2)
     primary, [standby] = cluster.get_primary(), cluster.get_standbys()
     create_slot(primary, "orders", "local")
     create_slot(standby, "orders")
     cluster.wait_for_replay()
-    session = connect(primary)
-    session.execute("SET logical_slot_scope = cluster")
-    session.execute(DROP_SLOT, ["orders"])
+    connect(primary, options="-c logical_slot_scope=cluster").execute(DROP_SLOT, ["orders"])
+    primary.kill()  # Trigger.
+    primary.start()
+    session = connect(primary, options="-c logical_slot_scope=cluster")
     assert capture_sql_state(session, DROP_SLOT, ["orders"]) == "42704"
 
 

@@ -49,16 +49,17 @@ void execute_create_slot(Session& session, const ReplicationCommand& command) {
   const auto use_snapshot = [&](const transaction::SnapshotPtr& snapshot) {
     if (command.snapshot_action == SnapshotAction::kExport) {
       exported = session.get_node().get_database().export_snapshot(snapshot);
-    } else if (command.snapshot_action == SnapshotAction::kUse) {
+    } else {
       session.get_transaction().import_snapshot(snapshot);
     }
   };
-  const slot::Slot slot = create_slot(session,
-                                      {.name = command.slot_name,
-                                       .plugin = command.plugin,
-                                       .is_temporary = command.is_temporary,
-                                       .before_persist = use_snapshot},
-                                      {command.is_two_phase, command.is_failover});
+  node::SlotCreation creation{
+      .name = command.slot_name, .plugin = command.plugin, .is_temporary = command.is_temporary};
+  if (command.snapshot_action != SnapshotAction::kNothing) {
+    creation.before_persist = use_snapshot;
+  }
+  const slot::Slot slot =
+      create_slot(session, std::move(creation), {command.is_two_phase, command.is_failover});
   session.hold_until_next_query(exported);
   write_single_row(session,
                    {{"slot_name", types::kText},

@@ -1,5 +1,6 @@
 #include "server/logical/slot_reader.h"
 
+#include "common/history_epoch.h"
 #include "node/node.h"
 #include "server/session/deferred_advances.h"
 #include "server/session/session.h"
@@ -23,6 +24,21 @@ auto read_slot_wal(node::SlotService::Acquisition& acquisition, const auto& read
       acquisition.check_validity();
     }
     throw;
+  }
+}
+
+[[noreturn]] void throw_invalid_start_lsn(Lsn start_lsn, std::string_view reason) {
+  throw Error(sql_state::kObjectNotInPrerequisiteState, "requested starting point {} {}",
+              format_lsn(start_lsn), reason)
+      .with_detail("The position belongs to another cluster, or to commits that were lost.")
+      .with_hint("Discard the consumer's position, and reload it from a new slot's snapshot.");
+}
+
+void check_lsn_is_applied(node::Node& node, Lsn start_lsn) {
+  const Lsn applied_lsn = node.get_database().get_applied_watermark().get_lsn();
+  if (start_lsn > applied_lsn) {
+    throw_invalid_start_lsn(start_lsn,
+                            "is ahead of the end of the WAL, " + format_lsn(applied_lsn));
   }
 }
 
@@ -50,14 +66,7 @@ SlotReader::SlotReader(Session& session, node::SlotService::Acquisition& acquisi
                acquisition_.get_slot().plugin, options, sink, make_environment(session)) {
   // The acquire record of a cluster slot follows each LSN that any node has given to a client. For
   // a local slot, a client has only LSNs of this node.
-  const Lsn applied_lsn = session.get_node().get_database().get_applied_watermark().get_lsn();
-  if (start_lsn > applied_lsn) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "requested starting point {} is ahead of the end of the WAL, {}",
-                format_lsn(start_lsn), format_lsn(applied_lsn))
-        .with_detail("The position belongs to another cluster, or to commits that were lost.")
-        .with_hint("Discard the consumer's position, and reload it from a new slot's snapshot.");
-  }
+  check_lsn_is_applied(session.get_node(), start_lsn);
 }
 
 decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
@@ -125,6 +134,32 @@ void SlotReader::continue_transaction() {
   if (!is_inside_transaction()) {
     acquisition_.release_wal();
     position_ = cursor_.get_position();
+  }
+}
+
+void check_first_start_lsn(Session& session, const std::string& slot_name, Lsn start_lsn) {
+  node::Node& node = session.get_node();
+  if (start_lsn == kInvalidLsn ||
+      get_history_epoch(node.get_wal().get_insert_position().term) == 0) {
+    return;
+  }
+  node::SlotService& service = node.get_slot_service();
+  const slot::Slot slot = service.get_slot(session.get_slot_user(), slot_name);
+  if (!slot.is_valid() || slot.was_acquired || slot.confirmed_lsn != slot.start_lsn ||
+      start_lsn <= slot.confirmed_lsn) {
+    return;
+  }
+  service.wait_for_current_state();
+  check_lsn_is_applied(node, start_lsn);
+  const Lsn applied_lsn = node.get_database().get_applied_watermark().get_lsn();
+  DecodingMemory memory;
+  wal::Reader reader(node.get_wal(), slot.confirmed_lsn, &memory);
+  // The LSNs of a Begin and of the field commit_lsn differ from a record boundary by 1.
+  while (reader.get_lsn() < start_lsn - 1 && reader.read_record(applied_lsn)) {
+    runtime::yield_if_due();
+  }
+  if (reader.get_lsn() > start_lsn + 1) {
+    throw_invalid_start_lsn(start_lsn, "is not between two records of this cluster's WAL");
   }
 }
 

@@ -83,6 +83,11 @@ class SlotReader {
   decoding::Decoder decoder_;
 };
 
+// After a loss of history, new commits reuse LSNs. Throws 55000 if the slot is unused, so that it
+// cannot have sent `start_lsn`, and that is no record boundary. Does not acquire the slot, so that
+// a retry is refused too.
+void check_first_start_lsn(Session& session, const std::string& slot_name, Lsn start_lsn);
+
 // Confirms the slot up to `target_lsn`, or the applied LSN if that is lower, and returns
 // the new position. Throws 55000 for a `target_lsn` before the current one.
 Lsn advance_slot(Session& session, const std::string& slot_name, Lsn target_lsn);

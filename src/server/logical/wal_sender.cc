@@ -534,6 +534,7 @@ class WalSender final : private decoding::MessageSink {
 }  // namespace
 
 void stream_changes(Session& session, const ReplicationCommand& command) {
+  check_first_start_lsn(session, command.slot_name, command.start_lsn);
   protocol::Connection& connection = session.get_connection();
   QueuedOutput output(connection, session.get_node().get_database().get_spill_directory());
   try {
