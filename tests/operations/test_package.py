@@ -3,6 +3,7 @@
 import os
 import pwd
 import re
+import shlex
 import shutil
 import subprocess
 import sys
@@ -62,6 +63,13 @@ def test_systemd_unit_is_valid(prefix, tmp_path):
     unit_path = tmp_path / "walshift@cluster1-node1.service"
     unit_path.write_text(unit.replace("ExecStart=", f"ExecStart={prefix}/bin/"))
     assert "walshift" not in run_command("systemd-analyze", "verify", unit_path).stderr
+
+
+def test_removal_stops_every_unit():
+    script = (REPOSITORY / "packaging/debian/prerm").read_text()
+    patterns = shlex.split(re.search("systemctl stop (.*)", script)[1])
+    assert set(patterns) == {path.name.replace("@", "@*")
+                             for path in (REPOSITORY / "packaging").glob("*.service")}
 
 
 def test_example_configuration_runs_and_shows_defaults(prefix, base_port):
