@@ -6,6 +6,7 @@
 #include "cli/node_launcher.h"
 #include "cli/node_process.h"
 #include "cli/polling.h"
+#include "cli/problem_timer.h"
 #include "cli/status_report.h"
 #include "common/memory_budget.h"
 #include "consensus/membership.h"
@@ -25,9 +26,6 @@ constexpr Duration kAnswerTimeout = 60s;
 // How long `up --host` waits for members that other hosts may be starting at the same time.
 constexpr Duration kOtherHostsTimeout = 2s;
 
-// How long `up` waits for a problem to end by itself, as at an election.
-constexpr Duration kProblemTimeout = 10s;
-
 // Returns whether the cluster has a primary, or enough running nodes to elect one. The first
 // election needs all of them, and so does one that waits for absent nodes.
 bool can_have_primary(const Json& cluster) {
@@ -35,14 +33,13 @@ bool can_have_primary(const Json& cluster) {
   size_t running_count = 0;
   bool is_new = true;
   for (const Json& node : nodes) {
-    if (node["role"] == "primary") {
+    if (node["role"] == "primary" && !has_problem(node, "no_quorum")) {
       return true;
     }
     running_count += node["pid"].is_null() ? 0 : 1;
     is_new &= node.value("term", Term{0}) == 0;
   }
-  const bool is_waiting = std::ranges::any_of(
-      cluster["problems"], [](const Json& problem) { return problem["code"] == "election_wait"; });
+  const bool is_waiting = has_problem(cluster, "election_wait");
   return is_new || is_waiting ? running_count == nodes.size()
                               : running_count >= consensus::get_election_quorum(nodes.size());
 }
@@ -65,23 +62,6 @@ const NodeLayout* find_pending_node(const Json& status, const std::vector<NodeLa
     }
   }
   return nullptr;
-}
-
-// Returns a problem that keeps `node` from becoming ready, or an empty string.
-std::string find_blocking_problem(const Json& status, const NodeLayout& node) {
-  const Json& cluster = get_cluster_entry(status, node);
-  for (const Json& entry : cluster["nodes"]) {
-    if (entry["role"] == "down" && !entry["pid"].is_null()) {
-      return "";  // A node that is still starting may end the problem.
-    }
-  }
-  for (const Json& problem : cluster["problems"]) {
-    if (problem["node"] == node.configuration.node_name ||
-        (!problem["node"].is_null() && cluster["health"] == "unavailable")) {
-      return format_problem(cluster, problem);
-    }
-  }
-  return "";
 }
 
 void print_startup_summary(const Json& status) {
@@ -161,13 +141,8 @@ std::vector<NodeLayout> prepare_nodes(const Path& data_directory, const ClusterO
   if (!host.empty() && !std::ranges::all_of(nodes, &NodeLayout::has_data)) {
     ::sync();  // The operator's copy of the configuration must survive a power loss too.
   }
-  const std::string memory_budget = divide_memory(all_nodes, nodes.front());
   for (const NodeLayout& node : nodes) {
-    std::map<std::string, std::string> settings = options.settings;
-    if (!node.configuration.settings.contains("memory_budget")) {
-      settings.emplace("memory_budget", memory_budget);
-    }
-    if (update_settings(node, settings) && find_node_process(node)) {
+    if (update_start_settings(all_nodes, node, options.settings) && find_node_process(node)) {
       fmt::print("{} is running; its new settings apply when it next starts.\n",
                  node.get_qualified_name());
     }
@@ -185,6 +160,14 @@ void check_stopped(const NodeLayout& node, bool has_answered) {
 }
 
 }  // namespace
+
+bool update_start_settings(const std::vector<NodeLayout>& all_nodes, const NodeLayout& node,
+                           std::map<std::string, std::string> settings) {
+  if (!node.configuration.settings.contains("memory_budget")) {
+    settings.emplace("memory_budget", divide_memory(all_nodes, node));
+  }
+  return update_settings(node, settings);
+}
 
 void initialize_fleet(const Path& data_directory, const ClusterOptions& options) {
   check_no_clusters(data_directory);
@@ -215,7 +198,7 @@ void start_cluster(const Path& data_directory, const ClusterOptions& options,
 
   const TimePoint answer_deadline = make_deadline(kAnswerTimeout);
   const TimePoint quorum_deadline = make_deadline(host.empty() ? 0s : kOtherHostsTimeout);
-  TimePoint problem_deadline = make_deadline(kProblemTimeout);
+  ProblemTimer problem_timer;
   Json status;
   std::string description;
   const auto are_nodes_ready = [&] {
@@ -226,13 +209,7 @@ void start_cluster(const Path& data_directory, const ClusterOptions& options,
       return true;
     }
     launcher.start_stopped_nodes(nodes);
-    if (const std::string problem = find_blocking_problem(status, *pending_node); problem.empty()) {
-      problem_deadline = make_deadline(kProblemTimeout);
-    } else if (get_monotonic_time() > problem_deadline) {
-      throw Error(sql_state::kCannotConnectNow, "{} is running but cannot accept clients",
-                  pending_node->get_qualified_name())
-          .with_detail(problem);
-    }
+    problem_timer.check_node(status, *pending_node);
     description = pending_node->get_qualified_name() + " to catch up";
     return false;
   };

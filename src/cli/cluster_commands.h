@@ -5,6 +5,10 @@
 // `walshift cluster`. `node_name` is as for select_nodes, and `host` as for select_host_nodes.
 namespace walshift::cli {
 
+// Like update_settings, and gives a node without a memory_budget its share of the machine.
+bool update_start_settings(const std::vector<NodeLayout>& all_nodes, const NodeLayout& node,
+                           std::map<std::string, std::string> settings = {});
+
 // Writes the configuration of clusters on `options.hosts`. Throws if `data_directory` has a
 // cluster.
 void initialize_fleet(const Path& data_directory, const ClusterOptions& options);

@@ -10,7 +10,6 @@ namespace walshift::cli {
 namespace {
 
 constexpr Duration kStatusTimeout = 1200ms;
-constexpr uint64_t kMaxHealthyLag = uint64_t{16} << 20;
 
 // Returns what is known without the node's help.
 Json describe_node(const NodeLayout& node) {
@@ -184,6 +183,11 @@ const Json& get_cluster_entry(const Json& status, const NodeLayout& node) {
 
 const Json& get_node_entry(const Json& status, const NodeLayout& node) {
   return *find_by_name(get_cluster_entry(status, node)["nodes"], node.configuration.node_name);
+}
+
+bool has_problem(const Json& entry, std::string_view code) {
+  return std::ranges::any_of(entry["problems"],
+                             [&](const Json& problem) { return problem["code"] == code; });
 }
 
 server::HttpResponse send_node_request(const NodeLayout& node, const server::HttpRequest& request,

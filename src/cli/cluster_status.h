@@ -14,6 +14,8 @@ using Json = nlohmann::ordered_json;
 inline constexpr std::array<std::string_view, 3> kHealthNames = {"unavailable", "degraded",
                                                                  "healthy"};
 
+inline constexpr uint64_t kMaxHealthyLag = uint64_t{16} << 20;
+
 // The "error" of a node whose address answers with status 401.
 inline constexpr std::string_view kWrongTokenError =
     "the node at this address has another monitoring_token";
@@ -24,6 +26,9 @@ const Json* find_by_name(const Json& entries, std::string_view name);
 // Return the parts of a result of fetch_status that describe `node` and its cluster.
 const Json& get_node_entry(const Json& status, const NodeLayout& node);
 const Json& get_cluster_entry(const Json& status, const NodeLayout& node);
+
+// `entry` describes a node or a cluster.
+bool has_problem(const Json& entry, std::string_view code);
 
 // Sends `request` to the node's http_address, with TLS if the node has a certificate directory.
 server::HttpResponse send_node_request(const NodeLayout& node, const server::HttpRequest& request,

@@ -11,6 +11,7 @@
 #include "cli/node_launcher.h"
 #include "cli/node_process.h"
 #include "cli/polling.h"
+#include "cli/problem_timer.h"
 #include "cli/sql_connection.h"
 #include "cli/status_report.h"
 #include "consensus/membership.h"
@@ -69,8 +70,7 @@ void demote_primary(const Path& data_directory, const Nodes& cluster, const Node
   const Json status = fetch_status(cluster);
   // A standby with a full disk refuses the promotion itself, unless the primary's is full too.
   const auto successor = std::ranges::min_element(standbys, {}, [&](const NodeLayout& standby) {
-    return std::ranges::any_of(get_node_entry(status, standby)["problems"],
-                               [](const Json& problem) { return problem["code"] == "disk_full"; });
+    return has_problem(get_node_entry(status, standby), "disk_full");
   });
   if (standbys.empty()) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
@@ -79,17 +79,20 @@ void demote_primary(const Path& data_directory, const Nodes& cluster, const Node
   switch_primary(data_directory, successor->get_qualified_name());
 }
 
-// Returns when the node answers queries, and throws if it exits or the cluster has no primary. Does
-// not start a node that is running. Releases `lock` once the node runs.
+// Returns when the node answers queries, and throws if it exits, a problem blocks it, or the
+// cluster has no primary. Does not start a node that is running. Releases `lock` once the node
+// runs.
 void start_node(const Nodes& cluster, const NodeLayout& node, std::optional<DirectoryLock>& lock) {
   NodeLauncher launcher;
   launcher.launch_nodes({node}, *lock);
   lock.reset();
+  ProblemTimer problem_timer;
   wait_until(
       [&] {
         launcher.start_stopped_nodes({node});
         if (select_by_role({node}, {"primary", "standby"}).empty()) {
           wait_for_primary(cluster);
+          problem_timer.check_node(fetch_status({node}), node);
           return false;
         }
         return true;
@@ -171,6 +174,7 @@ NodeLayout make_node_layout(NodeLayout node, const MemberConfiguration& member) 
 void check_redundancy(const Nodes& cluster, const NodeLayout& node, Members members) {
   std::erase(members.entries, members.learner);
   const size_t required_count = consensus::get_election_quorum(members.entries.size());
+  const size_t commit_quorum = consensus::get_commit_quorum(members.entries.size());
   std::erase_if(members.entries, [&](const MemberConfiguration& member) {
     return member.name == node.configuration.node_name;
   });
@@ -189,6 +193,24 @@ void check_redundancy(const Nodes& cluster, const NodeLayout& node, Members memb
                 "cannot restart {} without downtime: fewer than {} other nodes are ready",
                 node.get_qualified_name(), required_count)
         .with_hint("Start the nodes that are down, or use walshift cluster down and up.");
+  }
+  const auto can_others_commit = [&] {
+    const Json status = fetch_status(cluster);
+    const auto can_store_commits = [&](const NodeLayout& other) {
+      const Json& entry = get_node_entry(status, other);
+      return is_other_voter(other) && entry["lag_bytes"] <= kMaxHealthyLag &&
+             !has_problem(entry, "disk_full") && !has_problem(entry, "replication_stalled");
+    };
+    return std::cmp_greater_equal(
+        std::ranges::count_if(select_by_role(cluster, {"primary", "standby"}), can_store_commits),
+        commit_quorum);
+  };
+  if (!wait_until(can_others_commit, "the other nodes to catch up",
+                  make_deadline(kQuorumTimeout))) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "cannot restart {} without downtime: fewer than {} other nodes can store commits",
+                node.get_qualified_name(), commit_quorum)
+        .with_hint("See their lag and problems with walshift cluster status.");
   }
 }
 
@@ -289,8 +311,18 @@ void add_node(const Path& data_directory, const NodeAddition& addition) {
 
   SqlConnection primary = connect_to_primary(cluster);
   const Members members = fetch_members(primary);
-  MemberConfiguration member = members.learner.value_or(MemberConfiguration{});
-  if (!members.learner) {
+  // A started node gets its vote also if this command is interrupted. The marker keeps a repeated
+  // command from adding a second one.
+  const auto get_marker_path = [&](const MemberConfiguration& member) {
+    return first_node.configuration_path.parent_path() / (member.name + ".adding");
+  };
+  std::optional<MemberConfiguration> unfinished_member = members.learner;
+  if (!unfinished_member && addition.host.empty() &&
+      exists(get_marker_path(members.entries.back()))) {
+    unfinished_member = members.entries.back();
+  }
+  MemberConfiguration member = unfinished_member.value_or(MemberConfiguration{});
+  if (!unfinished_member) {
     member.id = std::stoul(primary.execute_query("SELECT walshift_next_node_id()")[0][0]);
     member.name = choose_node_name(members.entries.back(), member.id);
     member.peer_address = runtime::format_address({host, choose_peer_port(first_node, members)});
@@ -317,6 +349,7 @@ void add_node(const Path& data_directory, const NodeAddition& addition) {
         node.get_qualified_name(), node.configuration_path.parent_path().native(), host, host);
     return;
   }
+  write_file_atomically(get_marker_path(member), "");
   start_node(cluster, node, lock);
   wait_until(
       [&] {
@@ -324,6 +357,7 @@ void add_node(const Path& data_directory, const NodeAddition& addition) {
         return !fetch_members(primary).learner;
       },
       node.get_qualified_name() + " to get its vote");
+  std::filesystem::remove(get_marker_path(member));
   fmt::print("{} is a voter.\n", node.get_qualified_name());
 }
 
@@ -363,6 +397,8 @@ void restart_cluster(const Path& data_directory, std::string_view node_name,
       throw Error(sql_state::kObjectNotInPrerequisiteState, "{} has stopped meanwhile",
                   node.get_qualified_name());
     }
+    // The file can be another host's copy, and can have changed since the command began.
+    update_start_settings(all_nodes, select_one_node(data_directory, node.get_qualified_name()));
     stop_node_processes({node});
     start_node(cluster, node, lock);
     fmt::print("{} has restarted.\n", node.get_qualified_name());

@@ -35,6 +35,12 @@ Problem describe_problem(const consensus::HistoryConflict& conflict) {
       cause + "; it keeps its data and answers no client; see \"History conflict\" in the runbook"};
 }
 
+Problem describe_missing_quorum() {
+  return {"no_quorum",
+          "this primary answers no queries, because too few of its standbys can vote; start the "
+          "members that are down, or wait until a standby has copied the data"};
+}
+
 Problem describe_stalled_stream(std::string_view cause) {
   return {"replication_stalled",
           fmt::format("no member sends the WAL that this node needs ({}); see the upstream's log, "

@@ -8,6 +8,7 @@ namespace walshift::replication {
 
 Problem describe_problem(const consensus::DiskWait& wait);
 Problem describe_problem(const consensus::HistoryConflict& conflict);
+Problem describe_missing_quorum();
 Problem describe_stalled_stream(std::string_view cause);
 Problem describe_address_mismatch(const consensus::Member& member,
                                   std::string_view configured_address);

@@ -500,10 +500,24 @@ class Replicator::Implementation final : private consensus::Environment {
     if (stall_cause) {
       problems.push_back(describe_stalled_stream(*stall_cause));
     }
+    // A primary does not step down while standbys that cannot vote yet are in contact with it.
+    const TimePoint now = get_monotonic_time();
+    quorum_deadline_ = consensus_.is_primary() && now >= lease_expiry_.load()
+                           ? std::min(quorum_deadline_, now + 4 * options_.election_timeout)
+                           : kNoDeadline;
+    // A forced or restored primary has no quorum until a standby has copied its data.
+    const bool lacks_quorum =
+        now >= quorum_deadline_ &&
+        wal_.get_term_at(commit_watermark_.get_lsn()) == status_.leadership.term;
+    if (lacks_quorum) {
+      problems.push_back(describe_missing_quorum());
+    }
     if (problems != status_.problems) {
       const std::lock_guard lock(mutex_);
       status_.is_stream_stalled = stall_cause.has_value();
       status_.problems = std::move(problems);
+      lacks_quorum_ = lacks_quorum;
+      status_changed_.notify_all();
     }
   }
 
@@ -566,6 +580,7 @@ class Replicator::Implementation final : private consensus::Environment {
   std::atomic<uint64_t> usable_disk_size_ = UINT64_MAX;
   std::atomic<TimePoint> lease_expiry_ = consensus::kNever;
   std::mutex mutex_;
+  bool lacks_quorum_ = false;
   runtime::WaitQueue status_changed_;
   Status status_;
   std::map<NodeId, std::string> client_addresses_;
@@ -592,6 +607,7 @@ class Replicator::Implementation final : private consensus::Environment {
   bool is_own_address_verified_ = false;
   std::optional<Problem> address_problem_;
   TimePoint disk_wait_deadline_ = kNoDeadline;  // When the current DiskWait becomes a problem.
+  TimePoint quorum_deadline_ = kNoDeadline;     // The same for a primary's expired lease.
   std::map<NodeId, Incarnation> peer_incarnations_;
   size_t handshake_count_ = 0;
   runtime::HandshakeQueue handshakes_;
@@ -629,7 +645,11 @@ bool Replicator::wait_for_lease() const {
   const Leadership& leadership = implementation_->status_.leadership;
   const Term term = leadership.term;
   const auto is_deposed = [&] { return !leadership.is_primary || leadership.term != term; };
-  implementation_->status_changed_.wait_until(lock, [&] { return has_lease() || is_deposed(); });
+  implementation_->status_changed_.wait_until(
+      lock, [&] { return has_lease() || is_deposed() || implementation_->lacks_quorum_; });
+  if (implementation_->lacks_quorum_ && !has_lease() && !is_deposed()) {
+    throw Error(sql_state::kCannotConnectNow, "{}", describe_missing_quorum().message);
+  }
   return !is_deposed();
 }
 

@@ -43,7 +43,8 @@ class Replicator {
   bool has_lease() const;
 
   // Like has_lease, but waits while an overload delays the renewal. Returns false once this node
-  // is not the primary. Lock-free while the lease is valid; otherwise interruptible.
+  // is not the primary. Lock-free while the lease is valid; otherwise interruptible. Throws 57P03
+  // while the node has the problem no_quorum.
   bool wait_for_lease() const;
 
   // Gives up leadership and downloads a seed. The node keeps voting meanwhile.

@@ -87,7 +87,7 @@ class SeedSender {
       : transport_(transport),
         options_(options),
         wal_(wal),
-        initial_end_lsn_(wal.get_insert_watermark().get_lsn()) {}
+        retained_start_lsn_(wal.get_insert_watermark().get_lsn()) {}
 
   void send_file(const Path& path, uint64_t size) {
     const File file(path, File::Mode::kRead);
@@ -116,25 +116,27 @@ class SeedSender {
         term = validate_records(previous, batch->bytes).term;
         send_throttled(batch->bytes);
         hold.advance_to(batch->get_end_lsn());
+        retained_start_lsn_ = std::max(retained_start_lsn_, hold.get_lsn());
       }
     }
     send_throttled({});
   }
 
+ private:
   // Caps the retention hold: the WAL written during the transfer may use half of the free space.
   void check_disk_space() const {
     const uint64_t available_size = fs::space(options_.directory).available;
-    if (wal_.get_insert_watermark().get_lsn() > initial_end_lsn_ + available_size) {
+    if (wal_.get_insert_watermark().get_lsn() > retained_start_lsn_ + available_size) {
       throw Error(sql_state::kDiskFull,
                   "the WAL retained for the seed exceeds the available disk space of {} bytes",
                   available_size);
     }
   }
 
- private:
   void send_throttled(std::string_view bytes) {
     const TimePoint next_send_time =
         make_deadline(std::chrono::microseconds(bytes.size() * 1'000'000 / options_.max_seed_rate));
+    run_file_operation([this] { check_disk_space(); });
     transport_.write_frame(bytes);
     runtime::Task::get_current().yield();
     runtime::sleep_for(next_send_time - get_monotonic_time());
@@ -143,7 +145,7 @@ class SeedSender {
   const SeedTransport& transport_;
   const Options& options_;
   const wal::Wal& wal_;
-  const Lsn initial_end_lsn_;
+  Lsn retained_start_lsn_;  // Of the unsent WAL that was written during the transfer.
 };
 
 // Returns the number of bytes that were already present.
@@ -288,10 +290,7 @@ void send_seed(const SeedTransport& transport, NodeId recipient_id, const Option
     verification->finish();
     start_verification(std::next(file));
     sender.send_file(path, file->second);
-    run_file_operation([&] {
-      fs::remove(path);
-      sender.check_disk_space();
-    });
+    run_file_operation([&] { fs::remove(path); });
   }
   try {
     sender.send_wal(*hold, end_watermark);

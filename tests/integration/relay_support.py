@@ -21,6 +21,7 @@ class LinkProxy:
         self.drops_output = False
         self.drop_trigger = None  # The next output with these bytes sets drops_output.
         self.rewrite_input = lambda data: data
+        self.before_output = lambda: None
         self._node_address = get_client_address(node)
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.address = "{}:{}".format(*self._listener.getsockname())
@@ -54,6 +55,7 @@ class LinkProxy:
                     self.drop_trigger, self.drops_output = None, True
                 elif not self.drops_output:
                     self.node_output += data
+                    self.before_output()
                     self._gateway_socket.sendall(
                         data.replace(self._node_address.encode(), self.address.encode()))
 

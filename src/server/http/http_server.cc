@@ -117,9 +117,15 @@ HttpResponse HttpServer::read_resource(const HttpRequest& request) const {
 // Returns nullopt if `path` is not one of these endpoints of Patroni.
 std::optional<bool> HttpServer::evaluate_health_check(std::string_view path) const {
   const node::Role role = node_.get_role();
+  const auto is_confirmed_primary = [&] {
+    try {
+      return role == node::Role::kPrimary && node_.get_replicator().wait_for_lease();
+    } catch (const Error&) {
+      return false;  // The quorum is missing, or the node is stopping.
+    }
+  };
   if (path == "/primary" || path == "/read-write" || path == "/leader" || path == "/") {
-    return role == node::Role::kPrimary && !node_.get_wal().is_out_of_space() &&
-           node_.get_replicator().wait_for_lease();
+    return !node_.get_wal().is_out_of_space() && is_confirmed_primary();
   }
   // Without a primary or its WAL, a standby's data can be arbitrarily old.
   const bool is_replica = role == node::Role::kStandby && node_.has_recent_primary() &&
@@ -128,7 +134,7 @@ std::optional<bool> HttpServer::evaluate_health_check(std::string_view path) con
     return is_replica;
   }
   if (path == "/read-only") {
-    return is_replica || role == node::Role::kPrimary;
+    return is_replica || is_confirmed_primary();
   }
   if (path == "/health") {
     return role != node::Role::kRecovering;
