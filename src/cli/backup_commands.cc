@@ -154,7 +154,9 @@ void copy_files(const std::vector<ManifestEntry>& entries, const Path& backup_di
 // Turns the copy in the first node's directory into the first primary of the cluster of `nodes`.
 void adopt_data(std::vector<NodeLayout> nodes) {
   const server::Configuration& first = nodes.front().configuration;
-  wal::Wal wal({.directory = node::get_wal_directory(first.data_directory)});
+  const node::Checkpoint checkpoint = node::read_control(first.data_directory).value().checkpoint;
+  wal::Wal wal({.directory = node::get_wal_directory(first.data_directory),
+                .redo_lsn = checkpoint.redo_lsn});
   const consensus::Membership previous =
       consensus::decode_membership(wal.get_term_history().get_memberships().back().payload);
   // The WAL still has the old memberships, in which a reused id could be that of a removed node.
@@ -178,9 +180,7 @@ void adopt_data(std::vector<NodeLayout> nodes) {
       wal.append(wal::RecordType::kSlot, encode_command(restore, wal.get_cluster_version()), term)
           .end_lsn);
 
-  node::write_control(first.data_directory,
-                      {first.system_identifier, node_id,
-                       node::read_control(first.data_directory).value().checkpoint});
+  node::write_control(first.data_directory, {first.system_identifier, node_id, checkpoint});
   // The other nodes are empty, so they cannot vote until they have copied the data.
   replication::save_vote_file(first.data_directory,
                               {.term = term, .is_recovering = false, .is_primary_forced = true});

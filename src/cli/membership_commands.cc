@@ -70,7 +70,8 @@ void demote_primary(const Path& data_directory, const Nodes& cluster, const Node
   const Json status = fetch_status(cluster);
   // A standby with a full disk refuses the promotion itself, unless the primary's is full too.
   const auto successor = std::ranges::min_element(standbys, {}, [&](const NodeLayout& standby) {
-    return has_problem(get_node_entry(status, standby), "disk_full");
+    const Json& entry = get_node_entry(status, standby);
+    return std::pair(has_problem(entry, "disk_full"), entry["lag_bytes"] > kMaxHealthyLag);
   });
   if (standbys.empty()) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,

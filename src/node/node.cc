@@ -204,7 +204,7 @@ Role Node::get_role() const {
   if (get_writable_term() != 0) {
     return Role::kPrimary;
   }
-  if (has_checksum_failure() ||
+  if (has_checksum_failure() || replicator_.is_reseeding() ||
       (slot_service_.lacks_slot_wal() && !slot_service_.is_waiting_for_members())) {
     return Role::kRecovering;
   }

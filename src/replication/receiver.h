@@ -19,6 +19,7 @@ class Receiver {
 
   // Reseeds as soon as the node is a standby.
   void request_reseed();
+  bool is_reseeding() const { return is_reseeding_; }
 
   // Returns the last error if every source of WAL has been failing for several seconds.
   std::optional<std::string> find_stall_cause() const;

@@ -439,6 +439,7 @@ class Replicator::Implementation final : private consensus::Environment {
       listener_.on_reopen_required();
     }
     catch_up_lsn_.store(consensus_.get_catch_up_lsn(), std::memory_order_release);
+    is_reseeding_ = receiver_.is_reseeding();
     advance_peer_hold();
     const bool is_recovering = consensus_.is_recovering() && leadership.term > 0;
     if (std::exchange(is_recovering_, is_recovering) != is_recovering) {
@@ -576,6 +577,7 @@ class Replicator::Implementation final : private consensus::Environment {
   // Published to other threads. The loop writes status_ under mutex_ and reads it without.
   runtime::Watermark commit_watermark_;
   std::atomic<Lsn> catch_up_lsn_ = kInvalidLsn;
+  std::atomic<bool> is_reseeding_ = false;
   std::atomic<Lsn> oldest_lsn_ = kMaxLsn;
   std::atomic<uint64_t> usable_disk_size_ = UINT64_MAX;
   std::atomic<TimePoint> lease_expiry_ = consensus::kNever;
@@ -659,6 +661,8 @@ void Replicator::request_reseed() {
     implementation_->receiver_.request_reseed();
   });
 }
+
+bool Replicator::is_reseeding() const { return implementation_->is_reseeding_; }
 
 void Replicator::continue_transfer() {
   Implementation& state = *implementation_;

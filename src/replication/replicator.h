@@ -49,6 +49,7 @@ class Replicator {
 
   // Gives up leadership and downloads a seed. The node keeps voting meanwhile.
   void request_reseed();
+  bool is_reseeding() const;
 
   // Sets what this node's next acknowledgments report. Lock-free.
   void set_disk_report(const consensus::DiskReport& report);

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import os
 import re
+import shutil
 import signal
 import subprocess
 import threading
@@ -12,11 +13,12 @@ import psycopg
 import pytest
 from relay_support import LinkProxy
 
+from bench.server import parse_lsn
 from bench.system import wait_until
+from tests.integration.node_support import flip_bit
 from tests.integration.slot_support import create_slot
-from tests.known_issues.support import MIB, fill_disk, launch_node, restart_on_small_disk
-
-EMIT_MEGABYTE = "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 1000000))"
+from tests.integration.test_history_loss import restore_backup
+from tests.known_issues.support import FIRST_LSN, MIB, fill_disk, launch_node, restart_on_small_disk
 
 
 def fetch_status_code(node, path):
@@ -31,8 +33,9 @@ def list_problem_codes(node):
 
 def write_wal(node, size_mb):
     with node.connect() as session:
-        for _ in range(size_mb):
-            session.execute(EMIT_MEGABYTE)
+        session.execute("CREATE TABLE IF NOT EXISTS notes AS SELECT '' AS body")
+        for index in range(size_mb):
+            session.execute(f"UPDATE notes SET body = repeat('{index % 10}', 1000000)")
 
 
 def test_primary_whose_standby_cannot_vote_refuses_queries(cluster):
@@ -101,7 +104,7 @@ def test_addition_that_has_finished_unobserved_can_be_repeated(node):
 def test_backup_fails_if_its_unsent_wal_fills_the_disk(node, tmp_path):
     directory = restart_on_small_disk(node, 256)
     create_slot(node, "orders")
-    write_wal(node, 40)
+    write_wal(node, 30)
     is_resumed = threading.Event()
     with contextlib.closing(LinkProxy(node)) as proxy:
         proxy.before_output = lambda: len(proxy.node_output) < 2 * MIB or is_resumed.wait(60)
@@ -111,8 +114,40 @@ def test_backup_fails_if_its_unsent_wal_fills_the_disk(node, tmp_path):
                 env={**os.environ, "PGPASSWORD": node.password}, stderr=subprocess.PIPE,
                 text=True) as backup:
             wait_until(lambda: len(proxy.node_output) >= 2 * MIB, "the backup's WAL")
-            write_wal(node, 20)
+            write_wal(node, 15)
             fill_disk(directory)
             is_resumed.set()
             assert "exceeds the available disk space" in backup.communicate()[1]
     (directory / "filler").unlink()
+
+
+def test_offline_backup_with_damage_before_its_checkpoint_is_restored(node, tmp_path, base_port):
+    node.execute("CREATE TABLE notes AS SELECT repeat('x', 1000) FROM generate_series(1, 1000)")
+    node.execute("CHECKPOINT")
+    node.stop()
+    copy = shutil.copytree(node.directory, tmp_path / "copy")
+    flip_bit(min((copy / "wal").glob("*.wal")), 500_000)
+    with restore_backup(node.cluster.binary, tmp_path, base_port, 1,
+                        "--node-directory", copy) as restored:
+        assert restored.get_primary().fetch_value("SELECT count(*) FROM notes") == 1000
+
+
+def test_running_standby_fails_its_health_checks_during_a_reseed(start_cluster):
+    cluster = start_cluster(3)
+    primary, standby = cluster.get_primary(), cluster.get_standbys()[1]
+    directory = restart_on_small_disk(primary, 128)
+    # A link to itself makes each download fail, so that the reseed lasts.
+    blocker = standby.directory / "seed.partial"
+    blocker.symlink_to(blocker)
+    standby.pause()
+    write_wal(primary, 60)
+    primary.execute("CHECKPOINT")
+    fill_disk(directory)  # The primary then gives up the standby's WAL.
+    wait_until(lambda: parse_lsn(primary.get_status()["oldest_lsn"]) > FIRST_LSN + 30 * MIB)
+    (directory / "filler").unlink()
+    standby.resume()
+    wait_until(lambda: "reseeding failed" in standby.read_log(), "the reseed")
+    wait_until(lambda: fetch_status_code(standby, "/health") == 503, "a failed health check", 10)
+    assert fetch_status_code(standby, "/replica") == 503
+    blocker.unlink()
+    cluster.wait_for_recovery()
