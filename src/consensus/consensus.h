@@ -353,6 +353,8 @@ class Consensus {
 
   // degradation.cc
   void update_replay_stall(bool is_disk_stalled, TimePoint now);
+  bool has_applied_term_start(const MemberState& peer) const;
+  void update_takeover_delay();
   void update_read_stall(TimePoint now);
   void compare_syncs(TimePoint now);
   bool are_standby_links_lossless() const;
@@ -420,6 +422,7 @@ class Consensus {
   ReplayProgress replay_progress_;
   TimePoint replay_stall_start_ = kNever;
   bool is_replay_stalled_ = false;
+  Duration takeover_delay_{};
   SyncSample sync_sample_;
   bool are_syncs_slow_ = false;
   TimePoint read_wait_start_ = kNoDeadline;

@@ -31,6 +31,22 @@ void Consensus::update_replay_stall(bool is_disk_stalled, TimePoint now) {
   is_replay_stalled_ &= !has_progressed;
 }
 
+bool Consensus::has_applied_term_start(const MemberState& peer) const {
+  return primary_history_.get_term_at(peer.progress.acknowledgment.applied_lsn) == state_.term;
+}
+
+// A new primary accepts writes only after it has applied its backlog. Measures for how long a
+// standby could have accepted them instead.
+void Consensus::update_takeover_delay() {
+  const Lsn applied_lsn = replay_progress_.applied_lsn;
+  const bool is_delayed =
+      primary_history_.get_term_at(applied_lsn) < state_.term &&
+      applied_lsn < environment_.get_flush_position().lsn &&
+      std::ranges::any_of(
+          members_, [&](const auto& entry) { return has_applied_term_start(entry.second); });
+  takeover_delay_ = is_delayed ? takeover_delay_ + configuration_.heartbeat_interval : 0s;
+}
+
 // Counts heartbeats instead of time, so that a pause of the process is no stall.
 void Consensus::update_read_stall(TimePoint now) {
   const TimePoint start_time = environment_.get_read_wait_start();
@@ -102,6 +118,8 @@ void Consensus::begin_transfer_if_needed(TimePoint now) {
   update_replay_stall(is_disk_stalled, now);
   update_read_stall(now);
   compare_syncs(now);
+  update_takeover_delay();
+  const bool is_takeover_slow = takeover_delay_ >= configuration_.election_timeout;
   const bool is_read_stalled = read_stall_duration_ >= configuration_.election_timeout;
   // Commits continue on the standbys' disks, but an election that needs this node's vote would wait
   // for its disk.
@@ -116,6 +134,7 @@ void Consensus::begin_transfer_if_needed(TimePoint now) {
                                           : "syncs of the WAL are slower than on the standbys";
   stall_cause_ = is_read_stalled               ? "a read of the row store has stalled"
                  : is_replay_stalled_          ? "WAL replay has stalled"
+                 : is_takeover_slow            ? "WAL replay is behind a standby's"
                  : has_sync_fault              ? sync_fault
                  : was_elected_with_full_disk_ ? "the disk has been full since the election"
                  : are_links_lossy             ? "the links to the standbys lose packets"
@@ -132,6 +151,9 @@ void Consensus::begin_transfer_if_needed(TimePoint now) {
     const Acknowledgment& report = progress.acknowledgment;
     if (report.has_slow_reads || report.has_full_disk) {
       return false;
+    }
+    if (is_takeover_slow) {
+      return has_applied_term_start(peer);
     }
     if (!is_disk_degraded_) {
       // An earlier version does not report a full disk.
@@ -157,12 +179,12 @@ void Consensus::begin_transfer_if_needed(TimePoint now) {
         successor_id = successor_id == kNoNode ? peer.id : successor_id;
       } else {
         successor_id = peer.id;
-        required_applied_lsn = is_replay_stalled_ ? report.applied_lsn + 1 : kMaxLsn;
+        required_applied_lsn = report.applied_lsn + (is_replay_stalled_ ? 1 : kReplayLagMargin);
       }
     }
   }
   if (successor_id != kNoNode) {
-    const bool can_transactions_finish = !is_read_stalled && !must_resign;
+    const bool can_transactions_finish = !is_read_stalled && !is_takeover_slow && !must_resign;
     begin_transfer(successor_id, now, can_transactions_finish);
   }
 }

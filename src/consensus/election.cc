@@ -6,12 +6,15 @@ namespace walshift::consensus {
 
 void Consensus::schedule_election(TimePoint earliest_time) {
   // A member without a vote stands too, but last, because it may have the only log that can win.
-  // A voter that would refuse writes stands just after the other voters.
+  // A voter that would refuse or delay writes stands just after the other voters.
   const NodeId node_id = configuration_.node_id;
   const auto lower_id_count = std::ranges::count_if(
       membership_.members, [&](const Member& member) { return member.id < node_id; });
+  const bool has_replay_backlog =
+      commit_lsn_ > environment_.get_replay_progress().applied_lsn + kReplayLagMargin;
   const auto rank =
-      lower_id_count + (environment_.is_disk_full() ? std::ssize(membership_.members) : 0);
+      lower_id_count +
+      (environment_.is_disk_full() || has_replay_backlog ? std::ssize(membership_.members) : 0);
   timer_deadline_ = std::max(earliest_time, primary_timeout_at_) +
                     (membership_.has_voter(node_id) ? rank * configuration_.heartbeat_interval / 10
                                                     : get_lease_duration());

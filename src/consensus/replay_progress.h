@@ -6,6 +6,9 @@
 
 namespace walshift::consensus {
 
+// A node that has this much more WAL to apply is a worse successor.
+inline constexpr uint64_t kReplayLagMargin = uint64_t{4} << 20;
+
 // Lets a primary tell a stalled WAL replay from a slow one.
 struct ReplayProgress {
   Lsn applied_lsn = kInvalidLsn;

@@ -697,8 +697,19 @@ bool Replicator::promote(TimePoint deadline) {
   Implementation& state = *implementation_;
   std::unique_lock lock(state.mutex_);
   const auto is_finished = [&] { return state.status_.leadership.is_primary || state.is_stopped_; };
+  // A successor accepts no writes until it has applied its backlog, so that must be short.
+  constexpr Duration kMaxReplayLag = 1s;
+  Lsn target_lsn = kInvalidLsn;
+  TimePoint target_expiry;
   do {
-    state.loop_.post([&state] { state.consensus_.request_leadership(); });
+    if (get_monotonic_time() >= target_expiry || state.status_.has_backlog) {
+      target_lsn = state.commit_watermark_.get_lsn();
+      target_expiry = make_deadline(kMaxReplayLag);
+    }
+    if (!state.status_.has_backlog &&
+        state.listener_.get_replay_progress().applied_lsn >= target_lsn) {
+      state.loop_.post([&state] { state.consensus_.request_leadership(); });
+    }
     state.status_changed_.wait_until(
         lock, is_finished,
         std::min(deadline, make_deadline(state.options_.heartbeat_interval / 2)));

@@ -43,6 +43,27 @@ def test_stalled_primary_transfers_leadership(start_cluster):
                "the former primary to catch up")
 
 
+@pytest.mark.parametrize("kills_primary", [False, True])
+def test_standby_with_a_replay_backlog_does_not_lead(start_cluster, kills_primary):
+    cluster = start_cluster(3, settings={"transaction_spill_threshold": "64kB"})
+    primary, [lagging_node, current_node] = cluster.get_primary(), cluster.get_standbys()
+    with hold_injection_point(lagging_node, "replay_before_commit") as wait_for_hits:
+        primary.execute(
+            "CREATE TABLE items AS SELECT repeat('x', 1000) FROM generate_series(1, 100)")
+        wait_for_hits()
+        if kills_primary:
+            current_node.stop()
+            primary.execute("INSERT INTO items VALUES ('')")  # The longer log wins the election.
+            primary.kill()
+            current_node.start()
+            assert cluster.get_primary() is current_node
+            assert "replay is behind" in lagging_node.read_log()
+        else:
+            assert not lagging_node.fetch_value("SELECT pg_promote(wait_seconds => 2)")
+            assert "elected primary" not in lagging_node.read_log()
+    cluster.switch_primary(lagging_node)
+
+
 def test_former_primary_disconnects_session_that_waits_for_disk(start_cluster):
     cluster = start_cluster()
     stalled_node = cluster.get_primary()

@@ -195,7 +195,8 @@ HttpResponse HttpServer::run_command(const HttpRequest& request) {
 HttpResponse HttpServer::promote_node() {
   node_.check_promotion();
   if (!node_.promote(make_deadline(kHttpPromotionTimeout))) {
-    return {503, fmt::format("not elected within {} s: an election needs a majority of the nodes",
+    return {503, fmt::format("not elected within {} s: an election needs a majority of the nodes, "
+                             "and this node must have caught up",
                              kHttpPromotionTimeout / 1s)};
   }
   return {200, "promoted"};

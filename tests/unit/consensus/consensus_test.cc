@@ -160,6 +160,15 @@ TEST_P(ScenarioTest, SlowReplayIsNotAStall) {
   EXPECT_FALSE(cluster.run_until([&] { return cluster.find_primary() != 1; }, 8s));
 }
 
+TEST_P(ScenarioTest, NewPrimaryWithAReplayBacklogTransfersOnce) {
+  cluster.get_node(2).is_replay_slow = true;
+  get_consensus(2).request_leadership();
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.find_primary() == 2; }, 1s));
+  cluster.crash_node(1);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.find_primary() == 3; }, 2s));
+  EXPECT_FALSE(cluster.run_until([&] { return cluster.find_primary() != 3; }, 5s));
+}
+
 TEST_P(ScenarioTest, RecordThatDelaysEveryNodeIsNotAStall) {
   for (const NodeId id : {1, 2, 3, 4}) {
     cluster.get_node(id).is_replay_stalled = true;

@@ -94,7 +94,9 @@ class TestNode final : public Listener {
   void export_seed(const Path& output_directory, NodeId) override {
     std::filesystem::copy(options.directory / "store", output_directory / "store");
   }
-  consensus::ReplayProgress get_replay_progress() const override { return {}; }
+  consensus::ReplayProgress get_replay_progress() const override {
+    return {wal->get_insert_watermark().get_lsn()};
+  }
   void verify_seed_file(const Path&) override {}
   void on_message_received(NodeId sender_id, std::string_view payload) override {
     const std::lock_guard lock(mutex_);
