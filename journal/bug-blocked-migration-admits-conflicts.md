@@ -12,3 +12,5 @@
   also when it reports `migration_blocked`. A conflict from before then is reported by the next attempt.
 - **Test.** `test_waiting_migration_admits_no_new_conflict` and `test_remaining_row_of_a_conflict_keeps_its_key`
   in `tests/formats/test_unicode_migration.py`. The first replaces an assertion that such an insert succeeds.
+
+`tests/known_issues/test_open_health_bugs.py` shows what remains.

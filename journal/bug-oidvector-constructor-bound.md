@@ -9,3 +9,7 @@
 **Fix.** A constructed vector gets the lower bound 0.
 
 **Test.** `tests/integration/sql_cases/evaluation.sql`.
+
+**Open.** The fix changed an immutable expression, and nothing rebuilds an index on it. An independent tester of
+the operator's tools (a model) suspected that, and `test_index_on_a_constructed_vector_survives_the_upgrade` in
+`tests/known_issues` shows a lookup that misses its row.

@@ -16,3 +16,5 @@ Test: `test_primary_whose_standby_cannot_vote_refuses_queries` in `tests/integra
 
 Cost: while the only standby of a two-node cluster copies its data, queries fail instead of waiting. A commit that
 was already logged still waits for the quorum, because its outcome is unknown.
+
+`tests/known_issues/test_open_health_bugs.py` shows what remains.

@@ -11,3 +11,5 @@ Test: `test_running_standby_fails_its_health_checks_during_a_reseed` in
 `tests/integration/test_degraded_operations.py`.
 
 Not changed: the HTTP port is closed for some tens of milliseconds while the node reopens with the seed.
+
+`tests/known_issues/test_open_health_bugs.py` shows what remains.

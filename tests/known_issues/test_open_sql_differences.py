@@ -1,0 +1,121 @@
+"""Open differences from PostgreSQL in locks, errors and results."""
+
+import pytest
+from test_link_failures import wait_for_lock_wait
+
+from tests.integration.slot_support import SUCCESS, capture_sql_state
+from tests.known_issues.support import check_result, list_open_bugs, mark_open_bug
+
+SCHEMA = """
+    CREATE TABLE parents (id int PRIMARY KEY, code int UNIQUE, note text);
+    CREATE TABLE children (parent_id int REFERENCES parents DEFERRABLE INITIALLY DEFERRED);
+    INSERT INTO parents VALUES (1, 1), (2, 2);
+    INSERT INTO children VALUES (1)"""
+LOCK_TIMEOUT = "55P03"
+
+# Maps a bug to a statement of an open transaction, a statement of another session, and the
+# latter's SQLSTATE in PostgreSQL and in Walshift.
+CASES = {
+    "lock-differences/upsert": (
+        "INSERT INTO parents VALUES (2) ON CONFLICT (id) DO UPDATE SET code = 2",
+        "TABLE parents FOR KEY SHARE", LOCK_TIMEOUT, SUCCESS),
+    "lock-differences/duplicate": (
+        "UPDATE parents SET note = 'new'", "INSERT INTO parents VALUES (3, 2)",
+        LOCK_TIMEOUT, "23505"),
+    "lock-differences/drop-child": ("DROP TABLE children", "TABLE parents", LOCK_TIMEOUT, SUCCESS),
+    "lock-differences/deferred-delete": (
+        "DELETE FROM parents", "TABLE children FOR UPDATE", SUCCESS, LOCK_TIMEOUT),
+    "lock-differences/create-index": (
+        "CREATE INDEX a ON parents (note)", "CREATE INDEX b ON parents (note)",
+        SUCCESS, LOCK_TIMEOUT),
+    "lock-differences/in-subquery": (
+        "UPDATE parents SET note = 'new'"
+        " WHERE id = 2 AND id IN (SELECT id FROM parents FOR UPDATE SKIP LOCKED)",
+        "SELECT FROM parents WHERE id = 1 FOR UPDATE", SUCCESS, LOCK_TIMEOUT),
+    "small-sql-differences/rolled-back-violation": (
+        "SELECT", """CREATE TABLE orphans AS SELECT 9 AS id;
+            ALTER TABLE orphans ADD FOREIGN KEY (id) REFERENCES parents
+                INITIALLY DEFERRED NOT VALID;
+            SAVEPOINT s; INSERT INTO orphans VALUES (9); ROLLBACK TO s;
+            SET CONSTRAINTS ALL IMMEDIATE""", SUCCESS, "23503"),
+    "small-sql-differences/truncate": (
+        "SELECT", "DECLARE reader CURSOR FOR TABLE children; TRUNCATE children", "55006", SUCCESS),
+    "small-sql-differences/missing-column": (
+        "SELECT", "CREATE INDEX IF NOT EXISTS parents_pkey ON parents (missing)", "42703", SUCCESS),
+}
+
+
+def run_case(server, open_statement, statement):
+    server.execute(f"DROP TABLE IF EXISTS children, parents; {SCHEMA}")
+    with (server.connect() as holder, holder.transaction(force_rollback=True),
+          server.connect(options="-c lock_timeout=200ms") as session,
+          session.transaction(force_rollback=True)):
+        holder.execute(open_statement)
+        return capture_sql_state(session, statement)
+
+
+@pytest.mark.parametrize("open_statement, statement, expected, known_failure",
+                         list_open_bugs(CASES))
+def test_outcome_matches_postgresql(shared_node, open_statement, statement, expected,
+                                    known_failure):
+    check_result(run_case(shared_node, open_statement, statement), expected, known_failure)
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_postgresql_has_the_expected_outcome(postgres, name):
+    open_statement, statement, expected, _ = CASES[name]
+    assert run_case(postgres, open_statement, statement) == expected
+
+
+@mark_open_bug("small-sql-differences")
+@pytest.mark.parametrize("row_filter, known_failure", [
+    ("'t'", "42804"), ("public.items.id > 0", "42P01")])
+def test_subscriber_can_copy_with_the_row_filter(node, row_filter, known_failure):
+    node.execute("CREATE TABLE items (id int)")
+    sql_state = capture_sql_state(
+        node, f"CREATE PUBLICATION p FOR TABLE items WHERE ({row_filter})")
+    if sql_state == SUCCESS:
+        condition = node.fetch_value("SELECT pg_get_expr(prqual, prrelid) FROM pg_publication_rel")
+        sql_state = capture_sql_state(node, f"SELECT FROM public.items WHERE {condition}")
+    check_result(sql_state, SUCCESS, known_failure)
+
+
+@mark_open_bug("small-sql-differences")
+def test_sort_key_shares_an_equal_volatile_call(node):
+    node.execute("CREATE SEQUENCE numbers; CREATE TABLE items AS SELECT 1 AS id")
+    rows = node.execute("SELECT nextval('numbers'), nextval('numbers') FROM items ORDER BY 1")
+    check_result(rows, [(1, 1)], known_failure=[(1, 2)])
+
+
+@mark_open_bug("input-values-stored-wrongly")
+def test_index_on_a_zone_column_finds_the_rows_of_a_scan(node, connect):
+    session = connect(node, options="-c TimeZone=Asia/Shanghai")
+    session.execute("CREATE TABLE events AS"
+                    " SELECT timestamptz '2020-07-01 04:00 UTC' AS event_time, 'CST' AS zone")
+    session.execute("CREATE INDEX ON events ((event_time AT TIME ZONE zone))")  # Trigger.
+    cursor = session.execute(
+        "SELECT FROM events WHERE event_time AT TIME ZONE zone = '2020-07-01 12:00'")
+    check_result(cursor.rowcount, 1, known_failure=0)
+
+
+@mark_open_bug("for-update-stale-lateral-values")
+def test_lock_wait_rechecks_a_union_with_a_volatile_source(node, connect):
+    node.execute("CREATE TABLE orders AS SELECT 'open' AS state")
+    writer, reader = connect(node), connect(node)
+    with writer.transaction():
+        writer.execute("UPDATE orders SET state = 'closed'")
+        reader.pgconn.send_query(
+            b"SELECT FROM orders o, (SELECT 'open' AS state UNION ALL SELECT 'closed'"
+            b" UNION ALL SELECT 'held' FROM random()) s WHERE s.state = o.state FOR UPDATE OF o")
+        wait_for_lock_wait(node)
+    check_result(reader.pgconn.get_result().command_status, b"SELECT 1", known_failure=b"SELECT 0")
+
+
+@mark_open_bug("valid-queries-fail")
+def test_unused_row_of_a_correlated_with_query_is_not_computed(node):
+    node.execute("CREATE TABLE items AS SELECT generate_series(1, 3) AS id")
+    check_result(capture_sql_state(node, """SELECT (
+        WITH a AS MATERIALIZED (SELECT id FROM items WHERE o.id > 0),
+            b AS NOT MATERIALIZED (SELECT id, 1 / (id - 1) AS ratio FROM a)
+        SELECT x.ratio + y.ratio FROM b x, b y WHERE x.id = 2 AND y.id = 2) FROM items o"""),
+                 SUCCESS, known_failure="22012")
