@@ -31,8 +31,8 @@ bind a variant that does not, so their results are unchanged, and a session that
 does not use that index. A plan with such a constant or literal is no longer shared between zones.
 
 **Cost.** Unlike in PostgreSQL, a check means the same in every session, and a stored definition still rejects a
-`timestamp` literal with `WIB`. An index that takes an overridden abbreviation from a column finds rows by its usual
-meaning.
+`timestamp` literal with `WIB`. A session whose zone redefines any abbreviation uses no index that takes the zone
+from a column.
 
 **Test.** `test_zone_argument_has_the_offset_of_the_session_zone`, `test_only_its_own_zone_knows_a_rare_abbreviation`
 and `test_indexes_and_checks_keep_the_usual_meaning_of_an_abbreviation`.

@@ -95,6 +95,18 @@ ZoneHistory read_history(const TimeZone& source) {
   return history;
 }
 
+// The result is valid until the next call on this thread.
+const ZoneHistory& get_history(const TimeZone& zone) {
+  constexpr size_t kMaxCachedZoneCount = 16;
+  thread_local std::vector<std::pair<TimeZone, ZoneHistory>> cache;
+  auto cached = std::ranges::find_if(cache, [&](const auto& each) { return each.first == zone; });
+  if (cached == cache.end()) {
+    cache.resize(std::min(cache.size(), kMaxCachedZoneCount - 1));
+    cached = cache.emplace(cache.begin(), zone, read_history(zone));
+  }
+  return cached->second;
+}
+
 }  // namespace
 
 std::optional<TimeZone> find_defining_zone(std::string_view abbreviation) {
@@ -108,15 +120,9 @@ std::optional<TimeZone> find_defining_zone(std::string_view abbreviation) {
 
 std::optional<int> find_abbreviation_offset(const TimeZone& zone, std::string_view abbreviation,
                                             WallTime time) {
-  constexpr size_t kMaxCachedZoneCount = 16;
-  thread_local std::vector<std::pair<TimeZone, ZoneHistory>> cache;
-  auto cached = std::ranges::find_if(cache, [&](const auto& each) { return each.first == zone; });
-  if (cached == cache.end()) {
-    cache.resize(std::min(cache.size(), kMaxCachedZoneCount - 1));
-    cached = cache.emplace(cache.begin(), zone, read_history(zone));
-  }
-  const auto entry = cached->second.find(abbreviation);
-  if (entry == cached->second.end()) {
+  const ZoneHistory& history = get_history(zone);
+  const auto entry = history.find(abbreviation);
+  if (entry == history.end()) {
     return std::nullopt;
   }
   const int64_t unix_time = time / kMicrosecondsPerSecond + kPostgresEpochOffset / 1s;
@@ -134,6 +140,17 @@ bool overrides_abbreviation(const TimeZone& zone, std::string_view abbreviation)
   const std::optional<ZoneAbbreviation> usual = find_zone_abbreviation(abbreviation);
   return first && !(usual && usual->offset_minutes * 60 == first &&
                     find_abbreviation_offset(zone, abbreviation, INT64_MAX) == first);
+}
+
+std::vector<std::string> list_redefined_abbreviations(const TimeZone& zone) {
+  std::vector<std::string> names;
+  for (const auto& [name, changes] : get_history(zone)) {
+    names.push_back(name);
+  }
+  std::erase_if(names, [&](const std::string& name) {
+    return !find_zone_abbreviation(name) || !overrides_abbreviation(zone, name);
+  });
+  return names;
 }
 
 }  // namespace walshift::types

@@ -20,4 +20,7 @@ std::optional<int> find_abbreviation_offset(const TimeZone& zone, std::string_vi
 // PostgreSQL 18, that use prevails in a session with this zone.
 bool overrides_abbreviation(const TimeZone& zone, std::string_view abbreviation);
 
+// Returns the abbreviations that `zone` overrides although they have a usual fixed offset.
+std::vector<std::string> list_redefined_abbreviations(const TimeZone& zone);
+
 }  // namespace walshift::types

@@ -137,13 +137,15 @@ def test_only_its_own_zone_knows_a_rare_abbreviation(connection, type_name, text
             assert (result.ntuples == 1 and result.get_value(0, 0) == b"t") == is_valid, zone
 
 
-def test_indexes_and_checks_keep_the_usual_meaning_of_an_abbreviation(connection):
-    hour = "extract(hour FROM start AT TIME ZONE 'CST')"
+@pytest.mark.parametrize("argument", ["'CST'", "zone_name"])
+def test_indexes_and_checks_keep_the_usual_meaning_of_an_abbreviation(connection, argument):
+    hour = f"extract(hour FROM start AT TIME ZONE {argument})"
     insert = f"INSERT INTO shifts VALUES ('2020-07-01 12:00Z') ON CONFLICT (({hour})) DO NOTHING"
     with connection.transaction(force_rollback=True):
         connection.execute(f"""
             SET TimeZone = 'Asia/Shanghai';
-            CREATE TABLE shifts (start timestamptz CONSTRAINT is_early CHECK ({hour} = 6));
+            CREATE TABLE shifts (start timestamptz CONSTRAINT is_early CHECK ({hour} = 6),
+                                 zone_name text DEFAULT 'CST');
             CREATE UNIQUE INDEX hours ON shifts (({hour})); {insert}""")
         for zone, expected in ("UTC", 6), ("Asia/Shanghai", 20):
             connection.execute(f"SET TimeZone = '{zone}'; {insert}")
@@ -154,7 +156,7 @@ def test_indexes_and_checks_keep_the_usual_meaning_of_an_abbreviation(connection
             assert ("hours" in plan) == (zone == "UTC")
         connection.execute("DROP INDEX hours; ALTER TABLE shifts DROP CONSTRAINT is_early;"
                            f"ALTER TABLE shifts ALTER start TYPE int USING {hour}")
-        assert connection.execute("TABLE shifts").fetchall() == [(20,)]
+        assert connection.execute("SELECT start FROM shifts").fetchall() == [(20,)]
 
 
 def test_time_accepts_an_abbreviation_without_a_fixed_offset(connection):

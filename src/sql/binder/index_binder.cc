@@ -51,24 +51,24 @@ BoundIndex bind_index(const catalog::Table& table, const catalog::Index& index, 
   return bound;
 }
 
-// True if the session's zone gives an abbreviation in `expression` another meaning than it has in
-// the stored keys.
+// True if the session's zone can give a zone argument in `expression` another meaning than it has
+// in the stored keys.
 bool has_overridden_abbreviation(const Expression& expression, BindState& state) {
-  const auto is_overridden = [&](const Expression& node) {
-    if (node.kind != ExpressionKind::kConstant || !types::is_string_type(node.type.oid) ||
-        node.value.is_null() || !state.environment.time_zone) {
+  return contains_node(expression, [&](const Expression& node) {
+    if (node.function == nullptr || !node.function->session_independent_variant ||
+        !state.environment.time_zone) {
       return false;
     }
-    const std::string name = types::convert_to_lower(node.value.get_text());
-    if (!types::find_zone_abbreviation(name)) {
+    const Expression& zone =
+        node.function->name == "timezone" ? node.arguments.front() : node.arguments.back();
+    const bool is_constant = zone.kind == ExpressionKind::kConstant && !zone.value.is_null();
+    const std::string name = is_constant ? types::convert_to_lower(zone.value.get_text()) : "";
+    if (is_constant && !types::find_zone_abbreviation(name)) {
       return false;
     }
     state.literal_zone = state.environment.time_zone;
-    return types::overrides_abbreviation(*state.literal_zone, name);
-  };
-  return contains_node(expression, [&](const Expression& node) {
-    return node.function != nullptr && node.function->session_independent_variant &&
-           contains_node(node, is_overridden);
+    const std::vector<std::string> names = types::list_redefined_abbreviations(*state.literal_zone);
+    return is_constant ? std::ranges::count(names, name) > 0 : !names.empty();
   });
 }
 
