@@ -18,3 +18,6 @@ repeat the call. Unlike in PostgreSQL, it does not run for a row that a join rem
 where PostgreSQL does so for each bound. The binder had already replaced it with a variable when it tested for
 volatility, and now also tests the aggregate and window calls that the operand has added. Two different windows
 each evaluated an equal volatile key, and now share the first value. `test_call_counts_match_postgresql` has both.
+
+That a volatile condition skips the rows which a join removes is deliberate. Running it at the scan, as PostgreSQL
+does, was the cause of this bug.

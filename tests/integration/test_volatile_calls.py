@@ -62,6 +62,8 @@ OTHER_QUERIES = [
     "SELECT count(*) FROM orders o WHERE EXISTS"
     f" (SELECT FROM (SELECT {CALL} n FROM lines LIMIT 2) s WHERE n = o.id)",
     f"SELECT (SELECT max(n) FROM (SELECT {CALL} n FROM lines) s WHERE o.id > 0) FROM orders o",
+    *(f"SELECT count(*) FROM orders o WHERE id {test} (SELECT n FROM (SELECT {CALL} n) s"
+      " WHERE n <= o.id)" for test in ("NOT IN", "> ALL")),
     f"SELECT EXISTS (SELECT FROM (SELECT {CALL} n) s WHERE n < o.id) FROM orders o",
     f"SELECT unnest(ARRAY(SELECT {CALL} FROM orders)), unnest(ARRAY(SELECT {CALL} FROM orders))",
     f"SELECT (SELECT {CALL} FROM orders a LEFT JOIN orders b ON b.id = o.id + 1 WHERE a.id = 1)"

@@ -41,10 +41,13 @@ bool Usage::reads_correlated_table() const {
 
 void Usage::add_tested_subqueries(const std::optional<Expression>& condition) {
   for (const Expression* test : condition ? split_conjunction(*condition) : Expressions()) {
+    bool is_negated = false;
     while (test->kind == ExpressionKind::kLet || test->kind == ExpressionKind::kNot) {
+      is_negated |= test->kind == ExpressionKind::kNot;
       test = &test->arguments.back();
     }
-    if (test->kind == ExpressionKind::kExists || test->kind == ExpressionKind::kAnyRow) {
+    if (test->kind == ExpressionKind::kExists ||
+        (test->kind == ExpressionKind::kAnyRow && !is_negated)) {
       tested_subqueries.insert(test->query.get());
     }
   }
