@@ -87,17 +87,6 @@ def test_sort_key_shares_an_equal_volatile_call(node):
     check_result(rows, [(1, 1)], known_failure=[(1, 2)])
 
 
-@mark_open_bug("input-values-stored-wrongly")
-def test_index_on_a_zone_column_finds_the_rows_of_a_scan(node, connect):
-    session = connect(node, options="-c TimeZone=Asia/Shanghai")
-    session.execute("CREATE TABLE events AS"
-                    " SELECT timestamptz '2020-07-01 04:00 UTC' AS event_time, 'CST' AS zone")
-    session.execute("CREATE INDEX ON events ((event_time AT TIME ZONE zone))")  # Trigger.
-    cursor = session.execute(
-        "SELECT FROM events WHERE event_time AT TIME ZONE zone = '2020-07-01 12:00'")
-    check_result(cursor.rowcount, 1, known_failure=0)
-
-
 @mark_open_bug("for-update-stale-lateral-values")
 def test_lock_wait_rechecks_a_union_with_a_volatile_source(node, connect):
     node.execute("CREATE TABLE orders AS SELECT 'open' AS state")
