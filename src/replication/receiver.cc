@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/corruption.h"
 #include "common/log.h"
 #include "replication/failure_log.h"
 #include "replication/reseed.h"
@@ -21,7 +22,8 @@ Receiver::Receiver(runtime::EventLoop& loop, const Options& options, Incarnation
       incarnation_(incarnation),
       wal_(wal),
       listener_(listener),
-      consensus_(consensus) {}
+      consensus_(consensus),
+      should_resume_repair_(has_unfinished_repair(options.directory)) {}
 
 void Receiver::restart_stream(NodeId upstream_id, NodeId primary_id) {
   upstream_id_ = upstream_id;
@@ -49,7 +51,7 @@ std::optional<std::string> Receiver::find_stall_cause() const {
 
 void Receiver::run_stream() {
   FailureLog failure_log;
-  while (!is_reseed_requested_) {
+  while (!is_reseed_requested_ && !should_resume_repair_) {
     try {
       if (receive_from(upstream_id_) ||
           (upstream_id_ != primary_id_ && receive_from(primary_id_))) {
@@ -70,7 +72,8 @@ void Receiver::run_stream() {
     runtime::sleep_for(options_.heartbeat_interval / 4);
   }
   runtime::check_interrupts();
-  is_reseeding_ = true;
+  is_reseeding_ = may_have_partial_seed_ = true;
+  should_resume_repair_ = false;
   failing_since_ = kNoDeadline;
   loop_.spawn([this] { run_reseed(); });
 }
@@ -84,6 +87,13 @@ bool Receiver::receive_from(NodeId source_id) {
   const bool is_fallback = source_id != upstream_id_;
   const TimePoint retry_time = make_deadline(2 * options_.election_timeout);
   return receive_wal_stream(channel, wal_, consensus_, options_.election_timeout, [&](size_t size) {
+    if (std::exchange(may_have_partial_seed_, false)) {
+      loop_.spawn([this] {
+        if (!is_reseeding_) {
+          discard_partial_seed(options_.directory);
+        }
+      });
+    }
     // Another standby also sends empty batches if it is behind.
     if (size > 0 || !is_fallback || source_id == primary_id_) {
       failing_since_ = kNoDeadline;
@@ -152,6 +162,9 @@ void Receiver::run_reseed() {
     log_info("the local WAL ends at {}; reseeding from {}", format_lsn(end_lsn), source.name);
     for (int attempt = 0; attempt < kSeedAttemptsPerSource; ++attempt) {
       try {
+        if (has_checksum_failure()) {
+          mark_seed_as_repair(options_.directory);
+        }
         Channel channel =
             Channel::connect(loop_, options_, incarnation_, source.id, ChannelPurpose::kSeed);
         const ReceivedSeed seed = receive_seed(make_seed_transport(channel), options_.directory,

@@ -43,6 +43,9 @@ class Receiver {
   std::shared_ptr<runtime::Task> stream_task_;
   bool is_reseed_requested_ = false;
   bool is_reseeding_ = false;
+  // The sources are tried only once, so a restart ends a repair for which none is intact.
+  bool should_resume_repair_;
+  bool may_have_partial_seed_ = true;
   TimePoint failing_since_ = kNoDeadline;
   std::string last_failure_;
 };

@@ -23,6 +23,7 @@ using runtime::run_blocking;
 constexpr std::string_view kExportDirectory = "seed.export";
 constexpr std::string_view kPartialSeedDirectory = "seed.partial";
 constexpr std::string_view kCompleteSeedDirectory = "seed";
+constexpr std::string_view kRepairMarkerName = "seed.repair";
 constexpr size_t kChunkSize = size_t{1} << 20;
 // Covers a flush of the source's row store and a sync of the recipient's largest file.
 constexpr Duration kIdleTimeout = 60s;
@@ -324,6 +325,25 @@ ReceivedSeed receive_seed(const SeedTransport& transport, const Path& directory,
     sync_directory(directory);
   });
   return {end_lsn, reused_size};
+}
+
+void mark_seed_as_repair(const Path& directory) {
+  run_file_operation([&] { write_file_atomically(directory / kRepairMarkerName, ""); });
+}
+
+bool has_unfinished_repair(const Path& directory) {
+  return fs::exists(directory / kRepairMarkerName) && fs::exists(directory / kPartialSeedDirectory);
+}
+
+void discard_partial_seed(const Path& directory) {
+  const Path discarded_directory = directory / kExportDirectory / kPartialSeedDirectory;
+  std::error_code error;  // The next start removes what remains.
+  fs::remove(directory / kRepairMarkerName, error);
+  if (fs::exists(directory / kPartialSeedDirectory, error)) {
+    fs::create_directory(directory / kExportDirectory, error);
+    fs::rename(directory / kPartialSeedDirectory, discarded_directory, error);
+    run_blocking([&] { fs::remove_all(discarded_directory, error); });
+  }
 }
 
 Path get_witness_stamp_path(const Path& directory) {

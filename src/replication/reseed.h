@@ -57,6 +57,13 @@ void check_seed_path(const Path& relative_path);
 // Returns whether there was a seed.
 bool install_seed(const Path& directory);
 
+// Records that the next download replaces corrupt data, which a restart would otherwise forget.
+void mark_seed_as_repair(const Path& directory);
+bool has_unfinished_repair(const Path& directory);
+
+// Removes an unfinished download and that mark. It yields only once a new download is unaffected.
+void discard_partial_seed(const Path& directory);
+
 // Returns a path among the exports, which release 0.1.0 deletes at startup and install_seed keeps.
 Path get_witness_stamp_path(const Path& directory);
 

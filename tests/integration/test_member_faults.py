@@ -1,5 +1,6 @@
 """Members that return from a removal or an older copy, or whose source of WAL fails."""
 
+import errno
 import shutil
 
 import psycopg
@@ -171,3 +172,35 @@ def test_standby_avoids_or_reports_a_source_that_cannot_read_its_wal(start_clust
     shutil.move(tmp_path / "1", paths[1])
     check_row_counts(cluster, 100)
     assert standby.get_status()["problems"] == [] and "reseed" not in standby.read_log()
+
+
+def test_repair_continues_after_a_crash(start_cluster, restart_with_faults):
+    cluster = start_cluster(3)
+    standby = cluster.get_standbys()[0]
+    cluster.get_primary().execute(
+        "CREATE TABLE items AS SELECT md5(i::text) FROM generate_series(1, 5000) i")
+    cluster.wait_for_replay()
+    path = write_stable_table_file(standby)
+    faults = restart_with_faults(standby)
+    with (faults.fail_calls("write_errno", errno.ENOSPC, "seed.partial"),
+          standby.connect() as session):
+        flip_bit(path)
+        with pytest.raises(psycopg.errors.DataCorrupted):
+            session.execute("SELECT max(md5) FROM items")
+        wait_until((standby.directory / "seed.partial").exists, "the download")
+        standby.kill()
+    launch_nodes(standby)
+    wait_until(lambda: "installed the seed" in standby.read_log(), "the reseed", 30)
+    cluster.wait_for_recovery()
+    assert standby.fetch_value("SELECT count(md5) FROM items") == 5000
+    wait_until(lambda: not (standby.directory / "seed.repair").exists(), "the marker's removal")
+
+
+def test_standby_that_streams_removes_an_abandoned_download(start_cluster):
+    standby = start_cluster(3).get_standbys()[0]
+    standby.stop()
+    shutil.copytree(standby.directory / "store", standby.directory / "seed.partial/store")
+    standby.start()
+    wait_until(lambda: not any((standby.directory / parent / "seed.partial").exists()
+                               for parent in ("", "seed.export")), "the removal", 20)
+    assert "reseeding" not in standby.read_log()
