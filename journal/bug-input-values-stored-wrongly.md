@@ -36,3 +36,7 @@ from a column.
 
 **Test.** `test_zone_argument_has_the_offset_of_the_session_zone`, `test_only_its_own_zone_knows_a_rare_abbreviation`
 and `test_indexes_and_checks_keep_the_usual_meaning_of_an_abbreviation`.
+
+A tester of this fix (a model) prepared a statement in UTC and ran it in `Asia/Shanghai`. Its index then found rows
+for which the condition was false. The calls that equal an index's now keep the meaning that they had when the
+statement was prepared, as its literals do (`test_prepared_statement_agrees_with_its_index_in_another_zone`).

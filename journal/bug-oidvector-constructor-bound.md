@@ -10,6 +10,7 @@
 
 **Test.** `tests/integration/sql_cases/evaluation.sql`.
 
-**Open.** The fix changed an immutable expression, and nothing rebuilds an index on it. An independent tester of
-the operator's tools (a model) suspected that, and `test_index_on_a_constructed_vector_survives_the_upgrade` in
-`tests/known_issues` shows a lookup that misses its row.
+**Regression.** The fix changed an immutable expression, so an index from 0.2.0 on a subscript of such a vector
+missed its rows. An independent tester of the operator's tools (a model) suspected that. Indexes, checks and row
+filters now keep the lower bound 1, unlike in PostgreSQL, and queries do not use such an index.
+`test_index_on_a_constructed_vector_survives_the_upgrade` in `tests/integration/test_stored_expressions.py` shows it.

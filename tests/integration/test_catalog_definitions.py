@@ -222,6 +222,17 @@ def test_view_definition_survives_a_renamed_join_column(connection, join, change
         assert connection.execute(definition).fetchall() == connection.execute("TABLE v").fetchall()
 
 
+@pytest.mark.parametrize("change", [
+    "DROP unused", "DROP unused, ADD extra int", "RENAME size TO code", "ADD code int"])
+def test_view_definition_keeps_its_column_aliases_valid(connection, change):
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"""
+            CREATE TABLE a (unused, id, size) AS VALUES (0, 1, 2);
+            CREATE VIEW v AS SELECT code FROM a x (other, code); ALTER TABLE a {change}""")
+        [(definition,)] = connection.execute("SELECT pg_get_viewdef('v')")
+        assert connection.execute(definition).fetchall() == [(1,)]
+
+
 def test_view_definition_can_be_run(sessions):
     query = "SELECT pg_get_viewdef('v')"
     for view in [*VIEWS, "SELECT j.id FROM (items JOIN depot.lines USING (id)) j"]:

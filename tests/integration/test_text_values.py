@@ -159,6 +159,20 @@ def test_indexes_and_checks_keep_the_usual_meaning_of_an_abbreviation(connection
         assert connection.execute("SELECT start FROM shifts").fetchall() == [(20,)]
 
 
+@pytest.mark.parametrize("argument", ["'CST'", "zone_name"])
+@pytest.mark.parametrize("statement", [
+    "SELECT {0} FROM shifts WHERE {0}", "DELETE FROM shifts WHERE {0} RETURNING {0}"])
+def test_prepared_statement_agrees_with_its_index_in_another_zone(connection, argument, statement):
+    hour = f"extract(hour FROM start AT TIME ZONE {argument})"
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"""
+            SET TimeZone = 'UTC';
+            CREATE TABLE shifts AS SELECT timestamptz '2020-07-01 12:00Z' start, 'CST' zone_name;
+            CREATE INDEX ON shifts (({hour})); PREPARE early AS {statement.format(f"{hour} = 6")};
+            SET TimeZone = 'Asia/Shanghai'""")
+        assert connection.execute("EXECUTE early").fetchall() == [(True,)]
+
+
 def test_time_accepts_an_abbreviation_without_a_fixed_offset(connection):
     rows = connection.execute("SELECT time '10:00 MSK'::text, time '10:00 SGT'::text").fetchall()
     assert rows == [("10:00:00", "10:00:00")]

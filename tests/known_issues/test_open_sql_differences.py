@@ -68,8 +68,7 @@ def test_postgresql_has_the_expected_outcome(postgres, name):
 
 
 @mark_open_bug("small-sql-differences")
-@pytest.mark.parametrize("row_filter, known_failure", [
-    ("'t'", "42804"), ("public.items.id > 0", "42P01")])
+@pytest.mark.parametrize("row_filter, known_failure", [("public.items.id > 0", "42P01")])
 def test_subscriber_can_copy_with_the_row_filter(node, row_filter, known_failure):
     node.execute("CREATE TABLE items (id int)")
     sql_state = capture_sql_state(

@@ -83,17 +83,3 @@ def test_bytes_of_a_torn_record_are_no_trailer(upgraded_node):
     launch_node(upgraded_node)
     has_exited = capture_abort(upgraded_node, 30)
     check_result((has_exited, "corrupt" in upgraded_node.read_log()), (False, False), (True, True))
-
-
-@mark_open_bug("oidvector-constructor-bound")
-def test_index_on_a_constructed_vector_survives_the_upgrade(walshift_binary):
-    expression = "(ARRAY[id, id + 1]::oidvector)[1]"
-    with run_cluster(get_old_binary(), 1, None) as cluster:
-        [node] = cluster.nodes
-        node.execute("CREATE TABLE items AS SELECT 1 AS id")
-        node.execute(f"CREATE INDEX ON items (({expression}))")  # Trigger.
-        cluster.binary = walshift_binary
-        node.restart()
-        value = node.fetch_value(f"SELECT {expression} FROM items")
-        check_result(node.execute(f"SELECT id FROM items WHERE {expression} = '{value}'"), [(1,)],
-                     known_failure=[])

@@ -72,6 +72,13 @@ bool has_overridden_abbreviation(const Expression& expression, BindState& state)
   });
 }
 
+// Such a vector has another lower bound in the stored keys. See bind_cast.
+bool constructs_vector(const Expression& expression) {
+  return contains_node(expression, [](const Expression& node) {
+    return node.kind == ExpressionKind::kArray && types::is_vector_type(node.type.oid);
+  });
+}
+
 bool contains_all(const std::vector<Expression>& set, const std::vector<Expression>& subset) {
   return std::ranges::all_of(subset, [&](const Expression& element) {
     return std::ranges::any_of(
@@ -95,7 +102,7 @@ BoundIndexes bind_indexes(const catalog::Table& table, const std::vector<OutputC
       const auto has_other_keys = [&](const Expression& expression) {
         // The migration verifies or rebuilds an index with such a cast.
         return (!index.has_verified_keys && has_cast_to_seconds(expression)) ||
-               has_overridden_abbreviation(expression, state);
+               has_overridden_abbreviation(expression, state) || constructs_vector(expression);
       };
       if (std::ranges::none_of(bound.keys, has_other_keys) &&
           !(bound.predicate && has_other_keys(*bound.predicate))) {

@@ -55,10 +55,11 @@ std::string format_set_operator(const Node& operation) {
 }
 
 // Returns the `names` that a view has for the remaining columns of `table`, if one of `joins` could
-// match other columns by their current names. Otherwise returns nothing.
+// match other columns by their current names, or if the first `alias_count` names no longer fit the
+// table. Otherwise returns nothing.
 std::vector<std::string> list_former_names(const catalog::Table& table,
                                            const catalog::ViewSource& source,
-                                           std::span<const std::string> names,
+                                           std::span<const std::string> names, size_t alias_count,
                                            std::span<const Node* const> joins) {
   const auto is_join_key = [&](const std::string& name) {
     return std::ranges::any_of(joins, [&](const Node* join) {
@@ -73,6 +74,12 @@ std::vector<std::string> list_former_names(const catalog::Table& table,
       former_names.push_back(names[i]);
       is_needed |= column.name != names[i] && (is_join_key(names[i]) || is_join_key(column.name));
     }
+  }
+  is_needed |= alias_count > 0 && former_names.size() < names.size();
+  for (const catalog::Column& column : table.columns) {
+    is_needed |=
+        !column.is_dropped && std::ranges::count(names.first(alias_count), column.name) > 0 &&
+        std::ranges::count(std::span(source.columns).first(alias_count), column.number) == 0;
   }
   // A column that was added later must not have one of those names.
   for (const catalog::Column& column : table.columns) {
@@ -338,7 +345,8 @@ std::string Printer::print_from_item(const Node& node, std::span<const ScopeRela
     const bool is_hidden = std::ranges::count(common_table_names_, table->name) > 0;
     text = catalog.format_table_name(
         *table, is_hidden ? std::span<const std::string>() : options_.environment.search_path);
-    former_names = list_former_names(*table, *source, column_names, enclosing_joins_);
+    former_names =
+        list_former_names(*table, *source, column_names, column_aliases.size(), enclosing_joins_);
     for (size_t i = column_aliases.size(); i < column_names.size() && former_names.empty(); ++i) {
       column_names[i] = table->get_column(source->columns[i]).name;
     }

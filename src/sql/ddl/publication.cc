@@ -70,6 +70,10 @@ PublicationTable read_table_entry(const Node& specification, Context& context) {
     entry.row_filter =
         resolve_time_literals(deparse_expression(filter, context.make_bind_environment()),
                               bound.expression, context.get_session());
+    // pg_get_expr would show a bare literal as text, which a subscriber cannot use as a condition.
+    if (filter.has_type("A_Const") && !filter["boolval"]) {
+      entry.row_filter += "::boolean";
+    }
     entry.row_filter_columns = bound.columns;
   }
   return entry;

@@ -542,9 +542,57 @@ void remove_unused_results(const QueryLevel& level, bool is_volatile_statement) 
   });
 }
 
+// The binder has kept the indexes whose zone arguments mean the same in `literal_zone`. A prepared
+// statement can run in another zone, so its equal calls must keep that meaning too.
+void pin_indexed_zone_calls(BoundStatement& statement) {
+  std::vector<Expression> calls;
+  const auto is_zone_call = [](const Expression& node) {
+    return node.function != nullptr && node.function->session_independent_variant;
+  };
+  const auto pin_key = [&](Expression& key) {
+    visit_all_nodes(key, [&](Expression& node) {
+      if (is_zone_call(node)) {
+        calls.push_back(node);
+        node.function = node.function->session_independent_variant.get();
+      }
+    });
+  };
+  const auto pin_index = [&](BoundIndex& index) {
+    std::ranges::for_each(index.keys, pin_key);
+    if (index.predicate) {
+      pin_key(*index.predicate);
+    }
+  };
+  if (auto* update = std::get_if<Update>(&statement.body)) {
+    std::ranges::for_each(update->target.indexes, pin_index);
+  } else if (auto* deletion = std::get_if<Delete>(&statement.body)) {
+    std::ranges::for_each(deletion->target.indexes, pin_index);
+  }
+  visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
+    visit_leaf_items(level.from,
+                     [&](FromItem& item, bool) { std::ranges::for_each(item.indexes, pin_index); });
+  });
+  if (calls.empty()) {
+    return;
+  }
+  const auto pin_equal_call = [&](Expression& node) {
+    if (is_zone_call(node) && std::ranges::any_of(calls, [&](const Expression& call) {
+          return are_expressions_equal(node, call);
+        })) {
+      node.function = node.function->session_independent_variant.get();
+    }
+  };
+  visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
+    level.visit_roots([&](Expression& root) { visit_all_nodes(root, pin_equal_call); });
+  });
+}
+
 }  // namespace
 
 BoundStatement rewrite_statement(BoundStatement statement) {
+  if (statement.literal_zone) {
+    pin_indexed_zone_calls(statement);
+  }
   const bool is_volatile_statement = Usage(statement).is_volatile;
   if (is_volatile_statement) {
     visit_levels(statement, LevelOrder::kInnerFirst, [&](const QueryLevel& level) {
