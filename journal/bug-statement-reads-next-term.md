@@ -8,5 +8,7 @@
 - **Fix.** The applier records the start of a later term before it applies any of it. Each read of the newest
   state then gives 40001, and so does a read that would combine the later term with own writes or an older plan.
   Ending the lock waits at the step-down was rejected, because a slow statement needs no wait.
+- **Incomplete attempt.** At first a new statement's snapshot was not checked. Another independent tester (a model)
+  found that the deferred checks of a `COMMIT` then applied own DDL to the next term's catalog, and crashed.
 - **Cost and scope.** An atomic load for each such read. A plain query still finishes on the former primary.
 - **Test.** `tests/integration/test_former_primary_statements.py`.

@@ -146,7 +146,11 @@ void Transaction::begin_statement(bool is_query) {
     } else if (is_query && is_repeatable_read()) {
       database_.applied_watermark_.wait_for(view_.dependency_lsn);
     }
-    set_snapshot(database_.get_snapshot());
+    SnapshotPtr snapshot = database_.get_snapshot();
+    if (workspace_ != nullptr && workspace_->get_write_set().get_write_count() > 0) {
+      primary_state_->check_not_superseded(snapshot->lsn);
+    }
+    set_snapshot(std::move(snapshot));
   }
   has_run_query_ |= is_query;
   view_.write_count = workspace_ == nullptr ? 0 : workspace_->get_write_set().get_write_count();

@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 
 from bench.system import wait_until
-from tests.integration.slot_support import capture_sql_state
+from tests.integration.slot_support import SUCCESS, capture_sql_state
 
 SETUP = """DROP TABLE IF EXISTS entries, accounts;
     CREATE TABLE accounts (id int PRIMARY KEY, name text UNIQUE, balance int);
@@ -48,3 +48,18 @@ def test_lock_waiter_does_not_read_the_next_term(three_nodes, statement, change)
         three_nodes.wait_for_replay()
         holder.close()
         assert result.result() == "40001"
+
+
+@pytest.mark.parametrize("statement, expected", [("ROLLBACK", SUCCESS), ("COMMIT", "40001")])
+def test_own_ddl_is_not_applied_to_the_next_term(three_nodes, statement, expected):
+    three_nodes.wait_for_recovery()
+    primary = three_nodes.get_primary()
+    successor = next(node for node in three_nodes.nodes if node is not primary)
+    primary.execute(f"{SETUP}; ALTER TABLE entries ADD payer_id int REFERENCES accounts DEFERRABLE")
+    with closing(primary.connect()) as session:
+        session.execute("""BEGIN; SET CONSTRAINTS ALL DEFERRED; ALTER TABLE entries ADD note text;
+            INSERT INTO entries (id, payer_id) VALUES (3, 3); INSERT INTO accounts VALUES (3)""")
+        three_nodes.switch_primary(successor)
+        successor.execute("DROP TABLE accounts CASCADE")
+        three_nodes.wait_for_replay()
+        assert capture_sql_state(session, statement) == expected
