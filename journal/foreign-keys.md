@@ -52,7 +52,7 @@ Django declares every foreign key `DEFERRABLE INITIALLY DEFERRED`, so its schema
 PostgreSQL queues one event per written row until commit. That queue must spill, follow savepoints
 and block DDL. Walshift instead runs the usual check at the end of the statement, and records only
 the key values that fail. At commit each of them must have a parent or no child. That test reads the
-current rows, so an entry from a rolled-back savepoint is harmless, and a transaction that writes
+current rows. A rollback to a savepoint discards the later entries, and a transaction that writes
 parents first records nothing.
 
 The cost is that the parent's `KEY SHARE` lock is taken earlier than in PostgreSQL: a concurrent delete

@@ -16,6 +16,7 @@ struct ConstraintModes {
   std::map<Oid, bool> by_key_oid;
   // The OIDs of each written table and deferred key for which PostgreSQL would have queued a check.
   std::set<std::pair<Oid, Oid>> pending_checks;
+  size_t violation_count = 0;  // Later elements of DeferredChecks::violations are rolled back.
 };
 
 // A key value that some child row had, without a parent, at the end of a statement.
@@ -27,7 +28,7 @@ struct DeferredViolation {
 };
 
 // One transaction's state of deferrable foreign keys. Violations are checked again against the
-// current rows, so a rollback to a savepoint need not remove any. See journal/foreign-keys.md.
+// current rows. See journal/foreign-keys.md.
 struct DeferredChecks {
   ConstraintModes modes;
   std::vector<DeferredViolation> violations;

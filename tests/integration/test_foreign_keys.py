@@ -117,3 +117,18 @@ def test_row_that_two_cascades_update_is_checked_in_its_final_state(shared_node,
     postgres.execute(f"BEGIN; SET CONSTRAINTS ALL DEFERRED; {update}; COMMIT")
     shared_node.execute(update)
     assert shared_node.execute(query) == postgres.execute(query) == [(11, 11, 12), (12, 12, None)]
+
+
+def test_rollback_to_a_savepoint_discards_its_deferred_checks(connection):
+    connection.execute("""
+        CREATE TABLE parts (id int PRIMARY KEY, parent_id int);
+        INSERT INTO parts VALUES (1, 9);
+        ALTER TABLE parts ADD FOREIGN KEY (parent_id) REFERENCES parts
+            INITIALLY DEFERRED NOT VALID""")
+    rollback = "SAVEPOINT s; INSERT INTO parts VALUES (2, 9); ROLLBACK TO s"
+    orphan = "INSERT INTO parts VALUES (3, 8)"
+    connection.execute(f"BEGIN; {rollback}; COMMIT")
+    connection.execute(f"BEGIN; {rollback}; {orphan}; DELETE FROM parts WHERE id = 3; COMMIT")
+    for statements in [f"{orphan}; {rollback}", f"{rollback}; {orphan}"]:
+        with pytest.raises(errors.ForeignKeyViolation, match=r"\(8\)"):
+            connection.execute(f"BEGIN; {statements}; COMMIT")

@@ -196,11 +196,11 @@ BoundStatement bind_action(const Reference& reference, bool is_delete, SessionCo
 }
 
 bool is_deferred(const ForeignKey& key, SessionContext& session) {
-  const auto& [for_all_keys, by_key_oid, pending_checks] = session.get_deferred_checks().modes;
-  const auto mode = by_key_oid.find(key.oid);
+  const ConstraintModes& modes = session.get_deferred_checks().modes;
+  const auto mode = modes.by_key_oid.find(key.oid);
   return key.is_deferrable &&
-         (mode != by_key_oid.end() ? mode->second
-                                   : for_all_keys.value_or(key.is_initially_deferred));
+         (mode != modes.by_key_oid.end() ? mode->second
+                                         : modes.for_all_keys.value_or(key.is_initially_deferred));
 }
 
 std::vector<Oid> list_key_types(const Reference& reference) {
@@ -223,7 +223,9 @@ bool defer_violation(const Reference& reference, const Row& child_row, SessionCo
   DeferredChecks& checks = session.get_deferred_checks();
   checks.memory.add_bytes(2 * sizeof(violation) + types::encode_row(violation.key_values).size(),
                           "deferred foreign key checks");
+  checks.violations.resize(checks.modes.violation_count);
   checks.violations.push_back(std::move(violation));
+  ++checks.modes.violation_count;
   return true;
 }
 
@@ -542,7 +544,9 @@ void enforce_foreign_keys(const catalog::TablePtr& table, SpillQueue changes,
 void check_deferred_violations(SessionContext& session, bool is_commit) {
   session.get_transaction().begin_statement(/*is_query=*/false);
   Enforcer enforcer(session);
-  for (const DeferredViolation& violation : session.get_deferred_checks().violations) {
+  const DeferredChecks& checks = session.get_deferred_checks();
+  for (const DeferredViolation& violation :
+       std::span(checks.violations).first(checks.modes.violation_count)) {
     runtime::yield_if_due();
     enforcer.check_violation(violation, is_commit);
   }
