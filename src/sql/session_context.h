@@ -35,6 +35,13 @@ struct SequenceValues {
   Oid last_advanced_oid = kInvalidOid;
 };
 
+class TableReader {
+ public:
+  virtual ~TableReader() = default;
+
+  virtual bool is_reading_table(Oid table_oid) const = 0;
+};
+
 // What statements and SQL functions may ask of the client session. The server implements it.
 // Not thread-safe: only the session's own task calls it.
 class SessionContext {
@@ -82,10 +89,13 @@ class SessionContext {
   SequenceValues& get_sequence_values() { return sequence_values_; }
   // Whoever ends the transaction runs and clears these.
   DeferredChecks& get_deferred_checks() { return deferred_checks_; }
+  // A query's cursor is listed here while it exists.
+  std::vector<const TableReader*>& get_table_readers() { return table_readers_; }
 
  private:
   SequenceValues sequence_values_;
   DeferredChecks deferred_checks_;
+  std::vector<const TableReader*> table_readers_;
   Oid acting_owner_oid_ = kInvalidOid;
 };
 

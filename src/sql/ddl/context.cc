@@ -109,7 +109,15 @@ void Context::require_cascade(bool is_cascade, std::string_view object,
                        Error(sql_state::kSuccessfulCompletion, "drop cascades to {}", dependent));
 }
 
-void Context::check_no_pending_checks(const catalog::Table& table, std::string_view command) const {
+void Context::check_table_not_in_use(const catalog::Table& table, std::string_view command) const {
+  if (!table.is_view() &&
+      std::ranges::any_of(session_.get_table_readers(), [&](const TableReader* reader) {
+        return reader->is_reading_table(table.oid);
+      })) {
+    throw Error(sql_state::kObjectInUse,
+                "cannot {} \"{}\" because it is being used by active queries in this session",
+                command, table.name);
+  }
   for (const auto& [table_oid, key_oid] : session_.get_deferred_checks().modes.pending_checks) {
     if (table_oid == table.oid) {
       throw Error(sql_state::kObjectInUse, "cannot {} \"{}\" because it has pending trigger events",

@@ -73,8 +73,9 @@ class Context {
   const catalog::Table& open_table(const Node& range_variable, LockMode mode,
                                    Privileges privileges = privilege::kOwnership);
 
-  // Throws 55006, naming `command`, if writes to `table` await a deferred foreign key check.
-  void check_no_pending_checks(const catalog::Table& table, std::string_view command) const;
+  // Throws 55006, naming `command`, if a cursor of the session still reads `table`, or if writes to
+  // it await a deferred foreign key check.
+  void check_table_not_in_use(const catalog::Table& table, std::string_view command) const;
   // Throws 0A000 if `name` is qualified with another database.
   void check_database_name(const QualifiedName& name) const;
 

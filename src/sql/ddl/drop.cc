@@ -137,7 +137,7 @@ std::string execute_drop(const Node& statement, Context& context) {
     if (kind == "TABLE" || kind == "VIEW") {
       if (const catalog::Relation relation =
               open_relation(object, kind == "VIEW" ? RelationKind::kView : RelationKind::kTable)) {
-        context.check_no_pending_checks(*relation.table, "DROP TABLE");
+        context.check_table_not_in_use(*relation.table, "DROP TABLE");
         table_oids.push_back(relation.table->oid);
       }
     } else if (kind == "INDEX") {

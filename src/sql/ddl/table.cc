@@ -183,7 +183,7 @@ std::string execute_alter_table(const Node& statement, Context& context) {
                                 LockMode::kAccessExclusive, statement["missing_ok"].get_boolean(),
                                 privilege::kOwnership, choose_wait_policy(only_adds_columns))) {
     check_alterable(relation, statement);
-    context.check_no_pending_checks(*relation.table, "ALTER TABLE");
+    context.check_table_not_in_use(*relation.table, "ALTER TABLE");
     TableEditor editor(context, *relation.table);
     for (int pass = 0; pass < kPassCount; ++pass) {
       for (const Node& command : statement["cmds"]) {
@@ -213,7 +213,7 @@ std::string execute_create_index(const Node& statement, Context& context) {
                           LockMode::kShareRowExclusive, false, privilege::kOwnership,
                           choose_wait_policy(is_concurrent))
            .table;
-  context.check_no_pending_checks(table, "CREATE INDEX");
+  context.check_table_not_in_use(table, "CREATE INDEX");
   if (!statement["if_not_exists"] ||
       context.reserve_relation_name(table.schema_oid, statement["idxname"].get_string(), true)) {
     TableEditor editor(context, table);
@@ -287,7 +287,7 @@ std::string execute_truncate(const Node& statement, Context& context) {
   for (const Oid oid : truncation.table_oids) {
     catalog::Table table = *context.get_catalog().find_table(oid);
     context.get_authorizer().check_privilege(oid, privilege::kTruncate);  // For CASCADE.
-    context.check_no_pending_checks(table, "TRUNCATE");
+    context.check_table_not_in_use(table, "TRUNCATE");
     if (truncation.restarts_identity) {
       for (catalog::Sequence& sequence : open_owned_sequences(table.oid, 0, context)) {
         context.get_authorizer().check_privilege(sequence.oid, privilege::kOwnership);

@@ -192,7 +192,7 @@ void TableEditor::drop_constraint(const std::string& name, bool is_missing_ok, b
   for (const catalog::ForeignKey& key : table_.foreign_keys) {
     if (const catalog::Table* parent = context_.get_catalog().find_table(key.parent_oid);
         key.name == name && parent != nullptr) {
-      context_.check_no_pending_checks(*parent, "ALTER TABLE");
+      context_.check_table_not_in_use(*parent, "ALTER TABLE");
     }
   }
   std::erase_if(table_.foreign_keys,

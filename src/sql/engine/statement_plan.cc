@@ -17,7 +17,7 @@ std::string format_command_tag(std::string_view prefix, uint64_t row_count) {
   return std::string(prefix) + ' ' + std::to_string(row_count);
 }
 
-class QueryCursor final : public Cursor {
+class QueryCursor final : public Cursor, public TableReader {
  public:
   struct Source {
     PlanPtr owner;
@@ -35,11 +35,19 @@ class QueryCursor final : public Cursor {
               transaction::KeyUpdateRetention retention)
       : source_(std::move(source)),
         retention_(std::move(retention)),
+        readers_(session.get_table_readers()),
         transaction_(session.get_transaction()),
         view_(source_.reads_tables ? transaction_.prepare_read() : transaction_.get_view()),
         execution_(session, source_.subplans, source_.variable_count, std::move(parameters)) {
     execution_.set_statistics(source_.statistics);
     rows_ = source_.root.open_stream(execution_);
+    readers_.push_back(this);
+  }
+
+  ~QueryCursor() override { std::erase(readers_, this); }
+
+  bool is_reading_table(Oid table_oid) const override {
+    return !is_at_end_ && static_cast<const StatementPlan&>(*source_.owner).uses_table(table_oid);
   }
 
   bool fetch_row() override {
@@ -57,6 +65,7 @@ class QueryCursor final : public Cursor {
       }
     }
     row_count_ += has_row ? 1 : 0;
+    is_at_end_ = !has_row;
     return has_row;
   }
 
@@ -74,12 +83,14 @@ class QueryCursor final : public Cursor {
  private:
   const Source source_;
   transaction::KeyUpdateRetention retention_;
+  std::vector<const TableReader*>& readers_;
   transaction::Transaction& transaction_;
   transaction::StatementView view_;
   Execution execution_;
   const std::span<const types::Value> row_ = execution_.get_variables(source_.outputs);
   RowStream rows_;
   uint64_t row_count_ = 0;
+  bool is_at_end_ = false;
 };
 
 // The result of an INSERT, UPDATE or DELETE, which has already run.
@@ -216,6 +227,10 @@ std::string_view StatementPlan::get_command_name() const {
     return "INSERT";
   }
   return std::holds_alternative<Update>(bound_.body) ? "UPDATE" : "DELETE";
+}
+
+bool StatementPlan::uses_table(Oid table_oid) const {
+  return std::ranges::count(table_locks_, table_oid, &TableLock::table_oid) > 0;
 }
 
 void StatementPlan::lock_tables(transaction::Transaction& transaction) const {

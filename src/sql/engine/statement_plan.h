@@ -57,6 +57,8 @@ class StatementPlan final : public Plan {
   bool locks_scanned_rows() const { return locks_rows_ || target_item_.locks_rows; }
   bool has_locking_clause() const { return locks_rows_; }
 
+  bool uses_table(Oid table_oid) const;
+
   // Can change the transaction's catalog, so check is_current afterward.
   void lock_tables(transaction::Transaction& transaction) const;
 
