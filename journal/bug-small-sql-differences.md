@@ -5,8 +5,6 @@ their reading.
 
 | Symptom | Cause |
 |---|---|
-| A commit gets 23503 for a rolled-back row, if an old row violates the same deferred `NOT VALID` key | `rollback_to_savepoint` keeps the recorded violation, and its check finds the old row |
-| `TRUNCATE` succeeds beside its session's open cursor, instead of getting 55006 | `execute_truncate` ignores portals |
 | `CREATE INDEX IF NOT EXISTS` of an existing name accepts a missing column | Not examined |
 | A subscriber's copy fails on the row filter `public.items.id > 0` | `pg_get_expr` returns a text that a query rejects |
 | `SELECT nextval('s'), nextval('s') ... ORDER BY 1` makes two calls for each row, not one | Not examined |

@@ -32,14 +32,6 @@ CASES = {
         "UPDATE parents SET note = 'new'"
         " WHERE id = 2 AND id IN (SELECT id FROM parents FOR UPDATE SKIP LOCKED)",
         "SELECT FROM parents WHERE id = 1 FOR UPDATE", SUCCESS, LOCK_TIMEOUT),
-    "small-sql-differences/rolled-back-violation": (
-        "SELECT", """CREATE TABLE orphans AS SELECT 9 AS id;
-            ALTER TABLE orphans ADD FOREIGN KEY (id) REFERENCES parents
-                INITIALLY DEFERRED NOT VALID;
-            SAVEPOINT s; INSERT INTO orphans VALUES (9); ROLLBACK TO s;
-            SET CONSTRAINTS ALL IMMEDIATE""", SUCCESS, "23503"),
-    "small-sql-differences/truncate": (
-        "SELECT", "DECLARE reader CURSOR FOR TABLE children; TRUNCATE children", "55006", SUCCESS),
     "small-sql-differences/missing-column": (
         "SELECT", "CREATE INDEX IF NOT EXISTS parents_pkey ON parents (missing)", "42703", SUCCESS),
 }
