@@ -14,6 +14,9 @@ a use, so each retry gets it.
 Tests: `test_local_slot_refuses_a_position_beyond_the_wal` in `tests/integration/test_slot_streams.py`, and
 `test_new_slot_refuses_a_position_from_a_lost_history` in `test_slot_ambiguity.py`.
 
+An independent tester of this fix (a model) found that the check waited for a quorum on an isolated node, instead of
+sending the consumer to another one. That is repaired (`test_isolated_node_serves_only_its_local_slots`).
+
 Cost, only in a cluster that was once restored or forced: a stream with a start position needs one more round trip
 to the primary, and a slot's first stream reads the skipped WAL twice. That stream cannot start at the LSN of a
 single change.

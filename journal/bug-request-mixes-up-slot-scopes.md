@@ -14,4 +14,7 @@ whatever its `logical_slot_scope`. Programs for 0.2.0 can rely on that rule. So 
 has found ambiguous, and for that name the session's scope decides until both slots are gone
 (`test_repeated_drop_keeps_the_slot_of_the_other_scope` in `tests/integration/test_slot_ambiguity.py`).
 
-Open: the node forgets that name when it restarts.
+The first version learned such a name when a session used it, and kept it in memory. The other slot was still removed
+after a crash, or, as an independent tester (a model) found, if the first drop ran on another node. The name is now
+recorded at the second creation, and stored in `local_slots`.
+Cost: cluster version 3; until then, a restart forgets them.

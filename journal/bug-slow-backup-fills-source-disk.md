@@ -10,3 +10,6 @@ Fix: it is checked before each chunk, of the WAL too, and counts only what is un
 Test: `test_backup_fails_if_its_unsent_wal_fills_the_disk` in `tests/integration/test_degraded_operations.py`.
 
 Cost: one `statvfs` call per MiB.
+
+Open: an independent tester of this fix (a model) stopped the reader altogether. Nothing is checked while a send
+waits, which ends after 60 s. A disk that 60 s of WAL fill refuses writes until then.

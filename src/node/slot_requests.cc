@@ -44,6 +44,18 @@ Error make_unknown_outcome_error(std::string_view name, std::string cause) {
       .mark_fatal();
 }
 
+[[noreturn]] void redirect_consumer(std::string_view slot_name, bool is_replication,
+                                    std::atomic<int64_t>& redirected_count) {
+  if (is_replication) {
+    ++redirected_count;
+  }
+  throw Error(sql_state::kCannotConnectNow,
+              "this session can no longer use replication slot \"{}\"", slot_name)
+      .with_detail("This node has no primary, so other nodes may have later commits.")
+      .with_hint("Start the consumer again, on another node.")
+      .mark_fatal();
+}
+
 }  // namespace
 
 // Shared with the state machine, because the session can stop waiting first.
@@ -146,7 +158,7 @@ void SlotService::release_slot(Scope scope, slot::SessionId session, const std::
 // Guessing which one a consumer means could skip transactions.
 Scope SlotService::resolve_scope(SlotUser user, const std::string& name) const {
   const std::lock_guard lock(mutex_);
-  if (user.chosen_scope && ambiguous_names_.contains(name)) {
+  if (user.chosen_scope && state_machine_.was_name_ambiguous(name)) {
     return *user.chosen_scope;  // A repeated drop must not remove the other slot.
   }
   if (state_machine_.get_slot_set(Scope::kLocal).find_slot(name) == nullptr) {
@@ -155,7 +167,6 @@ Scope SlotService::resolve_scope(SlotUser user, const std::string& name) const {
   if (state_machine_.get_slot_set(Scope::kCluster).find_slot(name) == nullptr) {
     return Scope::kLocal;
   }
-  ambiguous_names_.insert(name);
   if (!user.chosen_scope) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "both a local and a cluster replication slot are named \"{}\"", name)
@@ -433,6 +444,9 @@ SlotStatistics SlotService::get_statistics(const std::string& name) const {
 slot::Slot SlotService::get_slot(SlotUser user, const std::string& name) {
   const Scope scope = resolve_scope(user, name);
   if (scope == Scope::kCluster) {
+    if (is_isolated()) {
+      redirect_consumer(name, user.is_replication, redirected_consumer_count_);
+    }
     synchronize_slots();
   }
   wait_for_pending_releases();
@@ -541,14 +555,7 @@ void SlotService::Acquisition::check_validity() {
 
 void SlotService::Acquisition::check_primary_contact() const {
   if (slot_.scope == Scope::kCluster && service_.is_isolated()) {
-    if (is_replication_) {
-      ++service_.redirected_consumer_count_;
-    }
-    throw Error(sql_state::kCannotConnectNow,
-                "this session can no longer use replication slot \"{}\"", slot_.name)
-        .with_detail("This node has no primary, so other nodes may have later commits.")
-        .with_hint("Start the consumer again, on another node.")
-        .mark_fatal();
+    redirect_consumer(slot_.name, is_replication_, service_.redirected_consumer_count_);
   }
 }
 

@@ -153,12 +153,8 @@ void SlotService::wait_for_current_state() {
 }
 
 void SlotService::remove_unused_counters_unlocked() {
-  const auto is_unused = [this](const std::string& name) {
-    return state_machine_.get_slot_set(slot::Scope::kCluster).find_slot(name) == nullptr &&
-           state_machine_.get_slot_set(slot::Scope::kLocal).find_slot(name) == nullptr;
-  };
-  std::erase_if(counters_, [&](const auto& entry) { return is_unused(entry.first); });
-  std::erase_if(ambiguous_names_, is_unused);
+  std::erase_if(counters_,
+                [this](const auto& entry) { return !state_machine_.has_slot(entry.first); });
 }
 
 void SlotService::on_leadership_changed(const replication::Leadership& leadership) {

@@ -338,7 +338,6 @@ class SlotService final : private slot::Environment {
   transaction::SnapshotPtr event_snapshot_;  // Where a slot that starts in this event starts.
   Lsn applying_lsn_ = kMaxLsn;  // The end of a record that may be published but is not applied.
   std::map<std::string, std::shared_ptr<Counters>> counters_;
-  mutable std::set<std::string> ambiguous_names_;  // Each stays until neither scope has it.
   std::map<const Acquisition*, ReaderHold> reader_holds_;
   runtime::WaitQueue state_changed_;
   std::set<int32_t> temporary_slot_owners_;

@@ -61,7 +61,7 @@ auto StateMachine::get_replicated_fields(auto& self) {
 
 auto StateMachine::get_local_fields(auto& self, auto& slots) {
   return std::tie(codec::version_1::kVarints, slots, codec::kSinceVersion2,
-                  self.local_history_epoch_);
+                  self.local_history_epoch_, codec::kSinceVersion3, self.ambiguous_names_);
 }
 
 StateMachine::StateMachine(NodeId node_id, uint64_t incarnation, Environment& environment)
@@ -303,6 +303,10 @@ void StateMachine::apply_slot_record(std::string_view payload, Lsn start_lsn, Ls
   applied_lsn_ = end_lsn;
   const Command command = decode_command(payload);
   const Result result = apply_cluster_command(command, start_lsn, end_lsn);
+  if (command.operation == Operation::kPersist && result.outcome == Outcome::kSuccess &&
+      local_slots_.find_slot(command.name) != nullptr) {
+    ambiguous_names_[command.name] = end_lsn;
+  }
   if (command.sequence_number != 0) {
     applied_channels_[command.session.node_id] = {command.incarnation, command.sequence_number};
   }
@@ -325,6 +329,10 @@ void StateMachine::end_chunked_transaction(Lsn begin_lsn) {
 }
 
 void StateMachine::finish_event() {
+  // During redo, the cluster slot may not exist yet.
+  std::erase_if(ambiguous_names_, [this](const auto& entry) {
+    return entry.second <= applied_lsn_ && !has_slot(entry.first);
+  });
   complete_creations();
   if (!is_leading()) {
     return;

@@ -132,6 +132,12 @@ class StateMachine {
   const SlotSet& get_slot_set(Scope scope) const {
     return scope == Scope::kCluster ? cluster_slots_ : local_slots_;
   }
+  bool has_slot(std::string_view name) const {
+    return cluster_slots_.find_slot(name) != nullptr || local_slots_.find_slot(name) != nullptr;
+  }
+
+  // Returns true from the time when both scopes have a slot `name` until neither has.
+  bool was_name_ambiguous(const std::string& name) const { return ambiguous_names_.contains(name); }
 
   // Returns the restart_lsn of a slot at `applied_lsn`, the result of Environment::get_applied_lsn.
   Lsn get_restart_lsn(Lsn applied_lsn) const;
@@ -219,6 +225,7 @@ class StateMachine {
   // The file can be newer than the checkpoint, and redo must not save it in an older version.
   FormatVersion restored_local_version_ = kFormatVersion1;
   uint64_t local_history_epoch_ = 0;  // Of the valid local slots. Redo can be in an earlier one.
+  std::map<std::string, Lsn> ambiguous_names_;  // With the LSN at which they became so.
   std::string saved_local_slots_;
   std::map<std::string, Lsn> saved_restart_lsns_;  // By slot name.
   std::map<std::string, Lsn> saving_restart_lsns_;

@@ -252,6 +252,11 @@ def test_isolated_node_serves_only_its_local_slots(start_cluster):
     # Only a refused login makes libpq try the next host.
     with pytest.raises(psycopg2.OperationalError, match="cannot accept a replication connection"):
         psycopg2.connect(node.dsn, replication="database")
+    # This command reads the slot without acquiring it, as the check of a start position does.
+    with pytest.raises(psycopg2.OperationalError), open_cursor(node) as cursor:
+        cursor.execute("ALTER_REPLICATION_SLOT orders (FAILOVER true)")
+    with pytest.raises(psycopg2.OperationalError, match="cannot accept a replication connection"):
+        psycopg2.connect(node.dsn, replication="database")
     assert capture_sql_state(node, PEEK_CHANGES, ["orders"]) != SUCCESS  # It causes no refusal.
     with open_cursor(node) as cursor:
         cursor.execute(PEEK_CHANGES, ["audit"])

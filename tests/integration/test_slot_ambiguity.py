@@ -9,6 +9,7 @@ from tests.integration.slot_support import (CREATE_TABLE, DROP_SLOT, both_scopes
                                             connect_with_scope, create_slot, insert_items,
                                             list_slots, open_stream)
 from tests.integration.test_history_loss import restore_backup
+from tests.known_issues.support import restore_primary
 
 
 def read_first_change(node, start_lsn):
@@ -48,6 +49,10 @@ def test_repeated_drop_keeps_the_slot_of_the_other_scope(start_cluster, scope):
     cluster.wait_for_replay()
     with connect_with_scope(primary, scope) as session:
         session.execute(DROP_SLOT, ["orders"])
+        assert capture_sql_state(session, DROP_SLOT, ["orders"]) == "42704"
+    primary.kill()
+    primary.start()
+    restore_primary(primary)
     with connect_with_scope(primary, scope) as session:
         assert capture_sql_state(session, DROP_SLOT, ["orders"]) == "42704"
         assert list_slots(primary) == {"orders"}

@@ -158,20 +158,6 @@ def test_unacknowledged_creation_leaves_no_slot_after_a_restart(node, connect):
     assert poll_condition(lambda: not list_slots(node), 1)
 
 
-@mark_open_bug("request-mixes-up-slot-scopes")
-def test_drop_repeated_after_a_restart_keeps_the_other_slot(start_cluster, connect):
-    cluster = start_cluster(2)
-    primary, [standby] = cluster.get_primary(), cluster.get_standbys()
-    create_slot(primary, "orders", "local")
-    create_slot(standby, "orders")
-    cluster.wait_for_replay()
-    connect(primary, options="-c logical_slot_scope=cluster").execute(DROP_SLOT, ["orders"])
-    primary.kill()  # Trigger.
-    primary.start()
-    session = connect(primary, options="-c logical_slot_scope=cluster")
-    assert capture_sql_state(session, DROP_SLOT, ["orders"]) == "42704"
-
-
 @mark_open_bug("empty-poll-ignores-cancellation", is_race=True)
 def test_lock_wait_after_an_advance_is_cancelled(node, connect):
     create_slot(node, "orders")
