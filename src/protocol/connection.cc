@@ -58,10 +58,17 @@ std::optional<Message> Connection::read_cancelable_message(TimePoint deadline,
 
 std::optional<Message> Connection::discard_message(TimePoint deadline) {
   const FrontendType type = peek_message_type();
-  size_t remaining_size = get_frame_size(1);
-  input_offset_ += remaining_size;
+  const size_t frame_size = get_frame_size(1);
+  const size_t body_size = frame_size - 1 - kLengthSize;
+  input_offset_ += frame_size;
+  input_start_ += frame_size - body_size;
+  size_t remaining_size = body_size;
+  bool has_empty_name = false;
   const auto wait = record_wait();
   while (remaining_size > input_end_ - input_start_) {
+    if (remaining_size == body_size && has_buffered_input()) {
+      has_empty_name = input_[input_start_] == '\0';
+    }
     remaining_size -= input_end_ - std::exchange(input_start_, input_end_);
     runtime::yield_if_due(runtime::Interrupts::kFatalOnly);
     if (const std::optional<size_t> size = transport_->try_read(reserve_input())) {
@@ -74,7 +81,7 @@ std::optional<Message> Connection::discard_message(TimePoint deadline) {
     }
   }
   input_start_ += remaining_size;
-  return Message{type, {}};
+  return Message{type, has_empty_name ? std::string_view("\0", 1) : std::string_view()};
 }
 
 std::optional<Message> Connection::make_message(std::optional<std::string_view> frame) {

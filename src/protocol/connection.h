@@ -42,8 +42,8 @@ class Connection {
   using WaitCallback = absl::FunctionRef<void()>;
   std::optional<Message> read_cancelable_message(TimePoint deadline, WaitCallback before_wait);
 
-  // Consumes the message whose wait was interrupted, and returns it without its body. After nullopt
-  // at `deadline`, no message can be read.
+  // Consumes the message whose wait was interrupted. Its body is dropped, except for a leading zero
+  // byte, as of an empty name. After nullopt at `deadline`, no message can be read.
   std::optional<Message> discard_message(TimePoint deadline);
 
   // Like read_message, but never waits.

@@ -78,6 +78,11 @@ bool is_copy_message(FrontendType type) {
          type == FrontendType::kCopyFail;
 }
 
+bool replaces_unnamed_statement(const protocol::Message& message) {
+  return message.type == FrontendType::kQuery ||
+         (message.type == FrontendType::kParse && message.body.starts_with('\0'));
+}
+
 protocol::Message check_idle_timeout(const std::optional<protocol::Message>& message) {
   if (!message) {
     throw Error(sql_state::kIdleInTransactionSessionTimeout,
@@ -164,6 +169,9 @@ class QueryProcessor {
       try {
         // What remains of an earlier COPY gets no response.
         if (request_error_ && !is_copy_message(message.type)) [[unlikely]] {
+          if (replaces_unnamed_statement(message)) {
+            statements_.remove_statement("");
+          }
           throw *std::exchange(request_error_, std::nullopt);
         }
         dispatch_message(message);
@@ -330,7 +338,7 @@ class QueryProcessor {
     return timeout > 0ms ? make_deadline(timeout) : kNoDeadline;
   }
 
-  // A message whose wait for memory was interrupted has no body, and gets request_error_.
+  // A message whose wait for memory was interrupted is discarded, and gets request_error_.
   std::optional<protocol::Message> try_read_message(TimePoint deadline) {
     if (message_offset_ == UINT64_MAX) [[unlikely]] {
       return connection_.read_message(deadline);  // Answered input cannot fail.

@@ -170,6 +170,15 @@ def test_partly_answered_request_keeps_its_statements(shared_node, proxy, gatewa
             for name in ("old", "new", "late")] == [["26000"], [], ["26000"]]
 
 
+def test_parse_in_a_lost_transaction_removes_the_unnamed_statement(proxy, gateway, stack):
+    session = RawSession(stack, gateway)
+    session.send_request(encode_statement(INSERT) + encode_message("H"))
+    session.stream.peek()
+    move_sessions(proxy, gateway)
+    assert [read_sql_states(session.exchange_messages(message + SYNC))
+            for message in (encode_parse("SELECT 1"), encode_bind())] == [["40001"], ["26000"]]
+
+
 def test_session_whose_client_has_seen_its_lock_ends(shared_node, proxy, gateway, stack):
     block_requests(stack, shared_node)
     session = RawSession(stack, gateway)

@@ -46,23 +46,36 @@ def memory_holder(node, session, stack):
     return holder
 
 
-def test_cancel_request_ends_the_wait(node, session, memory_holder, stack):
-    executor = stack.enter_context(ThreadPoolExecutor())
-    small_request = encode_bind(b"x", statement="add") + encode_execute()
-
+def cancel_large_request(session, memory_holder, request):
     def cancel_request():
         memory_holder.send_request(b" ")  # A stalled client would lose its memory.
         session.connection.cancel()
         return response.done()
 
+    with ThreadPoolExecutor() as executor:
+        response = executor.submit(session.exchange_messages, request)
+        wait_until(cancel_request, "the cancellation")
+    assert read_sql_states(response.result()) == ["57014"]
+
+
+def test_cancel_request_ends_the_wait(node, session, memory_holder):
+    small_request = encode_bind(b"x", statement="add") + encode_execute()
     for request in [encode_query(f"INSERT INTO sizes VALUES (2) -- {VALUE.decode()}"),
                     LARGE_REQUEST, small_request + LARGE_REQUEST,
                     encode_bind(VALUE, statement="add") + LARGE_REQUEST]:
-        response = executor.submit(session.exchange_messages, request)
-        wait_until(cancel_request, "the cancellation")
-        assert read_sql_states(response.result()) == ["57014"]
+        cancel_large_request(session, memory_holder, request)
         assert read_sql_states(session.exchange_messages(small_request + SYNC)) == []
     assert node.execute("TABLE sizes") == [(1,)] * 4
+
+
+def test_canceled_message_removes_the_statement_that_it_replaces(session, memory_holder):
+    text = f"SELECT 2 -- {VALUE.decode()}"
+    for request, expected in [(encode_query(text), ["26000"]),
+                              (encode_parse(text) + SYNC, ["26000"]),
+                              (encode_parse(text, "named") + SYNC, [])]:
+        session.exchange_messages(encode_parse("SELECT 1") + SYNC)
+        cancel_large_request(session, memory_holder, request)
+        assert read_sql_states(session.exchange_messages(encode_bind() + SYNC)) == expected
 
 
 @pytest.mark.parametrize("has_flush", [False, True])
