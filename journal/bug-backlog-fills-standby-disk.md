@@ -30,5 +30,13 @@ now releases just enough of the slots' oldest segments. It invalidates the slots
 the end, as it would have done had it never been away. A reseed was rejected, because it needs space for a second
 copy. Test: `test_backlog_invalidates_only_slots_that_still_lag`.
 
+A tester (a model) of that fix killed the standby late in its catch-up. It then took the discarded WAL for a lost
+segment, and repeated a reseed that could not fit. The file `slot_wal_discarded` now records the discard until no
+slot needs that WAL. Test: `test_crash_during_a_backlog_causes_no_reseed`. That tester also lost a slot that lagged by
+29 MiB, because the discard rounded up to a segment's end. It now spares the last 32 MiB
+(`test_backlog_invalidates_no_slot_that_lags_little`).
+
 **Open.** A small disk can still fill if a checkpoint needs more than the remaining space or over 10 s, or if one
 transaction's WAL exceeds the disk.
+That tester also saw once that 94 MiB arrived within 200 ms of a standby's start, and left too little space for a
+checkpoint. The cause is unknown, and 12 further runs passed.

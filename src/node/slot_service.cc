@@ -34,6 +34,9 @@ constexpr Duration kMemberWaitTimeout = 30s;
 // Invalidating a slot that lags less than this would free next to nothing.
 constexpr uint64_t kMinimumReclaimableSize = uint64_t{32} << 20;
 
+// While this file exists, a slot may lack WAL that the node has discarded for lack of space.
+constexpr std::string_view kDiscardMarkerName = "slot_wal_discarded";
+
 std::optional<Lsn> get_end_lsn(const wal::AppendResult& result) {
   return result.status == wal::AppendStatus::kAppended ? std::optional(result.end_lsn)
                                                        : std::nullopt;
@@ -57,6 +60,9 @@ SlotService::SlotService(SlotServiceOptions options, wal::Wal& wal, transaction:
   }
   if (local_file_.has_lost_file()) {
     state_machine_.request_local_save();
+  }
+  if (std::filesystem::exists(options_.directory / kDiscardMarkerName)) {
+    discarded_lsn_ = retention_hold_->get_lsn();
   }
   is_rich_ = state_machine_.is_rich();
   replicator_.set_disk_report({retention_hold_->get_lsn()});
@@ -214,12 +220,20 @@ void SlotService::run_maintenance() {
   replicator_.set_disk_report({wal_.get_retention().get_oldest_lsn(), space.get_usable_size()});
   discard_backlog_wal(space);
   const slot::Limits limits = compute_limits(space);
+  bool is_discard_complete = false;
   {
     const std::lock_guard lock(mutex_);
     state_machine_.run_maintenance(limits);
     expire_reader_holds_unlocked(space.available_size < space.reserve_size);
     event_log_.log_invalidations();
     ++version_;
+    is_discard_complete =
+        discarded_lsn_ != kInvalidLsn &&
+        state_machine_.get_slot_set(slot::Scope::kCluster).get_minimum_restart_lsn() >=
+            discarded_lsn_;
+  }
+  if (is_discard_complete) {
+    std::filesystem::remove(options_.directory / kDiscardMarkerName);
   }
   save_local_slots();
 }
@@ -247,7 +261,15 @@ void SlotService::discard_backlog_wal(const DiskSpace& space) {
   if (limit_lsn <= wal_.get_retention().get_oldest_lsn() || !replicator_.get_status().has_backlog) {
     return;
   }
-  const Lsn segment_end_lsn = std::min(wal_.find_segment_end(limit_lsn), applied_lsn);
+  const Lsn segment_end_lsn =
+      std::min(wal_.find_segment_end(limit_lsn), applied_lsn - kMinimumReclaimableSize);
+  try {
+    if (const Path path = options_.directory / kDiscardMarkerName; !std::filesystem::exists(path)) {
+      write_file_atomically(path, "");
+    }
+  } catch (const Error& error) {
+    log_warning("{}", error.what());  // Only the discard can free space.
+  }
   const std::lock_guard lock(mutex_);
   discarded_lsn_ = std::max(discarded_lsn_.load(), state_machine_.get_restart_lsn(segment_end_lsn));
 }

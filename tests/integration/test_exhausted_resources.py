@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,7 +15,8 @@ from bench.system import is_process_running, run_command, wait_until
 from tests.integration.slot_support import (CREATE_TABLE, both_scopes, create_slot, get_slot_column,
                                             insert_items, peek_item_ids)
 from tests.integration.test_backup import format_create_command
-from tests.known_issues.support import restart_on_small_disk
+from tests.integration.test_history_loss import replace_directory
+from tests.known_issues.support import launch_on_small_disk, restart_on_small_disk
 
 
 def list_problems(node):
@@ -124,6 +126,45 @@ def test_backlog_invalidates_only_slots_that_still_lag(start_cluster, scope):
     wait_for_applied_lsn(standby, primary.cluster.get_wal_lsn())
     wait_until(lambda: get_slot_column(standby, "abandoned", "wal_status") == "lost")
     assert peek_item_ids(standby, "orders") == [1]
+
+
+def test_backlog_invalidates_no_slot_that_lags_little(start_cluster):
+    cluster = start_cluster(3)
+    primary, standby = cluster.get_primary(), cluster.get_standbys()[0]
+    primary.execute("CREATE TABLE notes AS SELECT '' AS body")
+    directory = restart_on_small_disk(standby, 400)  # The reserve is 40 MiB.
+    write_wal(primary, 15)  # The slot starts late in the first segment.
+    create_slot(standby, "orders")
+    write_wal(primary, 11)
+    cluster.wait_for_replay()
+    with (directory / "filler").open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free - (33 << 20))
+    standby.pause()
+    write_wal(primary, 4)
+    standby.resume()
+    wait_for_applied_lsn(standby, cluster.get_wal_lsn())
+    standby.execute("CHECKPOINT")
+    assert get_slot_column(primary, "orders", "wal_status") != "lost"
+
+
+def test_crash_during_a_backlog_causes_no_reseed(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    primary, standby = cluster.get_primary(), cluster.get_standbys()[0]
+    primary.execute("CREATE TABLE notes AS SELECT '' AS body")
+    create_slot(standby, "abandoned")
+    standby.stop()
+    [first_segment] = standby.directory.glob("wal/*.wal")
+    write_wal(primary, 100)
+    small_disk = launch_on_small_disk(standby, 100)
+    wait_until(lambda: min((path.name for path in small_disk.glob("wal/*.wal")), default="")
+               > first_segment.name, "the removal of the slot's WAL")
+    standby.pause()
+    shutil.copytree(small_disk, tmp_path / "copy")  # The small disk ends with the process.
+    standby.kill()
+    replace_directory(standby, tmp_path / "copy")
+    standby.start()
+    wait_until(lambda: get_slot_column(primary, "abandoned", "wal_status") == "lost", timeout=20)
+    assert "reseeding" not in standby.read_log()
 
 
 def test_reads_continue_while_a_commit_waits_for_space(cluster, restart_with_faults):

@@ -80,17 +80,22 @@ def launch_node(node, *wrapper):
     node.pid = process.pid
 
 
+def launch_on_small_disk(node, size_mib):
+    script = (f'cd "$0" && mount -t tmpfs -o size={size_mib}m,mode=700 tmpfs "$0"'
+              ' && cp -a . "$0" && exec "$@"')
+    launch_node(node, *UNSHARE, "--mount", "sh", "-c", script, node.directory)
+    return Path(f"/proc/{node.pid}/root{node.directory}")
+
+
 def restart_on_small_disk(node, size_mib):
     """Moves `node` to a tmpfs that ends with its process. Returns its directory there."""
     was_primary = node.cluster.get_primary() is node
     node.stop()
-    script = (f'cd "$0" && mount -t tmpfs -o size={size_mib}m,mode=700 tmpfs "$0"'
-              ' && cp -a . "$0" && exec "$@"')
-    launch_node(node, *UNSHARE, "--mount", "sh", "-c", script, node.directory)
+    directory = launch_on_small_disk(node, size_mib)
     node.cluster.wait_for_recovery()
     if was_primary:
         restore_primary(node)
-    return Path(f"/proc/{node.pid}/root{node.directory}")
+    return directory
 
 
 def fill_disk(directory):
