@@ -1,13 +1,16 @@
 # Bug: small differences from PostgreSQL in errors and results
 
-Found by independent testers of histories and of clients (models), who compared both servers. The causes are from
-their reading.
+Found by independent testers of histories, of clients and of the query fixes (models), who compared both
+servers. The causes are from their reading.
 
 | Symptom | Cause |
 |---|---|
 | `CREATE INDEX IF NOT EXISTS` of an existing name accepts a missing column | Not examined |
 | A subscriber's copy fails on the row filter `public.items.id > 0` | `pg_get_expr` returns a text that a query rejects |
 | `SELECT nextval('s'), nextval('s') ... ORDER BY 1` makes two calls for each row, not one | Not examined |
+| `date_trunc('year', ..., 'BST')` in `Europe/London` is an hour off PostgreSQL 18's result | Not examined |
+| A check or index with `AT TIME ZONE 'MSK'` can be created, but each insert gets 22023 | Stored expressions know only abbreviations with a fixed offset |
+| A volatile aggregate in `BETWEEN`, repeated in the `ORDER BY` of `SELECT DISTINCT`, gets 42P10 | Not examined |
 | Two generated joins get 22012, where PostgreSQL and 0.2.0 return no rows | Not examined |
 
 No fix was tried. `tests/known_issues/test_open_sql_differences.py` shows all but the last, whose queries have not

@@ -32,6 +32,12 @@ CASES = {
         "UPDATE parents SET note = 'new'"
         " WHERE id = 2 AND id IN (SELECT id FROM parents FOR UPDATE SKIP LOCKED)",
         "SELECT FROM parents WHERE id = 1 FOR UPDATE", SUCCESS, LOCK_TIMEOUT),
+    "small-sql-differences/stored-zone": (
+        "SELECT", "CREATE TABLE events (t timestamptz CHECK (t AT TIME ZONE 'MSK' > '2000-01-01'));"
+        " INSERT INTO events VALUES (now())", SUCCESS, "22023"),
+    "small-sql-differences/distinct-between": (
+        "SELECT", "SELECT DISTINCT sum(random()) BETWEEN 1 AND 2 FROM parents"
+        " ORDER BY sum(random()) BETWEEN 1 AND 2", SUCCESS, "42P10"),
     "small-sql-differences/missing-column": (
         "SELECT", "CREATE INDEX IF NOT EXISTS parents_pkey ON parents (missing)", "42703", SUCCESS),
 }
@@ -99,3 +105,10 @@ def test_unused_row_of_a_correlated_with_query_is_not_computed(node):
             b AS NOT MATERIALIZED (SELECT id, 1 / (id - 1) AS ratio FROM a)
         SELECT x.ratio + y.ratio FROM b x, b y WHERE x.id = 2 AND y.id = 2) FROM items o"""),
                  SUCCESS, known_failure="22012")
+
+
+@mark_open_bug("small-sql-differences")
+def test_truncation_follows_the_zone_of_an_abbreviation(node, connect):
+    cursor = connect(node, options="-c TimeZone=Europe/London").execute(
+        "SELECT date_trunc('year', timestamptz '2020-07-01 12:00 UTC', 'BST')::text")
+    check_result(cursor.fetchone()[0], "2020-01-01 00:00:00+00", "2019-12-31 23:00:00+00")
