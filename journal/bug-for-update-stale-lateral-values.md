@@ -17,3 +17,7 @@
   PostgreSQL 18 finds the other row of a union only in plans that do not look the locked row up in an index.
 - **Test.** `test_recheck_of_a_lateral_subquery_matches_postgres` and
   `test_recheck_finds_another_row_of_a_union` in `tests/integration/test_isolation.py`.
+- **Regression.** A tester of the fix (a model) found that each failing recheck read the whole union, so an
+  `UPDATE` of 10,000 changed rows took over 10 s. A recheck now looks rows up by the equalities with its tables
+  (`test_rechecks_do_not_each_scan_a_union`). It still scans a union that is volatile, too large to hash, or joined
+  only by a key that can fail. Unlike in PostgreSQL, a union whose operands differ in type is rechecked too.

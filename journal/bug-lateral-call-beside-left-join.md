@@ -35,6 +35,14 @@ so only the slot and backend functions get one.
 `test_outer_query_does_not_fail_on_a_row_that_a_lateral_call_removes`. In one run, 6,000 random joins over 16 such
 views gave the same rows as over stored copies of the views.
 
+A tester of this fix (a model) found that a lateral subquery over such a view consumed the slots of all outer rows in
+its first run, since the copy had its own scan of the outer table. It now reads the current outer row
+(`test_each_run_of_a_lateral_view_consumes_only_its_own_slot`).
+
+**Still open.** That tester also found forms that consume excluded slots, unlike in PostgreSQL: a join with a locking
+or volatile subquery inside a subquery that is correlated or has a `LIMIT`, and a call in a scalar subquery of a
+view's select list. A case of `test_query_returns_expected_value` shows the first.
+
 ## Forms that PostgreSQL shares
 
 These are the slots that PostgreSQL 18 consumed with its default planner settings, of slots `a`, `b` and `c`, if
@@ -46,7 +54,7 @@ These are the slots that PostgreSQL 18 consumed with its default planner setting
 | A sorted, grouped or `UNION` view `JOIN consumers`, or with `IN (SELECT ... FROM consumers)` | all | all | a |
 | A sorted or `UNION` view with `= (SELECT ...)` that has a nested subquery | a | all | a |
 | `consumers LEFT JOIN` a view, or a join with the call | all | all | a |
-| `consumers FULL JOIN` a view, with a condition on `consumers` | all | all | all |
+| `consumers FULL JOIN` a view, with a condition on `consumers` | all | all | a |
 
 Two aliases of `pg_replication_slots` that each have a call, joined on `plugin` with one and two slots, repeat a
 call in PostgreSQL too. Each system returned 9 of 18 rows for one order of the aliases, and all for the other,

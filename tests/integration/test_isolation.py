@@ -396,6 +396,17 @@ def test_outer_condition_limits_the_locks_of_a_subquery(runners, condition):
         [f"a: {INCREMENT}", f"b: {query}", "a: COMMIT"]])
 
 
+@pytest.mark.parametrize("condition", ["amount <> value", "amount > 0"])
+def test_rechecks_do_not_each_scan_a_union(runners, condition):
+    """A scan for each row would read 900 million rows, and exceed the step's timeout."""
+    update = ("UPDATE t SET amount = value FROM (SELECT generate_series(1, 30000), 0 UNION ALL"
+              f" SELECT 0, 0) s (key, value) WHERE key = id AND {condition}")
+    results, _ = runners[0].run_schedule(
+        "READ COMMITTED", [f"a: {update}", f"b: {update}", "a: COMMIT"], final_read="SELECT",
+        setup=SETUP + "; INSERT INTO t SELECT n, n, n FROM generate_series(3, 30000) n")
+    assert results[1][1] == ("UPDATE 0", None)
+
+
 def test_recheck_keeps_each_row_of_a_union_that_still_matches(runners):
     """PostgreSQL returns the first row twice."""
     query = "SELECT n FROM t, (SELECT 1 UNION ALL SELECT 2) s (n) WHERE id = 1 ORDER BY n"

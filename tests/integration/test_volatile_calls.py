@@ -256,6 +256,8 @@ JOINS = [
     "SELECT FROM routes LEFT JOIN v ON slot = slot_name AND strpos(data, name) > 0"
     " WHERE data LIKE 't%'",
     "SELECT FROM routes FULL JOIN v ON slot = slot_name WHERE name = 'e1' AND data <> ''",
+    "SELECT FROM (VALUES ('feed')) r (slot) FULL JOIN v ON slot = slot_name WHERE slot_name < 'g'",
+    f"WITH x AS (SELECT FROM v JOIN ({FIRST_ROUTE} FOR UPDATE) r ON slot = slot_name) TABLE x",
     "SELECT FROM v LEFT JOIN (VALUES ('other')) x(slot) ON slot = slot_name WHERE slot IS NULL",
     "SELECT FROM v JOIN pg_replication_slots t USING (slot_name) WHERE t.slot_name LIKE 'f%'",
     f"SELECT FROM ({FIRST_ROUTE}) r, LATERAL (SELECT FROM v WHERE slot_name = slot LIMIT 9) x",
@@ -292,6 +294,17 @@ def test_outer_query_does_not_fail_on_a_row_that_a_lateral_call_removes(connecti
         assert connection.execute(
             f"SELECT FROM (SELECT {output} AS m FROM generate_series(0, 2) n,"
             f" LATERAL (SELECT nextval('numbers') WHERE n > 0) c) q {clauses}").rowcount == 2
+
+
+@pytest.mark.parametrize("join", ["JOIN", "LEFT JOIN"])
+def test_each_run_of_a_lateral_view_consumes_only_its_own_slot(backlog, join):
+    backlog.execute("CREATE VIEW v AS SELECT slot_name || '' AS name, data"
+                    f" FROM pg_replication_slots s, {CHANGES}")
+    cursor = backlog.execute(
+        f"SELECT count(data) FROM (VALUES ('feed'), ('other')) r (slot) {join} LATERAL"
+        " (SELECT * FROM v WHERE upper(name) = upper(slot) AND data LIKE 'table%') x ON true")
+    backlog.execute("DROP VIEW v")
+    assert cursor.fetchall() == [(6,)]
 
 
 def test_volatile_condition_outside_a_view_consumes_no_slot(backlog):

@@ -9,6 +9,15 @@ ITEMS = ["CREATE TABLE items AS SELECT generate_series(1, 3) AS id", "CREATE SEQ
 
 # Maps a bug to its setup statements, a query, and the query's correct value.
 CASES = {
+    "lateral-call-beside-left-join": (
+        ["CREATE TABLE consumers (slot_name name)",
+         "CREATE VIEW changes AS SELECT slot_name, data"
+         " FROM pg_replication_slots, pg_logical_slot_get_changes(slot_name, NULL, NULL)",
+         "SELECT pg_create_logical_replication_slot(name, 'test_decoding')"
+         " FROM (VALUES ('audit'), ('search')) v (name)", "INSERT INTO consumers VALUES ('audit')",
+         "SELECT data FROM (SELECT * FROM changes JOIN (TABLE consumers FOR UPDATE) c"
+         " USING (slot_name) LIMIT 9) s"],
+        "SELECT count(*) FROM pg_logical_slot_peek_changes('search', NULL, NULL)", 3),
     "valid-queries-fail/renamed-column": (
         [*ITEMS, "CREATE VIEW pairs AS SELECT id FROM items WHERE (id, id) < (1, 2)",
          "ALTER TABLE items RENAME id TO code"], "SELECT pg_get_viewdef('pairs') <> ''", True),

@@ -132,6 +132,50 @@ void assign_join_conditions(HashJoin& join, const Conjuncts& conjuncts,
   }
 }
 
+// Appends the join conditions of `from` that can remove rows of `item`, and adds the columns of its
+// tables to `columns`. Returns whether `from` contains `item`.
+bool collect_join_conjuncts(const FromItem& from, const FromItem& item, Conjuncts& conjuncts,
+                            VariableSet& columns) {
+  if (from.kind == FromKind::kTable) {
+    columns.merge(make_variable_set(from.variables));
+  }
+  bool has_item = &from == &item;
+  for (size_t i = 0; i < from.children.size(); ++i) {
+    if (collect_join_conjuncts(from.children[i], item, conjuncts, columns)) {
+      has_item = true;
+      if (!from.is_nullable_child(1 - i)) {
+        append_conjuncts(conjuncts, from.condition);
+      }
+    }
+  }
+  return has_item;
+}
+
+// Returns the equalities of columns of `item` with tables, by which a recheck can look up its rows.
+Conjuncts list_rescan_keys(const FromItem& item, const LockRows& step,
+                           const VariableSet& variables) {
+  Conjuncts conjuncts;
+  VariableSet columns;
+  append_conjuncts(conjuncts, *step.where);
+  for (const FromItem* from : step.items) {
+    collect_join_conjuncts(*from, item, conjuncts, columns);
+  }
+  std::erase_if(conjuncts, [&](const Conjunct& conjunct) {
+    const auto comparison = match_comparison(*conjunct.expression, variables);
+    if (!comparison || comparison->kind != ComparisonKind::kEqual) {
+      return true;
+    }
+    // Any other operand could match the NULLs of an outer join.
+    const Expression* operand = comparison->inner;
+    while (operand->kind == ExpressionKind::kCast) {
+      operand = operand->arguments.data();
+    }
+    return operand->kind != ExpressionKind::kVariable || !is_infallible(*conjunct.expression) ||
+           Usage(*comparison->outer).is_correlated(columns);
+  });
+  return conjuncts;
+}
+
 }  // namespace
 
 struct Planner::JoinInput {
@@ -666,10 +710,12 @@ Operator Planner::add_row_locks(Operator input, const FromItems& items,
 void Planner::plan_rescans(const FromItem& item, LockRows& step) {
   if (is_rescanned_item(item)) {
     const Usage usage(item);
-    step.rescans.emplace(
-        &item,
-        Rescan{plan_source(item, {}),
-               usage.is_correlated() ? Variables() : list_variables(collect_live_variables(item))});
+    const VariableSet variables = collect_live_variables(item);
+    step.rescans.emplace(&item,
+                         usage.is_correlated()
+                             ? Rescan{plan_source(item, {})}
+                             : Rescan{plan_item(item, list_rescan_keys(item, step, variables)),
+                                      list_variables(variables)});
     // The suspended first scan continues with its own values of the variables inside `item`.
     step.input_variables.insert(step.input_variables.end(), usage.read_variables.begin(),
                                 usage.read_variables.end());

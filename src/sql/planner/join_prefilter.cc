@@ -93,43 +93,63 @@ bool repeats_side_effects(const Expression& expression) {
   });
 }
 
+using ItemSet = absl::flat_hash_set<const FromItem*>;
+using Items = std::vector<const FromItem*>;
+
 struct LateralCall {
   FromItem* item;
-  // The items of its FROM clause that it reads, directly or not.
-  absl::flat_hash_set<const FromItem*> sources;
+  // The items that it reads, directly or not, and those that its lateral subquery reads.
+  ItemSet sources;
 };
 
-void collect_calls(FromItem* from, std::vector<LateralCall>& calls) {
-  std::vector<const FromItem*> earlier_items;
-  visit_leaf_items(from, [&](FromItem& item, bool) {
-    runtime::yield_if_due();
-    if (has_volatile_call(item, needs_prefilter)) {
-      LateralCall call{&item};
-      VariableSet read_variables = Usage(item).read_variables;
-      for (const FromItem* source : earlier_items | std::views::reverse) {
-        if (have_common_variable(read_variables, make_variable_set(source->variables))) {
-          call.sources.insert(source);
-          read_variables.merge(Usage(*source).read_variables);
-        }
-      }
-      if (!call.sources.empty()) {
-        calls.push_back(std::move(call));
-      }
-      for (Query* query : list_filterable_queries(item)) {
-        collect_calls(&*query->from, calls);
-      }
+ItemSet find_sources(const FromItem& item, const Items& earlier_items) {
+  ItemSet sources;
+  VariableSet read_variables = Usage(item).read_variables;
+  for (const FromItem* source : earlier_items | std::views::reverse) {
+    if (have_common_variable(read_variables, make_variable_set(source->variables))) {
+      sources.insert(source);
+      read_variables.merge(Usage(*source).read_variables);
     }
-    earlier_items.push_back(&item);
-  });
+  }
+  return sources;
+}
+
+// `item` runs again for each row of `outer_sources`. Appends its leaves to `earlier_items`.
+void collect_calls(FromItem& item, const ItemSet& outer_sources, Items& earlier_items,
+                   std::vector<LateralCall>& calls) {
+  runtime::yield_if_due();
+  if (!has_volatile_call(item, needs_prefilter)) {
+    visit_leaf_items(&item, [&](const FromItem& leaf, bool) { earlier_items.push_back(&leaf); });
+    return;
+  }
+  for (size_t i = 0; i < item.children.size(); ++i) {
+    // A merged lateral subquery stays one input only on a nullable side.
+    ItemSet sources =
+        item.is_nullable_child(i) ? find_sources(item.children[i], earlier_items) : ItemSet();
+    sources.insert(outer_sources.begin(), outer_sources.end());
+    collect_calls(item.children[i], sources, earlier_items, calls);
+  }
+  if (!item.children.empty()) {
+    return;
+  }
+  const LateralCall call{&item, find_sources(item, earlier_items)};
+  if (!call.sources.empty()) {
+    calls.emplace_back(call).sources.insert(outer_sources.begin(), outer_sources.end());
+  }
+  for (Query* query : list_filterable_queries(item)) {
+    Items inner_items;
+    collect_calls(*query->from, call.sources, inner_items, calls);
+  }
+  earlier_items.push_back(&item);
 }
 
 // Builds a query that has a row if the rows of a call, for the current rows of its sources, can
 // reach the result of a query level. It omits whatever needs those rows or cannot be repeated.
 class ProbeBuilder {
  public:
-  // With `is_top_level`, the level runs once, so its subqueries can become WITH queries.
-  ProbeBuilder(const LateralCall& call, bool is_top_level, VariableSet outer_variables)
-      : call_(call), is_top_level_(is_top_level), known_variables_(std::move(outer_variables)) {}
+  // If the level `runs_once`, its subqueries can become WITH queries.
+  ProbeBuilder(const LateralCall& call, bool runs_once, VariableSet outer_variables)
+      : call_(call), runs_once_(runs_once), known_variables_(std::move(outer_variables)) {}
 
   // `target` is the table of an UPDATE or DELETE. Returns null if the planner limits the call.
   std::shared_ptr<const Query> build_query(const QueryLevel& level, FromItem target,
@@ -300,7 +320,7 @@ class ProbeBuilder {
   }
 
   bool can_share(FromItem& item) const {
-    return is_top_level_ && item.kind == FromKind::kSubquery && !Usage(item).is_correlated() &&
+    return runs_once_ && item.kind == FromKind::kSubquery && !Usage(item).is_correlated() &&
            !has_volatile_call(item, needs_prefilter);
   }
 
@@ -347,7 +367,7 @@ class ProbeBuilder {
   }
 
   const LateralCall& call_;
-  const bool is_top_level_;
+  const bool runs_once_;
   VariableSet known_variables_;
   bool has_outer_condition_ = false;
   // The subqueries with side effects, whose stored rows the statement and the query both read.
@@ -360,6 +380,20 @@ FromItem make_target_item(const BoundStatement& statement) {
   const ModifyTarget& target =
       update != nullptr ? update->target : std::get<Delete>(statement.body).target;
   return {.variables = target.old_row, .table = target.table, .indexes = target.indexes};
+}
+
+bool is_run_once(const QueryLevel& level, const BoundStatement& statement) {
+  const auto* insert = std::get_if<Insert>(&statement.body);
+  const Query* top_query =
+      insert != nullptr ? insert->source.get() : std::get_if<Query>(&statement.body);
+  if (level.query == nullptr || level.query == top_query) {
+    return true;
+  }
+  const Usage usage(statement);
+  return !Usage(*level.query).is_correlated() &&
+         (usage.subqueries.contains(level.query) ||
+          std::any_of(usage.common_tables.begin(), usage.common_tables.end(),
+                      [&](const CommonTable* table) { return table->query.get() == level.query; }));
 }
 
 // Returns the outer variables that `level` reads, if its subqueries run again for each outer row.
@@ -381,21 +415,20 @@ VariableSet list_outer_variables(const QueryLevel& level, const BoundStatement& 
 }  // namespace
 
 void add_join_prefilters(BoundStatement& statement) {
-  const auto* insert = std::get_if<Insert>(&statement.body);
-  const Query* top_query =
-      insert != nullptr ? insert->source.get() : std::get_if<Query>(&statement.body);
   absl::flat_hash_set<const FromItem*> visited_items;
   size_t copied_size = 0;
   visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
     std::vector<LateralCall> calls;
-    collect_calls(level.from, calls);
+    if (Items items; level.from != nullptr) {
+      collect_calls(*level.from, {}, items, calls);
+    }
     for (const LateralCall& call : calls) {
       if (!visited_items.insert(call.item).second) {
         continue;
       }
       const size_t variable_count = statement.variable_types.size();
       std::shared_ptr<const Query> query =
-          ProbeBuilder(call, level.query == top_query, list_outer_variables(level, statement))
+          ProbeBuilder(call, is_run_once(level, statement), list_outer_variables(level, statement))
               .build_query(level,
                            level.query == nullptr ? make_target_item(statement) : make_single_row(),
                            statement.variable_types);

@@ -299,9 +299,12 @@ bool compares_column(const Expression& where, const FromItem& item) {
 // Makes inner joins of the outer joins whose unmatched rows `where` rejects. Each part of their
 // conditions can then run before a volatile item.
 void reduce_volatile_joins(FromItem& item, const Expression& where) {
-  if (is_join(item, JoinKind::kFull) && compares_column(where, item.children[0]) &&
-      compares_column(where, item.children[1]) && Usage(item.children).is_volatile) {
-    item.join_kind = JoinKind::kInner;
+  if (is_join(item, JoinKind::kFull) && Usage(item.children).is_volatile) {
+    if (compares_column(where, item.children[0])) {
+      item.join_kind = JoinKind::kLeft;
+    } else if (compares_column(where, item.children[1])) {
+      item.join_kind = JoinKind::kRight;
+    }
   }
   if (!is_join(item, JoinKind::kInner) && !is_join(item, JoinKind::kLeft)) {
     return;
