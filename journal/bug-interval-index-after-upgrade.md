@@ -17,6 +17,3 @@
   the migration was rejected, because it would truncate stored values again.
 - **Test.** `test_index_on_a_cast_to_seconds_is_rebuilt` in `tests/formats/test_unicode_migration.py`, and the
   two tests of interval indexes in `tests/formats/test_old_indexes.py`.
-
-Open: an independent tester of the fix (a model) got a false 23505 from an update of a primary key before the
-rebuild, because `Transaction::update_row` does not remove another row's outdated entry there.
