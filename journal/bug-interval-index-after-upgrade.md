@@ -11,9 +11,10 @@
   first writer of a new key scans the table and puts the missing keys into a Bloom filter. A writer whose key is in
   that filter scans for the duplicate. One that finds an entry checks its row, and removes the entry if it is
   outdated. A lookup of the truncated key was rejected, because it misses predicates and sums of casts.
+  An independent tester (a model) found that an update of a primary key at first lacked that removal.
 - **Cost and scope.** Those scans, 4 MiB for the filter, and a scan to verify each index. Queries do without the
   index until the cluster has format 3. With millions of old rows, false positives of the filter cause further
   scans. Checks and row filters follow the new cast without a validation. A cast that keeps the old result until
   the migration was rejected, because it would truncate stored values again.
 - **Test.** `test_index_on_a_cast_to_seconds_is_rebuilt` in `tests/formats/test_unicode_migration.py`, and the
-  two tests of interval indexes in `tests/formats/test_old_indexes.py`.
+  tests of interval indexes in `tests/formats/test_old_indexes.py`.

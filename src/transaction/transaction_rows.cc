@@ -223,6 +223,9 @@ void Transaction::update_row(const catalog::Table& table, const LockedRow& row,
       remove_index_entry(*old_entry);
     }
     const bool keeps_key = old_entry && old_entry->key == new_entry->key;
+    if (keeps_key && new_entry->is_unique()) {
+      remove_outdated_entry(table, index, new_entry->key, new_key);
+    }
     if (keeps_key ? !add_index_entry(*new_entry)
                   : !add_new_index_key(table, index, *new_entry, new_key)) {
       throw_unique_violation(*this, table, index, new_values);

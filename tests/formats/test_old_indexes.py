@@ -1,7 +1,7 @@
 """Indexes whose keys this release would not write.
 
-Walshift 0.1.0 wrote the archives, through generate_fixture.py --script long_keys.sql and
-interval_conflict.sql. 0.2.0 has migrated the second.
+Walshift 0.1.0 wrote the archives, through generate_fixture.py --script long_keys.sql,
+interval_conflict.sql and interval_sums.sql. 0.2.0 has migrated the second.
 """
 
 import pytest
@@ -88,3 +88,12 @@ def test_interval_index_is_unique_before_its_rebuild(node, tmp_path, monkeypatch
     query = "SELECT id FROM scans WHERE duration::interval second = '7 s'"
     wait_until(lambda: "scan_durations" in str(node.execute(f"EXPLAIN {query}")))
     assert node.execute(query) == [(8,)]
+
+
+def test_outdated_entry_blocks_no_update_of_a_primary_key(node, tmp_path, monkeypatch):
+    monkeypatch.setenv("WALSHIFT_HELD_POINT", "migration_before_attempt")
+    restore_archive("interval_sums.tar.xz", node, tmp_path)
+    # Row 1 has the sum 3 s, which is the key of row 2's entry.
+    with hold_injection_point(node, "migration_before_attempt"):
+        node.execute("UPDATE trips SET id = 11 WHERE id = 1")
+        assert capture_sql_state(node, "INSERT INTO trips VALUES (3, '1 s', '2 s')") == "23505"
