@@ -15,5 +15,17 @@ All attempts below used 2b298d7 on 8 cores, beside other work with a load averag
 The server did not compile with either sanitizer, because of an unused function. That is fixed, and
 `tests/run_sanitizer` now builds the load generator.
 
-Open: the soak and the fault tests under the sanitizers need a quiet machine. Random `hung_disk` faults have not
+The next attempts used 7f3565d, on the same loaded machine but with a much higher CPU priority.
+
+| Run | Result |
+|---|---|
+| Soak | It failed after 105 minutes and 550 faults. Its 38 complete rounds had 3,468,482 order commits and no violation. The two nodes that were never restarted used between 109 and 126 MiB when idle, with 38 to 40 descriptors. The check of growth, which comes last, did not run. |
+| ThreadSanitizer on the six groups of `test_history_survives_faults` | All passed, with no report. |
+| ThreadSanitizer on the extended fault test | No report, but its consumers did not finish in 120 s. They were still advancing, by one transaction for each stream of 3 to 5 s. |
+
+In the soak's last fault, a standby could store no WAL for 13 s, and was then killed. It refused logins for about
+7 s after its restart, while it caught up, and its consumer had not caught up 10 s after that restart. The logs show
+no stall. Ten earlier recoveries had taken 7.7 to 9.9 s. The limit was left as it is.
+
+Open: the soak and the remaining tests under the sanitizers need a quiet machine. Random `hung_disk` faults have not
 been run.

@@ -18,3 +18,6 @@ The first version learned such a name when a session used it, and kept it in mem
 after a crash, or, as an independent tester (a model) found, if the first drop ran on another node. The name is now
 recorded at the second creation, and stored in `local_slots`.
 Cost: cluster version 3; until then, a restart forgets them.
+
+Open: another independent tester (a model) found that a node records nothing if it never replays that creation,
+because the slot came with a seed or predates the upgrade. `restore_local_slots` would have to compare both scopes.

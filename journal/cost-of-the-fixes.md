@@ -29,3 +29,23 @@ Throughput shows no cost, and every bound holds. Switchovers take about 10 ms lo
 fault, the slowest transaction is about 20 ms slower; the cause was not examined. The second run of each commit
 waited four to six times as long for the host's CPUs as the others. The p99.9 targets were missed in two runs of
 0.2.0 and one of de7a706. No checker found a violation.
+
+## Later fixes
+
+0d0fc69 ran against 0.2.0 in the same way, but with `--targets T1 --seconds 10`, and with two controls and two
+switchovers in the drill through a gateway. All figures are in ms.
+
+| Measurement | 0.2.0 | 0d0fc69 | Bound |
+|---|---|---|---|
+| Fixed rate with mode switches, p99.9 | 5.0; 5.6; 6.5 | 7.0; 5.5; 6.9 | |
+| Its maximum | 9.1; 9.0; 9.9 | 10.3; 7.3; 9.8 | 200 |
+| No fault, the first 5 s | 24; 43; 28 | 32; 20; 48 | 200 |
+| No fault, the next 5 s | 14; 11; 11 | 10; 10; 18 | 200 |
+| Switchover (the slower of two) | 102; 89; 103 | 93; 95; 139 | 200 |
+| SIGKILL | 331; 342; 330 | 363; 385; 372 | 500 |
+| SIGSTOP | 1,469; 1,481; 1,443 | 1,473; 1,488; 1,487 | 2,000 |
+
+Every bound holds, and no checker found a violation. A kill costs about 40 ms more than in 0.2.0. Its cause was
+not examined. The difference without a
+fault did not recur. The third run of 0d0fc69 waited over ten times as long for the host's CPUs as its others. The
+p99.9 targets were missed in one run of 0.2.0 and two of 0d0fc69. Peak throughput was not measured again.
