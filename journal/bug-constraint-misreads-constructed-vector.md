@@ -7,5 +7,14 @@ Found by an independent tester of the SQL fixes (a model).
 Cause: 50957de gives the cast the lower bound 1 in stored expressions only, and equality includes the bound. In
 PostgreSQL 18 the bound is 1 everywhere, and the equality of `oidvector` ignores it.
 
-The bug is open, and no fix has been tried. `test_check_accepts_an_equal_vector` in
-`tests/known_issues/test_open_regressions.py` shows it.
+Fix: the bound is 1 everywhere again, as in 0.2.0. A query's operators compare slices of `oidvector` operands, and its
+sort and hash keys omit the bound. `int2vector` compares with its bound, as in PostgreSQL.
+
+Cost: a comparison of `oidvector` values uses no index.
+
+Tests: `test_constraints_match_a_constructed_vector`, `test_queries_treat_the_bounds_of_vectors_like_postgresql` and
+the two upgrade tests in `tests/integration/test_stored_expressions.py`.
+
+Open: keys, stored expressions and record values still distinguish a constructed `oidvector` from an equal literal,
+as in 0.2.0. A change of `compare_values` and the key encoding was considered and not made: stored primary keys contain
+the bound, and no migration rewrites them. Two cases in `tests/known_issues/test_open_sql_differences.py` show it.

@@ -15,9 +15,56 @@ def test_index_on_a_constructed_vector_survives_the_upgrade(walshift_binary):
         node.execute(f"CREATE UNIQUE INDEX ON items (({expression})); INSERT INTO items VALUES (1)")
         cluster.binary = walshift_binary
         node.restart()
-        assert node.execute(f"SELECT id FROM items WHERE {expression} = '2'") == [(1,)]
+        assert node.execute(f"SELECT id FROM items WHERE {expression} = '1'") == [(1,)]
         node.execute("INSERT INTO items VALUES (0)")
         assert capture_sql_state(node, "INSERT INTO items VALUES (1)") == "23505"
+
+
+def test_keys_and_predicates_of_vectors_survive_the_upgrade(walshift_binary):
+    with run_cluster(get_old_binary(), 1, None) as cluster:
+        [node] = cluster.nodes
+        insert = "INSERT INTO items VALUES (ARRAY[1, 2]::oidvector, 1)"
+        node.execute("CREATE TABLE items (v oidvector PRIMARY KEY, id int)")
+        for operator in "=", "<>":
+            node.execute(f"CREATE UNIQUE INDEX ON items (id) WHERE v {operator} '1 2'")
+        node.execute(insert)
+        cluster.binary = walshift_binary
+        node.restart()
+        for condition in "v = ARRAY[1, 2]::oidvector", "v = '1 2'", "v = '1 2' AND id = 1":
+            assert node.execute(f"DELETE FROM items WHERE {condition} RETURNING id") == [(1,)]
+            node.execute(insert)
+
+
+@pytest.mark.parametrize("type_name", ["oidvector", "int2vector"])
+def test_constraints_match_a_constructed_vector(connection, type_name):
+    value = f"ARRAY[1, 2]::{type_name}"
+    insert = f"INSERT INTO items VALUES (1, {value})"
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"CREATE TABLE items (id int, v {type_name} CHECK (v = {value}));"
+                           f"CREATE UNIQUE INDEX ON items (id) WHERE v = {value}; {insert}")
+        assert capture_sql_state(connection, insert) == "23505"
+
+
+@pytest.mark.parametrize("type_name", ["oidvector", "int2vector"])
+def test_queries_treat_the_bounds_of_vectors_like_postgresql(connection, postgres, type_name):
+    value = f"ARRAY[1, 2]::{type_name}"
+    with (postgres.connect() as reference, reference.transaction(force_rollback=True),
+          connection.transaction(force_rollback=True)):
+        for session in reference, connection:
+            session.execute(f"CREATE TABLE t (id int, v {type_name}); CREATE INDEX ON t (v);"
+                            f"INSERT INTO t VALUES (1, '1 2'), (2, {value}), (3, ''), (4, NULL)")
+        for query in [
+                f"SELECT id, v[1], v <> {value}, v < {value}, v IN ('1 2', ''),"
+                f" nullif(v, {value})::text, v IS DISTINCT FROM {value}, v @> v FROM t",
+                "SELECT id FROM t WHERE v = '1 2'", f"SELECT id FROM t WHERE v = {value}",
+                "SELECT id FROM t WHERE v IN (SELECT v FROM t WHERE id = 1)",
+                "SELECT count(*) FROM t a FULL JOIN t b USING (v)",
+                "SELECT count(*) FROM t GROUP BY v", "SELECT count(DISTINCT v) FROM t",
+                "SELECT count(*) FROM (SELECT v FROM t UNION SELECT v FROM t) u",
+                "SELECT rank() OVER (ORDER BY v) FROM t"]:
+            rows, expected = (session.execute(query + " ORDER BY 1").fetchall()
+                              for session in (connection, reference))
+            assert rows == expected, query
 
 
 @pytest.mark.parametrize("row_filter, row_count", [

@@ -259,8 +259,6 @@ Expression bind_cast(const Node& node, Scope& scope) {
   Expression result;
   if (node["arg"].has_type("A_ArrayExpr") && types::is_array_type(type.oid)) {
     result = {ExpressionKind::kArray, type, bind_array_elements(node["arg"], scope)};
-    // A vector starts at 0, but indexes, checks and row filters keep the bound 1 of release 0.2.0.
-    result.is_explicit = types::is_vector_type(type.oid) && !scope.state.is_session_independent;
     for (Expression& element : result.arguments) {
       coerce_expression(element, {types::get_element_type(type.oid), type.typmod}, scope,
                         CastContext::kExplicit);

@@ -110,6 +110,19 @@ void fold_cast(Expression& constant, types::Type type, CastContext context, Bind
   }
 }
 
+// The operators of oidvector ignore the lower bound, which is 0 for a literal and 1 for ARRAY[...].
+// A slice always starts at 1, and matches no stored key, which includes the bound.
+void normalize_vector_operands(Expression& call) {
+  const auto is_vector = [](const Expression& each) { return each.type.oid == types::kOidVector; };
+  if (call.function->is_operator() && call.type.oid == types::kBool &&
+      std::ranges::all_of(call.arguments, is_vector)) {
+    for (Expression& operand : call.arguments) {
+      operand = make_expression(ExpressionKind::kSlice, types::kOidVector, std::move(operand),
+                                make_integer(INT32_MIN), make_integer(INT32_MAX));
+    }
+  }
+}
+
 }  // namespace
 
 void throw_indeterminate_parameter(size_t index) {
@@ -199,6 +212,10 @@ Expression make_call(const ResolvedFunction& resolved, std::vector<Expression> a
   }
   if (scope.state.is_session_independent && call.function->session_independent_variant) {
     call.function = call.function->session_independent_variant.get();
+  }
+  // Indexes, checks and row filters keep the results of release 0.2.0.
+  if (!scope.state.is_session_independent) {
+    normalize_vector_operands(call);
   }
   if (!call.function->output_columns.empty()) {
     auto fields = std::make_shared<std::vector<RecordField>>();

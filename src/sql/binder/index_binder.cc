@@ -72,10 +72,10 @@ bool has_overridden_abbreviation(const Expression& expression, BindState& state)
   });
 }
 
-// Such a vector has another lower bound in the stored keys. See bind_cast.
-bool constructs_vector(const Expression& expression) {
+// The stored keys result from a comparison with the lower bounds. See normalize_vector_operands.
+bool compares_vectors(const Expression& expression) {
   return contains_node(expression, [](const Expression& node) {
-    return node.kind == ExpressionKind::kArray && types::is_vector_type(node.type.oid);
+    return node.kind == ExpressionKind::kSlice && node.type.oid == types::kOidVector;
   });
 }
 
@@ -102,7 +102,7 @@ BoundIndexes bind_indexes(const catalog::Table& table, const std::vector<OutputC
       const auto has_other_keys = [&](const Expression& expression) {
         // The migration verifies or rebuilds an index with such a cast.
         return (!index.has_verified_keys && has_cast_to_seconds(expression)) ||
-               has_overridden_abbreviation(expression, state) || constructs_vector(expression);
+               has_overridden_abbreviation(expression, state) || compares_vectors(expression);
       };
       if (std::ranges::none_of(bound.keys, has_other_keys) &&
           !(bound.predicate && has_other_keys(*bound.predicate))) {

@@ -160,9 +160,7 @@ types::Row evaluate_arguments(const Expression& expression, Execution& execution
 }
 
 [[gnu::noinline]] Value evaluate_array(const Expression& expression, Execution& execution) {
-  // bind_cast sets is_explicit for a vector.
-  Value array = Value::from_array(evaluate_arguments(expression, execution),
-                                  /*lower_bound=*/expression.is_explicit ? 0 : 1);
+  Value array = Value::from_array(evaluate_arguments(expression, execution));
   types::check_computed_value(array);
   return array;
 }
