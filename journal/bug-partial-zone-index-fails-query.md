@@ -7,5 +7,9 @@ A query gets 22023 for a row with the zone `MSK` that a partial index on the sam
 Cause: since 50957de, `pin_indexed_zone_calls` gives every equal call the index's meaning, which knows only fixed
 offsets, also where the query cannot use the index.
 
-The bug is open, and no fix has been tried. `test_partial_index_does_not_affect_other_rows` in
-`tests/known_issues/test_open_regressions.py` shows it.
+Fix: such a call runs `Function::indexed_variant`, which has the index's result wherever the index can compute one, and
+asks the session otherwise. That also covers a row that a `CASE` in the index skips.
+
+Cost: an exception for each such row; not measured.
+
+Test: `test_index_does_not_limit_the_zones_of_rows_that_it_skips` in `tests/integration/test_text_values.py`.

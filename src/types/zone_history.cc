@@ -66,8 +66,9 @@ constexpr std::pair<std::string_view, std::string_view> kDefiningZones[] = {
 struct OffsetChange {
   int64_t unix_time;
   int offset_seconds;
+  bool is_daylight_saving = false;
 };
-// For each abbreviation, the times at which it got another offset.
+// For each abbreviation, the times at which it got another offset or daylight saving flag.
 using ZoneHistory = std::map<std::string, std::vector<OffsetChange>, std::less<>>;
 
 ZoneHistory read_history(const TimeZone& source) {
@@ -85,8 +86,9 @@ ZoneHistory read_history(const TimeZone& source) {
        time = zone.At(transition.to).trans) {
     const absl::TimeZone::CivilInfo info = zone.At(time);
     std::vector<OffsetChange>& changes = history[convert_to_lower(info.zone_abbr)];
-    if (changes.empty() || changes.back().offset_seconds != info.offset) {
-      changes.push_back({absl::ToUnixSeconds(time), info.offset});
+    if (changes.empty() || changes.back().offset_seconds != info.offset ||
+        changes.back().is_daylight_saving != info.is_dst) {
+      changes.push_back({absl::ToUnixSeconds(time), info.offset, info.is_dst});
     }
     if (!zone.NextTransition(time, &transition) || zone.At(transition.to).trans <= time) {
       break;
@@ -131,6 +133,12 @@ std::optional<int> find_abbreviation_offset(const TimeZone& zone, std::string_vi
   return (next == entry->second.begin() ? next : next - 1)->offset_seconds;
 }
 
+bool is_dynamic_abbreviation(const TimeZone& zone, std::string_view abbreviation) {
+  const ZoneHistory& history = get_history(zone);
+  const auto entry = history.find(abbreviation);
+  return entry != history.end() && entry->second.size() > 1;
+}
+
 bool overrides_abbreviation(const TimeZone& zone, std::string_view abbreviation) {
   // A zone's "+08" is no abbreviation, and means the opposite as a POSIX offset.
   if (!std::ranges::all_of(abbreviation, absl::ascii_isalpha)) {
@@ -139,7 +147,7 @@ bool overrides_abbreviation(const TimeZone& zone, std::string_view abbreviation)
   const std::optional<int> first = find_abbreviation_offset(zone, abbreviation, INT64_MIN);
   const std::optional<ZoneAbbreviation> usual = find_zone_abbreviation(abbreviation);
   return first && !(usual && usual->offset_minutes * 60 == first &&
-                    find_abbreviation_offset(zone, abbreviation, INT64_MAX) == first);
+                    !is_dynamic_abbreviation(zone, abbreviation));
 }
 
 std::vector<std::string> list_redefined_abbreviations(const TimeZone& zone) {

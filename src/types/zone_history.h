@@ -16,7 +16,11 @@ std::optional<TimeZone> find_defining_zone(std::string_view abbreviation);
 std::optional<int> find_abbreviation_offset(const TimeZone& zone, std::string_view abbreviation,
                                             WallTime time);
 
-// True if `zone` has used `abbreviation`, and not only with its usual fixed offset. As in
+// True if `zone` has used `abbreviation` with several offsets, or for both standard and daylight
+// saving time.
+bool is_dynamic_abbreviation(const TimeZone& zone, std::string_view abbreviation);
+
+// True if `abbreviation` is dynamic in `zone`, or has another offset there than usual. As in
 // PostgreSQL 18, that use prevails in a session with this zone.
 bool overrides_abbreviation(const TimeZone& zone, std::string_view abbreviation);
 

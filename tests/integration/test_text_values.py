@@ -173,6 +173,45 @@ def test_prepared_statement_agrees_with_its_index_in_another_zone(connection, ar
         assert connection.execute("EXECUTE early").fetchall() == [(True,)]
 
 
+@pytest.mark.parametrize("definition", [
+    "(({})) WHERE is_active", "((CASE WHEN is_active THEN {} END))"])
+def test_index_does_not_limit_the_zones_of_rows_that_it_skips(connection, definition):
+    hour = "extract(hour FROM start AT TIME ZONE zone_name)"
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"""
+            SET TimeZone = 'Asia/Jakarta';
+            CREATE TABLE shifts AS SELECT timestamptz '2020-07-01 12:00Z' start, zone_name,
+                zone_name = 'CST' AS is_active FROM unnest(ARRAY['CST', 'MSK', 'WIB']) zone_name;
+            CREATE INDEX ON shifts {definition.format(hour)}""")
+        rows = connection.execute(f"SELECT {hour} FROM shifts ORDER BY 1").fetchall()
+        assert rows == [(6,), (15,), (19,)]
+
+
+@pytest.mark.parametrize("zone, abbreviation, unit, year, expected", [
+    ("Europe/London", "BST", "year", 2020, "2020-01-01 00:00Z"),
+    ("Europe/London", "GMT", "day", 2020, "2020-07-01 00:00Z"),
+    ("Europe/Dublin", "IST", "year", 2020, "2020-01-01 00:00Z"),
+    ("America/New_York", "EDT", "year", 2020, "2020-01-01 04:00Z"),
+    ("Asia/Shanghai", "CST", "day", 1988, "1988-06-30 16:00Z"),
+    ("UTC", "BST", "year", 2020, "2019-12-31 23:00Z"),
+    ("UTC", "MSK", "day", 2005, "2005-06-30 20:00Z")])
+def test_truncation_follows_the_zone_of_a_dynamic_abbreviation(connection, zone, abbreviation, unit,
+                                                               year, expected):
+    connection.execute(f"SET TimeZone = '{zone}'")
+    call = f"date_trunc('{unit}', timestamptz '{year}-07-01 12:00Z', '{abbreviation}')"
+    assert connection.execute(f"SELECT ({call} - '{expected}')::text").fetchall() == [("00:00:00",)]
+
+
+def test_truncation_with_a_dynamic_abbreviation_uses_no_index(connection):
+    year = "date_trunc('year', start, 'BST')"
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"""
+            SET TimeZone = 'Europe/London';
+            CREATE TABLE shifts AS SELECT timestamptz '2020-07-01 12:00Z' start;
+            CREATE INDEX ON shifts ({year})""")
+        assert connection.execute(f"SELECT FROM shifts WHERE {year} = '2020-01-01'").rowcount == 1
+
+
 def test_time_accepts_an_abbreviation_without_a_fixed_offset(connection):
     rows = connection.execute("SELECT time '10:00 MSK'::text, time '10:00 SGT'::text").fetchall()
     assert rows == [("10:00:00", "10:00:00")]

@@ -2,6 +2,7 @@
 #include "types/cast.h"
 #include "types/interval.h"
 #include "types/numeric.h"
+#include "types/zone_history.h"
 
 // extract, date_part and date_trunc.
 namespace walshift::sql {
@@ -147,9 +148,12 @@ Value truncate_timestamp(const FunctionCall& call, const SessionContext* session
   if (!is_finite_timestamp(time)) {
     return call[1];
   }
-  const NamedZone zone = call.arguments.size() == 3
-                             ? resolve_zone(call[2].get_text(), session)
-                             : NamedZone{get_zone(call, call.result_type.oid)};
+  NamedZone zone = call.arguments.size() == 3 ? resolve_zone(call[2].get_text(), session)
+                                              : NamedZone{get_zone(call, call.result_type.oid)};
+  // As in PostgreSQL, such an abbreviation stands for its whole zone here, unlike in AT TIME ZONE.
+  if (!zone.abbreviation.empty() && is_dynamic_abbreviation(zone.zone, zone.abbreviation)) {
+    zone.abbreviation.clear();
+  }
   const int64_t local_time = zone.convert_to_local(time);
   const Interval length = get_unit_length(unit);
   if (unit < TimeUnit::kDay) {

@@ -311,6 +311,18 @@ void add_zone_function(FunctionRegistry& registry, Function function,
   function.evaluate = [evaluate](const FunctionCall& call) { return evaluate(call, nullptr); };
   function.session_independent_variant = std::make_shared<Function>(function);
   function.evaluate = [evaluate](const FunctionCall& call) {
+    try {
+      return evaluate(call, nullptr);
+    } catch (const Error& error) {
+      if (error.get_state() != sql_state::kInvalidParameterValue) {
+        throw;
+      }
+    }
+    // No index has computed this call, because of its predicate or a CASE.
+    return evaluate(call, &call.session);
+  };
+  function.indexed_variant = std::make_shared<Function>(function);
+  function.evaluate = [evaluate](const FunctionCall& call) {
     return evaluate(call, &call.session);
   };
   registry.add_function(std::move(function));

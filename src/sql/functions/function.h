@@ -114,6 +114,8 @@ struct Function {
   // Set if the session's zone can override an abbreviation in an argument: the same function with
   // only the usual abbreviations, for stored expressions.
   std::shared_ptr<const Function> session_independent_variant;
+  // Set with it, for queries that can use an index: asks the session only where that one fails.
+  std::shared_ptr<const Function> indexed_variant;
 
   bool is_operator() const { return !std::isalpha(name[0]) && name[0] != '_'; }
   bool is_set_returning() const { return generate != nullptr; }

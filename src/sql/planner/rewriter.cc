@@ -550,13 +550,13 @@ void remove_unused_results(const QueryLevel& level, bool is_volatile_statement) 
 void pin_indexed_zone_calls(BoundStatement& statement) {
   std::vector<Expression> calls;
   const auto is_zone_call = [](const Expression& node) {
-    return node.function != nullptr && node.function->session_independent_variant;
+    return node.function != nullptr && node.function->indexed_variant;
   };
   const auto pin_key = [&](Expression& key) {
     visit_all_nodes(key, [&](Expression& node) {
       if (is_zone_call(node)) {
         calls.push_back(node);
-        node.function = node.function->session_independent_variant.get();
+        node.function = node.function->indexed_variant.get();
       }
     });
   };
@@ -582,7 +582,7 @@ void pin_indexed_zone_calls(BoundStatement& statement) {
     if (is_zone_call(node) && std::ranges::any_of(calls, [&](const Expression& call) {
           return are_expressions_equal(node, call);
         })) {
-      node.function = node.function->session_independent_variant.get();
+      node.function = node.function->indexed_variant.get();
     }
   };
   visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
