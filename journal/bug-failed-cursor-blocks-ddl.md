@@ -6,5 +6,10 @@ After a failed `FETCH` and `ROLLBACK TO`, `TRUNCATE` gets 55006 until the cursor
 
 Cause: the check of 045733d counts every cursor that has not reached its end.
 
-The bug is open, and no fix has been tried. `test_failed_cursor_does_not_block_truncate` in
-`tests/known_issues/test_open_regressions.py` shows it.
+Fix: a cursor whose fetch throws counts as ended. Its portal refuses every later fetch.
+
+`DROP SCHEMA ... CASCADE` had the opposite fault: it skipped the check for cursors and deferred foreign keys. The check
+is now in `drop_tables`, which both statements call, so it gets 55006 as in PostgreSQL.
+
+Tests: `test_failed_cursor_does_not_prevent_ddl` and `test_table_in_use_prevents_the_drop_of_its_schema` in
+`tests/integration/test_cursors_and_ddl.py`.

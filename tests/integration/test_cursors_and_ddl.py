@@ -20,3 +20,26 @@ def test_open_cursor_prevents_ddl_on_its_table(connection, postgres, statement):
                     session.execute(f"{setup}; DECLARE c CURSOR FOR {query}")
                     session.execute("SELECT FROM items WHERE id > %s", [0])  # The unnamed portal.
                     assert capture_sql_state(session, statement) == expected, query
+
+
+def test_failed_cursor_does_not_prevent_ddl(connection):
+    with connection.transaction(force_rollback=True):
+        connection.execute("CREATE TABLE items (id) AS VALUES (0);"
+                           "DECLARE c CURSOR FOR SELECT 1 / id FROM items; SAVEPOINT s")
+        sql_states = [capture_sql_state(connection, statement)
+                      for statement in ("FETCH c", "ROLLBACK TO s; TRUNCATE items", "FETCH c")]
+        assert sql_states == ["22012", SUCCESS, "55000"]
+
+
+@pytest.mark.parametrize("statement, expected", [
+    ("DECLARE c CURSOR FOR TABLE depot.items", "55006"),
+    ("DECLARE c CURSOR FOR TABLE depot.items; CLOSE c", SUCCESS),
+    ("INSERT INTO depot.items VALUES (1, 2)", "55006")])
+def test_table_in_use_prevents_the_drop_of_its_schema(connection, postgres, statement, expected):
+    with postgres.connect() as reference:
+        for session in reference, connection:
+            with session.transaction(force_rollback=True):
+                session.execute(f"""CREATE SCHEMA depot; CREATE TABLE depot.items (
+                    id int PRIMARY KEY, parent_id int REFERENCES depot.items INITIALLY DEFERRED);
+                    {statement}""")
+                assert capture_sql_state(session, "DROP SCHEMA depot CASCADE") == expected

@@ -27,6 +27,9 @@ void drop_tables(const std::vector<Oid>& oids, bool is_cascade, Context& context
   const catalog::Catalog& old_catalog = context.get_catalog();
   // The tables go first, so that their defaults and foreign keys do not count as dependents.
   for (const Oid oid : oids) {
+    if (const catalog::Table* table = old_catalog.find_table(oid)) {
+      context.check_table_not_in_use(*table, "DROP TABLE");
+    }
     context.drop_object(oid);
   }
   for (const Oid oid : oids) {
@@ -137,7 +140,6 @@ std::string execute_drop(const Node& statement, Context& context) {
     if (kind == "TABLE" || kind == "VIEW") {
       if (const catalog::Relation relation =
               open_relation(object, kind == "VIEW" ? RelationKind::kView : RelationKind::kTable)) {
-        context.check_table_not_in_use(*relation.table, "DROP TABLE");
         table_oids.push_back(relation.table->oid);
       }
     } else if (kind == "INDEX") {

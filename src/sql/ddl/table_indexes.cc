@@ -53,7 +53,7 @@ void TableEditor::bind_index_expressions(catalog::Index& index) {
   index.expression_columns.assign(columns.begin(), columns.end());
 }
 
-void TableEditor::add_index(const Node& statement) {
+bool TableEditor::add_index(const Node& statement) {
   catalog::Index index{.name = statement["idxname"].get_string(),
                        .is_unique = statement["unique"].get_boolean(),
                        .are_nulls_distinct = !statement["nulls_not_distinct"]};
@@ -98,8 +98,13 @@ void TableEditor::add_index(const Node& statement) {
     resolve_collation(element["collation"], type.oid, context_.make_bind_environment());
     check_operator_class(element, type);
   }
+  if (statement["if_not_exists"] &&
+      !context_.reserve_relation_name(table_.schema_oid, index.name, /*is_duplicate_ok=*/true)) {
+    return false;
+  }
   assign_index_identifiers(index, "idx");
   table_.indexes.push_back(std::move(index));
+  return true;
 }
 
 }  // namespace walshift::sql::ddl

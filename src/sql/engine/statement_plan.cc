@@ -51,6 +51,7 @@ class QueryCursor final : public Cursor, public TableReader {
   }
 
   bool fetch_row() override {
+    is_at_end_ = true;  // A cursor whose fetch throws never reads again.
     // Other statements of the transaction can run between two fetches.
     const transaction::StatementView& view = transaction_.get_view();
     if (view.snapshot != view_.snapshot || view.write_count != view_.write_count ||
