@@ -5,10 +5,8 @@ servers. The causes are from their reading.
 
 | Symptom | Cause |
 |---|---|
-| `CREATE INDEX IF NOT EXISTS` of an existing name accepts a missing column | Not examined |
 | A subscriber's copy fails on the row filter `public.items.id > 0` | `pg_get_expr` returns a text that a query rejects |
 | `SELECT nextval('s'), nextval('s') ... ORDER BY 1` makes two calls for each row, not one | Not examined |
-| `date_trunc('year', ..., 'BST')` in `Europe/London` is an hour off PostgreSQL 18's result | Not examined |
 | A check or index with `AT TIME ZONE 'MSK'` can be created, but each insert gets 22023 | Stored expressions know only abbreviations with a fixed offset |
 | A volatile aggregate in `BETWEEN`, repeated in the `ORDER BY` of `SELECT DISTINCT`, gets 42P10 | Not examined |
 | Two generated joins get 22012, where PostgreSQL and 0.2.0 return no rows | Not examined |

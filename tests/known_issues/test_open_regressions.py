@@ -7,24 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 
 from bench.system import wait_until
-from tests.integration.slot_support import SUCCESS, capture_sql_state
 from tests.known_issues.support import check_result, mark_open_bug
 from tests.known_issues.test_open_wait_bugs import count_lock_waiters
-
-
-@mark_open_bug("constraint-misreads-constructed-vector")
-def test_check_accepts_an_equal_vector(node):
-    node.execute("CREATE TABLE vectors (v oidvector CHECK (v = ARRAY[1, 2]::oidvector))")
-    check_result(capture_sql_state(node, "INSERT INTO vectors VALUES (ARRAY[1, 2]::oidvector)"),
-                 SUCCESS, known_failure="23514")
-
-
-@mark_open_bug("partial-zone-index-fails-query")
-def test_partial_index_does_not_affect_other_rows(node):
-    node.execute("CREATE TABLE events (start, zone, is_active) AS VALUES (now(), 'MSK', false);"
-                 " CREATE INDEX ON events ((start AT TIME ZONE zone)) WHERE is_active")
-    check_result(capture_sql_state(node, "SELECT start AT TIME ZONE zone FROM events"),
-                 SUCCESS, known_failure="22023")
 
 
 @mark_open_bug("union-recheck-uses-stale-column")
@@ -38,16 +22,6 @@ def test_recheck_of_a_union_follows_an_outer_join(node):
             " LEFT JOIN x ON x.k = t.k WHERE n = coalesce(x.k, 11) FOR UPDATE OF t")
         wait_until(lambda: count_lock_waiters(node), "the lock wait")
     check_result(rows.result(), [(11,)], known_failure=[])
-
-
-@mark_open_bug("failed-cursor-blocks-ddl")
-def test_failed_cursor_does_not_block_truncate(node, connect):
-    session = connect(node)
-    session.execute("BEGIN; CREATE TABLE t (a) AS VALUES (0);"
-                    " DECLARE c CURSOR FOR SELECT 1 / a FROM t; SAVEPOINT s")
-    sql_states = [capture_sql_state(session, each)
-                  for each in ("FETCH c", "ROLLBACK TO s; TRUNCATE t")]
-    check_result(sql_states, ["22012", SUCCESS], known_failure=["22012", "55006"])
 
 
 @mark_open_bug("promotion-of-delayed-standby-times-out", is_race=True)

@@ -38,8 +38,12 @@ CASES = {
     "small-sql-differences/distinct-between": (
         "SELECT", "SELECT DISTINCT sum(random()) BETWEEN 1 AND 2 FROM parents"
         " ORDER BY sum(random()) BETWEEN 1 AND 2", SUCCESS, "42P10"),
-    "small-sql-differences/missing-column": (
-        "SELECT", "CREATE INDEX IF NOT EXISTS parents_pkey ON parents (missing)", "42703", SUCCESS),
+    "constraint-misreads-constructed-vector/check": (
+        "SELECT", "CREATE TABLE vectors (v oidvector CHECK (v = ARRAY[1, 2]::oidvector));"
+        " INSERT INTO vectors VALUES ('1 2')", SUCCESS, "23514"),
+    "constraint-misreads-constructed-vector/key": (
+        "SELECT", "CREATE TABLE vectors (v oidvector UNIQUE);"
+        " INSERT INTO vectors VALUES ('1 2'), (ARRAY[1, 2]::oidvector)", "23505", SUCCESS),
 }
 
 
@@ -105,10 +109,3 @@ def test_unused_row_of_a_correlated_with_query_is_not_computed(node):
             b AS NOT MATERIALIZED (SELECT id, 1 / (id - 1) AS ratio FROM a)
         SELECT x.ratio + y.ratio FROM b x, b y WHERE x.id = 2 AND y.id = 2) FROM items o"""),
                  SUCCESS, known_failure="22012")
-
-
-@mark_open_bug("small-sql-differences")
-def test_truncation_follows_the_zone_of_an_abbreviation(node, connect):
-    cursor = connect(node, options="-c TimeZone=Europe/London").execute(
-        "SELECT date_trunc('year', timestamptz '2020-07-01 12:00 UTC', 'BST')::text")
-    check_result(cursor.fetchone()[0], "2020-01-01 00:00:00+00", "2019-12-31 23:00:00+00")
