@@ -19,5 +19,6 @@ after a crash, or, as an independent tester (a model) found, if the first drop r
 recorded at the second creation, and stored in `local_slots`.
 Cost: cluster version 3; until then, a restart forgets them.
 
-Open: another independent tester (a model) found that a node records nothing if it never replays that creation,
-because the slot came with a seed or predates the upgrade. `restore_local_slots` would have to compare both scopes.
+Another independent tester (a model) found that a node recorded nothing if it never replayed that creation, because
+the slot came with a seed or predated the upgrade. `restore_local_slots` now compares both scopes
+(`test_repeated_drop_keeps_a_cluster_slot_that_came_with_a_seed`).

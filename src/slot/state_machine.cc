@@ -500,6 +500,12 @@ void StateMachine::restore_local_slots(std::string_view bytes, Lsn oldest_wal_ls
       codec::decode_into(bytes, get_local_fields(*this, local_slots_), "the local slots");
   saved_local_slots_ = bytes;
   saved_restart_lsns_ = get_restart_lsns(local_slots_);
+  // The creation of a cluster slot that came with a seed or predates an upgrade is not replayed.
+  for (const auto& [name, slot] : cluster_slots_.get_slots()) {
+    if (slot.state == State::kReady && local_slots_.find_slot(name) != nullptr) {
+      ambiguous_names_.try_emplace(name, applied_lsn_);
+    }
+  }
   apply_local_command({.operation = Operation::kRevokeNode,
                        .session = {node_id_},
                        .time = environment_.get_current_time()});

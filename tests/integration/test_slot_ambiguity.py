@@ -9,7 +9,7 @@ from tests.integration.slot_support import (CREATE_TABLE, DROP_SLOT, both_scopes
                                             connect_with_scope, create_slot, insert_items,
                                             list_slots, open_stream)
 from tests.integration.test_history_loss import restore_backup
-from tests.known_issues.support import restore_primary
+from tests.known_issues.support import CREATE_FILLER, restore_primary, try_remove_first_segment
 
 
 def read_first_change(node, start_lsn):
@@ -62,3 +62,29 @@ def test_repeated_drop_keeps_the_slot_of_the_other_scope(start_cluster, scope):
         create_slot(primary, "orders", "local" if scope == "cluster" else "cluster")
         session.execute(DROP_SLOT, ["orders"])
     assert not list_slots(primary)
+
+
+def test_repeated_drop_keeps_a_cluster_slot_that_came_with_a_seed(start_cluster):
+    cluster = start_cluster(3)
+    primary, standby = cluster.get_primary(), cluster.get_standbys()[0]
+    primary.execute(CREATE_FILLER)
+    cluster.wait_for_replay()
+    for node in cluster.nodes:
+        wait_until(lambda: try_remove_first_segment(node), "the removal of WAL")
+    create_slot(primary, "other")
+    cluster.wait_for_replay()
+    create_slot(standby, "orders", "local")
+    standby.execute("CHECKPOINT")
+    standby.kill()
+    create_slot(primary, "orders")
+    for node in set(cluster.nodes) - {standby}:
+        wait_until(lambda: "orders" in list_slots(node), "the slot's replay")
+        node.execute("CHECKPOINT")
+    (standby.directory / "store/CURRENT").write_text("corrupt")
+    standby.start()
+    wait_until(lambda: "installed the seed" in standby.read_log(), "the reseed", 30)
+    cluster.wait_for_recovery()
+    with connect_with_scope(standby, "local") as session:
+        session.execute(DROP_SLOT, ["orders"])
+        assert capture_sql_state(session, DROP_SLOT, ["orders"]) == "42704"
+    assert list_slots(primary) == {"orders", "other"}
