@@ -20,4 +20,10 @@
 - **Regression.** A tester of the fix (a model) found that each failing recheck read the whole union, so an
   `UPDATE` of 10,000 changed rows took over 10 s. A recheck now looks rows up by the equalities with its tables
   (`test_rechecks_do_not_each_scan_a_union`). It still scans a union that is volatile, too large to hash, or joined
-  only by a key that can fail. Unlike in PostgreSQL, a union whose operands differ in type is rechecked too.
+  only by a key that can fail.
+- **Unions that PostgreSQL does not flatten.** The fix also scanned a union again whose operands differ in type, or
+  that contains another set operation, so a changed row could match where PostgreSQL keeps the old row. `IN` and
+  `EXISTS` had the same mistake. The binder now records the conversion, and `is_flattened_union` decides for all
+  three (`test_recheck_keeps_the_row_of_a_union_that_postgres_does_not_flatten`). In one run, 118 rechecks of
+  unions all gave the rows of PostgreSQL 18. A volatile union is still scanned whatever its types: in an attempt
+  without that exception, a lateral subquery over it kept a row that failed its condition.

@@ -7,5 +7,9 @@ before unions were rechecked too.
 
 Cause: since 8bdc5dd, `list_rescan_keys` looks the union's rows up before that join has set the column to NULL.
 
-The bug is open, and no fix has been tried. `test_recheck_of_a_union_follows_an_outer_join` in
-`tests/known_issues/test_open_regressions.py` shows it.
+Fix: a lookup takes no key from the nullable side of an outer join that the recheck reaches after the union. An
+earlier outer join has already set its columns, so they remain keys.
+
+Cost: if the union has no other key, each changed row whose old match fails scans it.
+
+Test: `test_recheck_of_a_union_follows_an_outer_join` in `tests/integration/test_isolation.py`.

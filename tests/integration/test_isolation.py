@@ -396,6 +396,28 @@ def test_outer_condition_limits_the_locks_of_a_subquery(runners, condition):
         [f"a: {INCREMENT}", f"b: {query}", "a: COMMIT"]])
 
 
+@pytest.mark.parametrize("joins", [
+    "t CROSS JOIN {} LEFT JOIN tiers ON low = amount", "{}, tiers RIGHT JOIN t ON low = amount",
+    "t LEFT JOIN tiers ON low = amount, {}"])
+def test_recheck_of_a_union_follows_an_outer_join(runners, joins):
+    union = "(SELECT low FROM tiers UNION ALL SELECT high FROM tiers) s (n)"
+    query = f"SELECT n FROM {joins.format(union)} WHERE id = 1 AND n = coalesce(low, 11)"
+    results, _ = runners[0].run_schedule("READ COMMITTED", [
+        f"a: {INCREMENT}", f"b: {query} FOR UPDATE OF t", "a: COMMIT"], setup=SUBQUERY_SETUP)
+    assert results[1][1][1] == [(11,)]
+
+
+@pytest.mark.parametrize("operands", [
+    "UNION ALL SELECT 11::int8", "UNION ALL SELECT 11 UNION ALL SELECT 0::int2 UNION ALL SELECT 1",
+    "UNION ALL (SELECT 11 UNION ALL SELECT 0::int2)", "UNION SELECT 0 UNION ALL SELECT 11"])
+def test_recheck_keeps_the_row_of_a_union_that_postgres_does_not_flatten(runners, operands):
+    union = f"(SELECT low FROM tiers {operands})"
+    compare_schedules(runners, "READ COMMITTED", [
+        [f"a: {INCREMENT}", f"b: SELECT * FROM t {clause} ORDER BY id FOR UPDATE OF t", "a: COMMIT"]
+        for clause in (f"LEFT JOIN {union} s ON low = amount", f"WHERE amount IN {union}")
+    ], setup=SUBQUERY_SETUP)
+
+
 @pytest.mark.parametrize("condition", ["amount <> value", "amount > 0"])
 def test_rechecks_do_not_each_scan_a_union(runners, condition):
     """A scan for each row would read 900 million rows, and exceed the step's timeout."""

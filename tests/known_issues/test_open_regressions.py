@@ -2,26 +2,11 @@
 
 import contextlib
 import threading
-from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
 from bench.system import wait_until
-from tests.known_issues.support import check_result, mark_open_bug
-from tests.known_issues.test_open_wait_bugs import count_lock_waiters
-
-
-@mark_open_bug("union-recheck-uses-stale-column")
-def test_recheck_of_a_union_follows_an_outer_join(node):
-    node.execute("CREATE TABLE t (k) AS VALUES (10); CREATE TABLE x (k) AS VALUES (10);"
-                 " CREATE TABLE a (n) AS VALUES (10); CREATE TABLE b (n) AS VALUES (11)")
-    with ThreadPoolExecutor(1) as executor, node.connect(autocommit=False) as writer:
-        writer.execute("UPDATE t SET k = NULL")
-        rows = executor.submit(
-            node.execute, "SELECT n FROM t CROSS JOIN (TABLE a UNION ALL TABLE b) s"
-            " LEFT JOIN x ON x.k = t.k WHERE n = coalesce(x.k, 11) FOR UPDATE OF t")
-        wait_until(lambda: count_lock_waiters(node), "the lock wait")
-    check_result(rows.result(), [(11,)], known_failure=[])
+from tests.known_issues.support import mark_open_bug
 
 
 @mark_open_bug("promotion-of-delayed-standby-times-out", is_race=True)

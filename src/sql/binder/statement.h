@@ -86,15 +86,16 @@ struct FromItem {
   // kSetOperation: same output types as `query`. Only kUnion can have several.
   std::vector<std::shared_ptr<const Query>> right_queries;
   SetOperator set_operator = SetOperator::kUnion;
-  bool keeps_duplicates = false;              // kSetOperation: ALL
+  bool keeps_duplicates = false;   // kSetOperation: ALL
+  bool converts_operands = false;  // kSetOperation: as written, they differ in a column's type.
   const CommonTable* common_table = nullptr;  // kCommonTable, kWorkingTable
   // kJoin: left and right. For kInner and kLeft, the right side may read the left's variables.
   std::vector<FromItem> children;
   JoinKind join_kind = JoinKind::kInner;
   // On an item without children: a Prefilter, which reads only the rows that its arguments read.
   std::optional<Expression> condition;
-  // The outer columns that a volatile subquery read before it was rewritten. They are never
-  // evaluated, but make it run again for each of their rows.
+  // The outer columns that a volatile subquery read before it was rewritten, or the calls that it
+  // stands for. They are never evaluated, but make it run again for each row that they read.
   std::vector<Expression> lateral_references;
 
   // True if an outer join can produce NULL in place of a row of children[`index`].

@@ -132,16 +132,12 @@ void assign_join_conditions(HashJoin& join, const Conjuncts& conjuncts,
   }
 }
 
-// Appends the join conditions of `from` that can remove rows of `item`, and adds the columns of its
-// tables to `columns`. Returns whether `from` contains `item`.
-bool collect_join_conjuncts(const FromItem& from, const FromItem& item, Conjuncts& conjuncts,
-                            VariableSet& columns) {
-  if (from.kind == FromKind::kTable) {
-    columns.merge(make_variable_set(from.variables));
-  }
+// Appends the join conditions of `from` that can remove rows of `item`. Returns whether `from`
+// contains `item`.
+bool collect_join_conjuncts(const FromItem& from, const FromItem& item, Conjuncts& conjuncts) {
   bool has_item = &from == &item;
   for (size_t i = 0; i < from.children.size(); ++i) {
-    if (collect_join_conjuncts(from.children[i], item, conjuncts, columns)) {
+    if (collect_join_conjuncts(from.children[i], item, conjuncts)) {
       has_item = true;
       if (!from.is_nullable_child(1 - i)) {
         append_conjuncts(conjuncts, from.condition);
@@ -151,14 +147,32 @@ bool collect_join_conjuncts(const FromItem& from, const FromItem& item, Conjunct
   return has_item;
 }
 
+// Visits `from` in the order of a recheck, and adds the columns of its tables to `columns`, except
+// those that an outer join can set to NULL after `item`.
+void collect_key_columns(const FromItem& from, const FromItem& item, bool& is_after_item,
+                         VariableSet& columns) {
+  is_after_item |= &from == &item;
+  if (from.kind == FromKind::kTable) {
+    columns.merge(make_variable_set(from.variables));
+  }
+  for (size_t i = 0; i < from.children.size(); ++i) {
+    const size_t index = from.join_kind == JoinKind::kRight ? 1 - i : i;
+    if (!is_after_item || !from.is_nullable_child(index)) {
+      collect_key_columns(from.children[index], item, is_after_item, columns);
+    }
+  }
+}
+
 // Returns the equalities of columns of `item` with tables, by which a recheck can look up its rows.
 Conjuncts list_rescan_keys(const FromItem& item, const LockRows& step,
                            const VariableSet& variables) {
   Conjuncts conjuncts;
   VariableSet columns;
+  bool is_after_item = false;
   append_conjuncts(conjuncts, *step.where);
   for (const FromItem* from : step.items) {
-    collect_join_conjuncts(*from, item, conjuncts, columns);
+    collect_join_conjuncts(*from, item, conjuncts);
+    collect_key_columns(*from, item, is_after_item, columns);
   }
   std::erase_if(conjuncts, [&](const Conjunct& conjunct) {
     const auto comparison = match_comparison(*conjunct.expression, variables);

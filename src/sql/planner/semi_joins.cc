@@ -4,6 +4,7 @@
 
 #include "sql/functions/function.h"
 #include "sql/planner/conditions.h"
+#include "sql/planner/query_level.h"
 
 namespace walshift::sql {
 namespace {
@@ -12,6 +13,15 @@ namespace {
 bool is_plain_selection(const Query& query) {
   return query.common_tables.empty() && !query.is_grouped && query.windows.empty() &&
          query.row_functions.empty() && query.order_by.empty() && !query.offset;
+}
+
+// Returns whether `item` is a UNION ALL whose operands PostgreSQL merges into the enclosing query.
+bool is_flattened_union(const FromItem& item) {
+  return is_union_all(item) && !item.converts_operands &&
+         std::ranges::all_of(list_item_queries(item), [](const Query* operand) {
+           return !operand->from || operand->from->kind != FromKind::kSetOperation ||
+                  !is_simple_query(*operand) || is_flattened_union(*operand->from);
+         });
 }
 
 bool needs_saved_row(const FromItem& item);
@@ -48,7 +58,7 @@ bool needs_saved_row(const FromItem& item) {
              (is_right_empty && !item.is_nullable_child(1));
     }
     default:
-      return !is_union_all(item);
+      return !is_flattened_union(item);
   }
 }
 
@@ -197,8 +207,12 @@ bool is_rescanned_item(const FromItem& item) {
   if (operation == nullptr || is_recomputed_item(item)) {
     return false;
   }
-  // A second scan would discard the rows of a correlated WITH query while the first reads them.
   const Usage usage(item);
+  // A volatile item is not recomputed, so only a scan rechecks its lateral conditions.
+  if (!is_flattened_union(*operation) && !usage.is_volatile) {
+    return false;
+  }
+  // A second scan would discard the rows of a correlated WITH query while the first reads them.
   return Usage(*operation).side_effect_paths.empty() && usage.row_locked_tables.empty() &&
          !usage.reads_correlated_table();
 }
