@@ -39,9 +39,27 @@ A tester of this fix (a model) found that a lateral subquery over such a view co
 its first run, since the copy had its own scan of the outer table. It now reads the current outer row
 (`test_each_run_of_a_lateral_view_consumes_only_its_own_slot`).
 
-**Still open.** That tester also found forms that consume excluded slots, unlike in PostgreSQL: a join with a locking
-or volatile subquery inside a subquery that is correlated or has a `LIMIT`, and a call in a scalar subquery of a
-view's select list. A case of `test_query_returns_expected_value` shows the first.
+## Select lists and subqueries with side effects
+
+That tester also found that excluded slots were consumed by a call in a scalar subquery of a view's select list, and
+by a join with a locking or volatile subquery inside a subquery that is correlated or has a `LIMIT`.
+
+**Cause.** Only `FROM` items got a copy of the joins. The copy omitted a subquery with side effects unless its
+query ran once, and ignored the outer row in a locking query, in `EXISTS` and in a nested lateral subquery.
+
+**Fix.** A `FROM` item of one row stands for the select list's calls, and gets the copy. The statement and the copy
+share the stored rows of any subquery with side effects that reads only outer rows. One that reads its own `FROM`
+list is copied without the side effects. That copy can have more rows, so a condition on its columns gets 0A000.
+
+**Cost.** An uncorrelated volatile subquery beside such a view no longer runs again for each outer row. The 0A000
+also refuses statements that happened to exclude no slot, and some that PostgreSQL runs without a loss.
+
+**Test.** `test_each_run_of_a_correlated_subquery_consumes_only_its_own_slot`, and new cases of the two tests above
+and of `test_volatile_condition_outside_a_view_consumes_no_slot`. In one run of 3,000 random joins over 9 views,
+compared with a stored copy of the view, no correct result became wrong.
+
+**Still open.** A volatile condition or a lock inside a lateral subquery cannot run before the view's call, so it
+does not limit it. PostgreSQL 18 consumed all slots there too. A case of `test_query_returns_expected_value` shows it.
 
 ## Forms that PostgreSQL shares
 

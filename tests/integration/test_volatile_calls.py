@@ -258,6 +258,8 @@ JOINS = [
     "SELECT FROM routes FULL JOIN v ON slot = slot_name WHERE name = 'e1' AND data <> ''",
     "SELECT FROM (VALUES ('feed')) r (slot) FULL JOIN v ON slot = slot_name WHERE slot_name < 'g'",
     f"WITH x AS (SELECT FROM v JOIN ({FIRST_ROUTE} FOR UPDATE) r ON slot = slot_name) TABLE x",
+    f"SELECT FROM (SELECT FROM v JOIN ({FIRST_ROUTE} FOR UPDATE) r ON slot = slot_name LIMIT 9) x",
+    f"SELECT FROM v, LATERAL ({FIRST_ROUTE} AND slot = slot_name FOR UPDATE) r",
     "SELECT FROM v LEFT JOIN (VALUES ('other')) x(slot) ON slot = slot_name WHERE slot IS NULL",
     "SELECT FROM v JOIN pg_replication_slots t USING (slot_name) WHERE t.slot_name LIKE 'f%'",
     f"SELECT FROM ({FIRST_ROUTE}) r, LATERAL (SELECT FROM v WHERE slot_name = slot LIMIT 9) x",
@@ -268,13 +270,15 @@ JOINS = [
 @pytest.mark.parametrize("view", [
     "SELECT slot_name, data {rows}", "SELECT slot_name || '', data {rows}",
     "SELECT (SELECT slot_name), data {rows}", "SELECT slot_name, data {rows} ORDER BY lsn",
+    f"SELECT slot_name, unnest((SELECT array_agg(data) FROM {CHANGES} WHERE {{is_event}}))"
+    " FROM pg_replication_slots s",
     "SELECT slot_name, min(data) {rows} GROUP BY slot_name, data",
     "SELECT 'none', '' WHERE false UNION SELECT slot_name, data {rows}"])
 def test_join_outside_a_view_limits_the_consumed_slots(backlog, view):
     is_event = "data LIKE 'table public.events%'"
     other_changes = f"SELECT FROM {FEED.replace('feed', 'other')} WHERE {is_event}"
-    backlog.execute("CREATE VIEW v (slot_name, data) AS "
-                    + view.format(rows=f"FROM pg_replication_slots s, {CHANGES} WHERE {is_event}"))
+    backlog.execute("CREATE VIEW v (slot_name, data) AS " + view.format(
+        rows=f"FROM pg_replication_slots s, {CHANGES} WHERE {is_event}", is_event=is_event))
     try:
         for statement in JOINS:
             assert backlog.execute(statement).rowcount == 3, statement
@@ -296,20 +300,44 @@ def test_outer_query_does_not_fail_on_a_row_that_a_lateral_call_removes(connecti
             f" LATERAL (SELECT nextval('numbers') WHERE n > 0) c) q {clauses}").rowcount == 2
 
 
-@pytest.mark.parametrize("join", ["JOIN", "LEFT JOIN"])
+@pytest.mark.parametrize("join", [
+    "JOIN LATERAL {}", "LEFT JOIN LATERAL {}",
+    "JOIN LATERAL (SELECT data FROM {} y UNION ALL SELECT NULL)"])
 def test_each_run_of_a_lateral_view_consumes_only_its_own_slot(backlog, join):
     backlog.execute("CREATE VIEW v AS SELECT slot_name || '' AS name, data"
                     f" FROM pg_replication_slots s, {CHANGES}")
-    cursor = backlog.execute(
-        f"SELECT count(data) FROM (VALUES ('feed'), ('other')) r (slot) {join} LATERAL"
-        " (SELECT * FROM v WHERE upper(name) = upper(slot) AND data LIKE 'table%') x ON true")
+    subquery = "(SELECT * FROM v WHERE upper(name) = upper(slot) AND data LIKE 'table%')"
+    cursor = backlog.execute("SELECT count(data) FROM (VALUES ('feed'), ('other')) r (slot)"
+                             f" {join.format(subquery)} x ON true")
     backlog.execute("DROP VIEW v")
     assert cursor.fetchall() == [(6,)]
 
 
-def test_volatile_condition_outside_a_view_consumes_no_slot(backlog):
+@pytest.mark.parametrize("view", [
+    f"SELECT slot_name, 1 FROM pg_replication_slots s, {CHANGES} WHERE data LIKE 'table%'",
+    f"SELECT slot_name, (SELECT count(*) FROM {CHANGES} WHERE data LIKE 'table%')"
+    " FROM pg_replication_slots s"])
+@pytest.mark.parametrize("source", [
+    f"v, ({FIRST_ROUTE} FOR UPDATE) r WHERE upper(slot_name) = upper(target)",
+    *(f"v JOIN (SELECT target AS slot FROM routes {clauses}) r ON slot = slot_name"
+      for clauses in ("LIMIT 1 FOR UPDATE SKIP LOCKED", "ORDER BY random() LIMIT 1")),
+    "(WITH r AS MATERIALIZED (SELECT target AS slot) SELECT * FROM v JOIN r ON slot = slot_name) x",
+    "(SELECT target AS slot) r, LATERAL (SELECT change_count FROM"
+    " (SELECT * FROM v WHERE upper(slot_name) = upper(slot)) x UNION ALL SELECT 0) u"])
+def test_each_run_of_a_correlated_subquery_consumes_only_its_own_slot(backlog, view, source):
+    backlog.execute(f"CREATE VIEW v (slot_name, change_count) AS {view}")
+    cursor = backlog.execute(f"SELECT (SELECT sum(change_count) FROM {source})"
+                             " FROM (VALUES ('feed'), ('other')) t (target)")
+    backlog.execute("DROP VIEW v")
+    assert cursor.fetchall() == [(3,), (3,)]
+
+
+@pytest.mark.parametrize("clauses", [
+    "WHERE slot_name = 'feed' OR random() > 1",
+    f", abs(1) n, LATERAL ({FIRST_ROUTE} LIMIT n FOR UPDATE) r WHERE slot = slot_name"])
+def test_volatile_condition_outside_a_view_consumes_no_slot(backlog, clauses):
     backlog.execute(f"CREATE VIEW v AS SELECT slot_name FROM pg_replication_slots s, {CHANGES}")
-    outcome = capture_outcome(backlog, "SELECT FROM v WHERE slot_name = 'feed' OR random() > 1")
+    outcome = capture_outcome(backlog, f"SELECT FROM v {clauses}")
     backlog.execute("DROP VIEW v")
     assert outcome == "0A000"
     assert backlog.execute(f"SELECT FROM {FEED} WHERE data LIKE 'table%'").rowcount == 3

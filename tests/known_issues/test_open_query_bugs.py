@@ -15,8 +15,8 @@ CASES = {
          " FROM pg_replication_slots, pg_logical_slot_get_changes(slot_name, NULL, NULL)",
          "SELECT pg_create_logical_replication_slot(name, 'test_decoding')"
          " FROM (VALUES ('audit'), ('search')) v (name)", "INSERT INTO consumers VALUES ('audit')",
-         "SELECT data FROM (SELECT * FROM changes JOIN (TABLE consumers FOR UPDATE) c"
-         " USING (slot_name) LIMIT 9) s"],
+         "SELECT data FROM changes v, LATERAL (SELECT FROM consumers"
+         " WHERE slot_name = v.slot_name OR random() > 1) c"],
         "SELECT count(*) FROM pg_logical_slot_peek_changes('search', NULL, NULL)", 3),
     "valid-queries-fail/renamed-column": (
         [*ITEMS, "CREATE VIEW pairs AS SELECT id FROM items WHERE (id, id) < (1, 2)",

@@ -6,12 +6,14 @@
 
 #include "runtime/task.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/binder/scope.h"
 #include "sql/functions/function.h"
 #include "sql/planner/conditions.h"
 #include "sql/planner/pushdown.h"
 #include "sql/planner/query_copy.h"
 #include "sql/planner/query_level.h"
 #include "sql/planner/semi_joins.h"
+#include "sql/planner/stored_scans.h"
 
 namespace walshift::sql {
 namespace {
@@ -28,6 +30,10 @@ bool needs_prefilter(const Function& function) {
 
 bool is_destructive(const Function& function) {
   return needs_prefilter(function) && !absl::StrContains(function.name, "_peek_");
+}
+
+bool consumes_changes(const Function& function) {
+  return absl::StrContains(function.name, "_slot_get_");
 }
 
 // False for the functions that only read a clock or the state of the WAL.
@@ -80,6 +86,21 @@ std::vector<Query*> list_filterable_queries(const FromItem& item) {
   return queries;
 }
 
+// A select list has no Prefilter. If that of `query` consumes changes, joins an item of one row
+// that stands for those calls, and whose Prefilter removes their input rows.
+void add_call_placeholder(Query& query) {
+  FromItem placeholder = make_single_row();
+  visit_projected_expressions(query, [&](const Expression& root) {
+    if (!query.is_grouped && has_volatile_call(root, consumes_changes) &&
+        Usage(root).is_correlated()) {
+      placeholder.lateral_references.push_back(root);
+    }
+  });
+  if (!placeholder.lateral_references.empty()) {
+    query.from = make_join(*std::move(query.from), std::move(placeholder));
+  }
+}
+
 // A copy of `expression` shares its uncorrelated subqueries with side effects, which run once.
 bool repeats_side_effects(const Expression& expression) {
   return contains_node(expression, [](const Expression& node) {
@@ -115,8 +136,8 @@ ItemSet find_sources(const FromItem& item, const Items& earlier_items) {
 }
 
 // `item` runs again for each row of `outer_sources`. Appends its leaves to `earlier_items`.
-void collect_calls(FromItem& item, const ItemSet& outer_sources, Items& earlier_items,
-                   std::vector<LateralCall>& calls) {
+void collect_calls(FromItem& item, const ItemSet& outer_sources, const StoredScans& scans,
+                   Items& earlier_items, std::vector<LateralCall>& calls) {
   runtime::yield_if_due();
   if (!has_volatile_call(item, needs_prefilter)) {
     visit_leaf_items(&item, [&](const FromItem& leaf, bool) { earlier_items.push_back(&leaf); });
@@ -127,7 +148,7 @@ void collect_calls(FromItem& item, const ItemSet& outer_sources, Items& earlier_
     ItemSet sources =
         item.is_nullable_child(i) ? find_sources(item.children[i], earlier_items) : ItemSet();
     sources.insert(outer_sources.begin(), outer_sources.end());
-    collect_calls(item.children[i], sources, earlier_items, calls);
+    collect_calls(item.children[i], sources, scans, earlier_items, calls);
   }
   if (!item.children.empty()) {
     return;
@@ -136,9 +157,13 @@ void collect_calls(FromItem& item, const ItemSet& outer_sources, Items& earlier_
   if (!call.sources.empty()) {
     calls.emplace_back(call).sources.insert(outer_sources.begin(), outer_sources.end());
   }
+  ItemSet inner_sources = call.sources;
+  if (!scans.items.contains(&item)) {
+    inner_sources.insert(outer_sources.begin(), outer_sources.end());
+  }
   for (Query* query : list_filterable_queries(item)) {
     Items inner_items;
-    collect_calls(*query->from, call.sources, inner_items, calls);
+    collect_calls(*query->from, inner_sources, scans, inner_items, calls);
   }
   earlier_items.push_back(&item);
 }
@@ -147,15 +172,21 @@ void collect_calls(FromItem& item, const ItemSet& outer_sources, Items& earlier_
 // reach the result of a query level. It omits whatever needs those rows or cannot be repeated.
 class ProbeBuilder {
  public:
-  // If the level `runs_once`, its subqueries can become WITH queries.
-  ProbeBuilder(const LateralCall& call, bool runs_once, VariableSet outer_variables)
-      : call_(call), runs_once_(runs_once), known_variables_(std::move(outer_variables)) {}
+  ProbeBuilder(const LateralCall& call, VariableSet outer_variables)
+      : call_(call),
+        known_variables_(outer_variables),
+        fixed_variables_(std::move(outer_variables)) {
+    for (const FromItem* source : call.sources) {
+      fixed_variables_.merge(make_variable_set(source->variables));
+    }
+  }
 
   // `target` is the table of an UPDATE or DELETE. Returns null if the planner limits the call.
   std::shared_ptr<const Query> build_query(const QueryLevel& level, FromItem target,
                                            std::vector<types::Type>& variable_types) {
     const auto query = std::make_shared<Query>();
     known_variables_.merge(make_variable_set(target.variables));
+    current_query_ = level.query;
     Part part = reduce_item(*level.from);
     query->where = reduce_condition(level.where, part);
     if (level.query != nullptr) {
@@ -166,9 +197,9 @@ class ProbeBuilder {
       return nullptr;
     }
     std::vector<std::shared_ptr<const CommonTable>> tables;
-    for (auto& [item, table] : shared_items_) {
+    for (auto& [item, table, owner] : shared_items_) {
       refer_to_table(*item, *table);
-      tables.push_back(std::move(table));
+      (owner != nullptr ? owner->common_tables : tables).push_back(std::move(table));
     }
     std::shared_ptr<const Query> copy = copy_query(query, variable_types);
     get_mutable_query(copy).common_tables = std::move(tables);
@@ -185,6 +216,15 @@ class ProbeBuilder {
     // Outer conditions run after the call, because of a view or subquery, or of an outer join.
     bool is_enclosed = false;
     bool is_nullable = false;
+    // The columns that it lacks, or has in additional rows, because it omits side effects.
+    VariableSet inexact_variables;
+  };
+
+  // A subquery with side effects, whose stored rows the statement and the query both read.
+  struct SharedItem {
+    FromItem* item;
+    std::shared_ptr<const CommonTable> table;
+    Query* owner;  // If not null, each of its runs discards those rows.
   };
 
   static void refer_to_table(FromItem& item, const CommonTable& table) {
@@ -201,6 +241,10 @@ class ProbeBuilder {
 
   bool can_repeat(FromItem& item) const {
     const Usage usage(item);
+    if (item.kind == FromKind::kTable || item.kind == FromKind::kCommonTable) {
+      // A WITH query is not copied, so it cannot read the variables of a copy.
+      return !usage.is_correlated(known_variables_) && !usage.is_correlated(fixed_variables_);
+    }
     return has_known_inputs(usage) && usage.row_locked_tables.empty() &&
            !has_volatile_call(item, is_unrepeatable);
   }
@@ -215,6 +259,17 @@ class ProbeBuilder {
     });
   }
 
+  // True if only side effects prevent the evaluation of `conjunct` before the call.
+  bool depends_on_side_effects(const Expression& conjunct, const Part& part) const {
+    const Usage usage(conjunct);
+    VariableSet variables = part.inexact_variables;
+    if (!usage.reads_any(variables) && can_repeat(conjunct)) {
+      return false;
+    }
+    variables.insert(known_variables_.begin(), known_variables_.end());
+    return usage.is_correlated() && !usage.is_correlated(variables);
+  }
+
   // `condition` is a pointer or an optional, and filters the rows of `part`.
   std::optional<Expression> reduce_condition(const auto& condition, Part& part) {
     std::optional<Expression> result;
@@ -223,12 +278,11 @@ class ProbeBuilder {
       if (can_repeat(*conjunct)) {
         append_condition(result, *conjunct);
         has_outer_condition_ |= part.is_enclosed || part.is_nullable;
-        continue;
+      } else {
+        part.is_exact = false;
       }
-      part.is_exact = false;
-      if (const Usage usage(*conjunct); part.is_enclosed && usage.is_correlated() &&
-                                        !usage.is_correlated(known_variables_) &&
-                                        has_volatile_call(*call_.item, is_destructive)) {
+      if (part.is_enclosed && depends_on_side_effects(*conjunct, part) &&
+          has_volatile_call(*call_.item, is_destructive)) {
         throw_unsupported(
             "a condition with side effects that selects the slots or sessions on which a view or "
             "subquery acts");
@@ -264,6 +318,9 @@ class ProbeBuilder {
               .is_enclosed = first.is_enclosed || second.is_enclosed,
               .is_nullable = first.is_nullable || second.is_nullable};
     const bool is_outer = join.join_kind != JoinKind::kInner;
+    // A lateral subquery can contain the condition of its join.
+    has_outer_condition_ |=
+        first.is_enclosed && !is_outer && second.item.query && second.item.query->where;
     part.is_nullable |= is_outer && second.has_call && second.has_source;
     if (join.join_kind == JoinKind::kFull &&
         !(first.is_exact && second.is_exact && (!join.condition || can_repeat(*join.condition)))) {
@@ -271,7 +328,13 @@ class ProbeBuilder {
       part.is_exact = false;
       return part;
     }
+    // Any other join keeps the rows of the call, whatever its condition reads.
+    if (!is_outer || !first.has_call) {
+      part.inexact_variables.merge(first.inexact_variables);
+      part.inexact_variables.merge(second.inexact_variables);
+    }
     std::optional<Expression> condition = reduce_condition(join.condition, part);
+    part.inexact_variables.merge(first.inexact_variables);
     if (is_outer && !part.is_exact) {
       // Without the rows that a later condition rejects, the join could add a row of NULLs.
       forget_variables(join.children[1 - first_index], /*keeps_sources=*/!second.has_call);
@@ -297,10 +360,10 @@ class ProbeBuilder {
     Part part{.has_source = call_.sources.contains(&item)};
     if (!part.has_source) {
       if (Query* query = find_enclosing_query(item)) {
+        const ScopedValue<Query*> current(current_query_, query);
         return reduce_subquery(item, *query, reduce_item(*query->from));
       }
-      const bool is_stored = item.kind == FromKind::kTable || item.kind == FromKind::kCommonTable;
-      if (is_stored ? has_known_inputs(Usage(item)) : can_repeat(item)) {
+      if (can_repeat(item)) {
         part = {.item = item, .is_exact = true};
         part.item.locks_rows = false;
       } else if (can_share(item)) {
@@ -308,7 +371,11 @@ class ProbeBuilder {
         const auto table =
             std::make_shared<CommonTable>(CommonTable{.name = "subquery", .query = item.query});
         refer_to_table(part.item, *table);
-        shared_items_.emplace_back(&item, table);
+        shared_items_.push_back(
+            {&item, table, Usage(item).is_correlated() ? current_query_ : nullptr});
+      } else if (!Usage(item).is_correlated(known_variables_) &&
+                 !has_volatile_call(item, needs_prefilter)) {
+        return omit_side_effects(item);
       } else {
         const bool is_projection =
             item.kind == FromKind::kSubquery && !item.query->from && is_simple_query(*item.query);
@@ -319,9 +386,42 @@ class ProbeBuilder {
     return part;
   }
 
+  // True if the rows of `item` can be stored for the statement, or for one run of current_query_.
   bool can_share(FromItem& item) const {
-    return runs_once_ && item.kind == FromKind::kSubquery && !Usage(item).is_correlated() &&
-           !has_volatile_call(item, needs_prefilter);
+    if (item.kind != FromKind::kSubquery || has_volatile_call(item, needs_prefilter)) {
+      return false;
+    }
+    const Usage usage(item);
+    VariableSet variables;
+    if (current_query_ != nullptr && usage.is_correlated() &&
+        !usage.is_correlated(known_variables_)) {
+      const Usage query_usage(*current_query_);
+      variables = fixed_variables_;
+      absl::erase_if(variables,
+                     [&](VariableIndex each) { return query_usage.defines_variable(each); });
+    }
+    return !usage.is_correlated(variables);
+  }
+
+  // Returns a copy of `item` without locks and volatile calls, which has all rows that it can
+  // select.
+  Part omit_side_effects(const FromItem& item) {
+    Part part;
+    if (item.kind == FromKind::kSubquery && !item.query->is_grouped &&
+        !Usage(item.query->from).reads_correlated_table()) {
+      Query& query = get_mutable_query(item.query);
+      const ScopedValue<Query*> current(current_query_, nullptr);
+      part = reduce_subquery(item, query,
+                             query.from ? reduce_item(*query.from) : Part{.is_exact = true});
+      part.is_exact &= has_independent_rows(query) && query.row_functions.empty() &&
+                       Usage(item).row_locked_tables.empty();
+    }
+    for (const VariableIndex variable : make_variable_set(item.variables)) {
+      if (!part.is_exact || !known_variables_.contains(variable)) {
+        part.inexact_variables.insert(variable);
+      }
+    }
+    return part;
   }
 
   // Returns the query of `item` that contains the call, or null.
@@ -367,11 +467,11 @@ class ProbeBuilder {
   }
 
   const LateralCall& call_;
-  const bool runs_once_;
   VariableSet known_variables_;
+  VariableSet fixed_variables_;  // Those that the query reads from the statement's current rows.
   bool has_outer_condition_ = false;
-  // The subqueries with side effects, whose stored rows the statement and the query both read.
-  std::vector<std::pair<FromItem*, std::shared_ptr<const CommonTable>>> shared_items_;
+  Query* current_query_ = nullptr;  // The one being reduced, if it encloses the call.
+  std::vector<SharedItem> shared_items_;
   StackGuard stack_guard_;
 };
 
@@ -382,29 +482,28 @@ FromItem make_target_item(const BoundStatement& statement) {
   return {.variables = target.old_row, .table = target.table, .indexes = target.indexes};
 }
 
-bool is_run_once(const QueryLevel& level, const BoundStatement& statement) {
-  const auto* insert = std::get_if<Insert>(&statement.body);
-  const Query* top_query =
-      insert != nullptr ? insert->source.get() : std::get_if<Query>(&statement.body);
-  if (level.query == nullptr || level.query == top_query) {
-    return true;
-  }
-  const Usage usage(statement);
-  return !Usage(*level.query).is_correlated() &&
-         (usage.subqueries.contains(level.query) ||
-          std::any_of(usage.common_tables.begin(), usage.common_tables.end(),
-                      [&](const CommonTable* table) { return table->query.get() == level.query; }));
+// True if `from` has a call in a subquery whose stored rows serve several outer rows.
+bool has_stored_call(FromItem& from, const StoredScans& scans) {
+  bool is_found = false;
+  visit_leaf_items(&from, [&](FromItem& leaf, bool) {
+    for (Query* query : list_filterable_queries(leaf)) {
+      is_found = is_found || (scans.items.contains(&leaf) ? has_volatile_call(leaf, needs_prefilter)
+                                                          : has_stored_call(*query->from, scans));
+    }
+  });
+  return is_found;
 }
 
-// Returns the outer variables that `level` reads, if its subqueries run again for each outer row.
-// See stored_scans.cc.
-VariableSet list_outer_variables(const QueryLevel& level, const BoundStatement& statement) {
+// Returns the outer variables that `level` reads, if its calls run again for each outer row.
+VariableSet list_outer_variables(const QueryLevel& level, const BoundStatement& statement,
+                                 const StoredScans& scans) {
   if (level.query == nullptr) {
     return {};
   }
   Usage usage(*level.query);
-  if (!usage.is_correlated() || !usage.row_locked_tables.empty() ||
-      Usage(statement).tested_subqueries.contains(level.query)) {
+  if (!usage.is_correlated() || (has_stored_call(*level.from, scans) &&
+                                 (!usage.row_locked_tables.empty() ||
+                                  Usage(statement).tested_subqueries.contains(level.query)))) {
     return {};
   }
   absl::erase_if(usage.read_variables,
@@ -415,20 +514,29 @@ VariableSet list_outer_variables(const QueryLevel& level, const BoundStatement& 
 }  // namespace
 
 void add_join_prefilters(BoundStatement& statement) {
+  visit_levels(statement, LevelOrder::kOuterFirst, [](const QueryLevel& level) {
+    visit_leaf_items(level.from, [](const FromItem& item, bool) {
+      for (Query* query : list_filterable_queries(item)) {
+        add_call_placeholder(*query);
+      }
+    });
+  });
+  const StoredScans scans = find_stored_scans(Usage(statement));
   absl::flat_hash_set<const FromItem*> visited_items;
   size_t copied_size = 0;
   visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
     std::vector<LateralCall> calls;
     if (Items items; level.from != nullptr) {
-      collect_calls(*level.from, {}, items, calls);
+      collect_calls(*level.from, {}, scans, items, calls);
     }
+    std::erase_if(calls,
+                  [&](const LateralCall& call) { return !visited_items.insert(call.item).second; });
+    const VariableSet outer_variables =
+        calls.empty() ? VariableSet() : list_outer_variables(level, statement, scans);
     for (const LateralCall& call : calls) {
-      if (!visited_items.insert(call.item).second) {
-        continue;
-      }
       const size_t variable_count = statement.variable_types.size();
       std::shared_ptr<const Query> query =
-          ProbeBuilder(call, is_run_once(level, statement), list_outer_variables(level, statement))
+          ProbeBuilder(call, outer_variables)
               .build_query(level,
                            level.query == nullptr ? make_target_item(statement) : make_single_row(),
                            statement.variable_types);
