@@ -36,13 +36,23 @@ slot needs that WAL. Test: `test_crash_during_a_backlog_causes_no_reseed`. That 
 29 MiB, because the discard rounded up to a segment's end. It now spares the last 32 MiB
 (`test_backlog_invalidates_no_slot_that_lags_little`).
 
-**Open.** A small disk can still fill if a checkpoint needs more than the remaining space or over 10 s, or if one
-transaction's WAL exceeds the disk.
-That tester also saw once that 94 MiB arrived within 200 ms of a standby's start, and left too little space for a
-checkpoint. The cause is unknown, and 12 further runs passed.
+**A stream that outruns the monitor.** That tester also saw once that 94 MiB arrived within 200 ms of a standby's
+start, and left too little space for a checkpoint. On a quiet machine,
+`test_backlog_does_not_fill_a_standby_that_commits_need` then timed out in three of three runs, and
+`test_crash_during_a_backlog_causes_no_reseed` in one of two. There were two causes.
 
-The fix is incomplete. `test_backlog_does_not_fill_a_standby_that_commits_need` and
-`test_crash_during_a_backlog_causes_no_reseed` had passed ten times on an overloaded machine. On a quiet one, the
-first timed out in three of three runs and the second in one of two, so both are now expected failures. The likely
-causes, from reading, are that the WAL then outruns the pause: `Node::should_pause_stream` pauses only in WAL that
-is known to be committed, and its limits are set only every 200 ms. No further fix has been tried.
+- The limit assumed that a byte of WAL takes a byte of disk, but each segment keeps 1.25 MiB of preallocation. In a
+  trace of the first test's steps, five segments arrived between two checks, and the disk was full when the stream
+  paused. The limit now grants only half of the usable space, at any speed. The same trace then kept 7.75 MiB free.
+- At the limit, each check admitted one more batch, so a slow checkpoint lost the rest of the reserve. The pause now
+  includes the limit's own LSN. `test_backlog_waits_for_a_slow_checkpoint` failed before the fix.
+
+Reading found two gaps at startup, which have no tests of their own: there was no limit before the first check, and
+none for a node that started below it. On the loaded machine of this fix, the two older tests passed 7 of 7 runs
+before it and 10 of 10 after it, so only the trace and the new test show the difference.
+
+**Cost.** A catch-up can wait for the next check, up to 200 ms, whenever it has used half of the usable space. If no
+WAL can be removed, the pause of 10 s admits nothing, and it repeats after a restart.
+
+**Open.** A small disk can still fill if a checkpoint needs more than the remaining space or over 10 s. So it can if
+WAL that cannot be removed exceeds it: one transaction's, or what a new primary does not yet know to be committed.

@@ -20,6 +20,8 @@ DiskMonitor::DiskMonitor(const NodeOptions& options, Node& node, const storage::
       store_(store),
       replayer_(replayer),
       checkpointer_(checkpointer),
+      soft_pause_deadline_(make_deadline(kMaxStreamPause)),
+      hard_pause_deadline_(soft_pause_deadline_),
       worker_("disk-monitor", [this] { run_checks(); }) {}
 
 void DiskMonitor::run_checks() {
@@ -41,6 +43,8 @@ void DiskMonitor::run_checks() {
 // A standby that catches up receives WAL faster than checkpoints remove it, and they need space.
 void DiskMonitor::limit_backlog() {
   wal::Wal& wal = node_.get_wal();
+  // Read before the space, so that a concurrent write or removal cannot raise a limit too far.
+  const Lsn oldest_lsn = wal.get_retention().get_oldest_lsn();
   const Lsn flush_lsn = wal.get_flush_watermark().get_lsn();
   const DiskSpace space = get_disk_space(options_.directory);
   const auto compute_limit = [&](uint64_t free_size, uint64_t kept_segment_count,
@@ -49,11 +53,12 @@ void DiskMonitor::limit_backlog() {
     if (usable_size > 0) {
       pause_deadline = make_deadline(kMaxStreamPause);
     }
-    const bool can_free_space = get_monotonic_time() < pause_deadline &&
-                                space.can_take_checkpoint() &&
-                                flush_lsn > wal.get_retention().get_oldest_lsn() +
-                                                kept_segment_count * wal::WalOptions().segment_size;
-    return usable_size > 0 || can_free_space ? flush_lsn + usable_size : kMaxLsn;
+    const bool can_free_space =
+        get_monotonic_time() < pause_deadline && space.can_take_checkpoint() &&
+        flush_lsn > oldest_lsn + kept_segment_count * wal::WalOptions().segment_size;
+    // The stream can reach the limit before the next check, and takes more space than its LSNs
+    // span: each segment keeps its preallocation, and replay writes the row store.
+    return usable_size > 0 || can_free_space ? flush_lsn + usable_size / 2 : kMaxLsn;
   };
   // Both are within the reserve, where checkpoints start. The WAL's preallocation takes some of the
   // rest. A slot can keep three segments on any disk, and commits must not wait for those.

@@ -182,6 +182,7 @@ void Node::start() {
                     slot_service_);
   checkpointer_.emplace(options_.checkpoint, directory_, wal_, *store_, database_, slot_service_,
                         *replayer_);
+  set_backlog_limits(kInvalidLsn, kInvalidLsn);  // Until the monitor has measured the free space.
   disk_monitor_.emplace(options_, *this, *store_, *replayer_, *checkpointer_);
   replicator_.start();
   slot_service_.start();
@@ -339,7 +340,7 @@ void Node::export_seed(const Path& output_directory, NodeId recipient_id) {
 
 bool Node::should_pause_stream(bool delays_commits) {
   const Lsn end_lsn = wal_.get_insert_watermark().get_lsn();
-  return end_lsn > (delays_commits ? hard_backlog_limit_ : soft_backlog_limit_) &&
+  return end_lsn >= (delays_commits ? hard_backlog_limit_ : soft_backlog_limit_) &&
          replicator_.get_commit_watermark().get_lsn() >= end_lsn;
 }
 

@@ -13,7 +13,7 @@ import pytest
 from bench.server import parse_lsn
 from bench.system import is_process_running, run_command, wait_until
 from tests.integration.slot_support import (CREATE_TABLE, both_scopes, create_slot, get_slot_column,
-                                            insert_items, peek_item_ids)
+                                            hold_injection_point, insert_items, peek_item_ids)
 from tests.integration.test_backup import format_create_command
 from tests.integration.test_history_loss import replace_directory
 from tests.known_issues.support import launch_on_small_disk, restart_on_small_disk
@@ -100,11 +100,18 @@ def test_standby_catches_up_with_a_backlog_larger_than_its_disk(start_cluster):
     wait_for_applied_lsn(standby, primary.cluster.get_wal_lsn())
 
 
-may_fill_disk = pytest.mark.xfail(reason="journal/bug-backlog-fills-standby-disk.md",
-                                  raises=TimeoutError, strict=False)
+def test_backlog_waits_for_a_slow_checkpoint(start_cluster):
+    primary, standby = start_with_small_standby(start_cluster)
+    with hold_injection_point(standby, "checkpoint_before_save") as wait_for_hits:
+        standby.pause()
+        write_wal(primary, 120)
+        standby.resume()
+        wait_for_hits()
+        with pytest.raises(TimeoutError):
+            wait_until(lambda: "disk_full" in list_problems(standby), "a full disk", 2)
+    wait_for_applied_lsn(standby, primary.cluster.get_wal_lsn())
 
 
-@may_fill_disk
 def test_backlog_does_not_fill_a_standby_that_commits_need(start_cluster):
     primary, standby = start_with_small_standby(start_cluster)
     cluster = primary.cluster
@@ -152,7 +159,6 @@ def test_backlog_invalidates_no_slot_that_lags_little(start_cluster):
     assert get_slot_column(primary, "orders", "wal_status") != "lost"
 
 
-@may_fill_disk
 def test_crash_during_a_backlog_causes_no_reseed(start_cluster, tmp_path):
     cluster = start_cluster(3)
     primary, standby = cluster.get_primary(), cluster.get_standbys()[0]
