@@ -213,6 +213,7 @@ class Consensus {
 
   // Returns whether the latest heartbeat has shown commits that this standby has not received.
   bool has_backlog() const;
+  Lsn get_heartbeat_commit_lsn() const { return heartbeat_commit_lsn_; }
 
   // Returns whether the log may be extended to `end` with records from an upstream.
   bool can_replicate(wal::LogPosition end) const;

@@ -475,6 +475,7 @@ class Replicator::Implementation final : private consensus::Environment {
     status_.is_voter = consensus_.is_voter();
     status_.is_primary_disk_full = consensus_.is_primary_disk_full();
     status_.has_backlog = consensus_.has_backlog();
+    heartbeat_commit_lsn_ = consensus_.get_heartbeat_commit_lsn();
     for (PeerStatus& peer : status_.peers) {
       peer = make_peer_status(peer.id);
     }
@@ -583,6 +584,7 @@ class Replicator::Implementation final : private consensus::Environment {
   std::atomic<TimePoint> lease_expiry_ = consensus::kNever;
   std::mutex mutex_;
   bool lacks_quorum_ = false;
+  Lsn heartbeat_commit_lsn_ = kInvalidLsn;
   runtime::WaitQueue status_changed_;
   Status status_;
   std::map<NodeId, std::string> client_addresses_;
@@ -701,13 +703,19 @@ bool Replicator::promote(TimePoint deadline) {
   constexpr Duration kMaxReplayLag = 1s;
   Lsn target_lsn = kInvalidLsn;
   TimePoint target_expiry;
+  bool is_caught_up = false;
   do {
-    if (get_monotonic_time() >= target_expiry || state.status_.has_backlog) {
-      target_lsn = state.commit_watermark_.get_lsn();
+    const Lsn applied_lsn = state.listener_.get_replay_progress().applied_lsn;
+    const bool is_expired = get_monotonic_time() >= target_expiry;
+    if (state.status_.leadership.primary_id == kNoNode) {
+      is_caught_up = false;  // The node may be missing any number of commits.
+      target_expiry = {};
+    } else if (is_expired || applied_lsn >= target_lsn) {
+      target_lsn = std::max(state.heartbeat_commit_lsn_, state.commit_watermark_.get_lsn());
       target_expiry = make_deadline(kMaxReplayLag);
+      is_caught_up = !is_expired || applied_lsn >= target_lsn;
     }
-    if (!state.status_.has_backlog &&
-        state.listener_.get_replay_progress().applied_lsn >= target_lsn) {
+    if (is_caught_up) {
       state.loop_.post([&state] { state.consensus_.request_leadership(); });
     }
     state.status_changed_.wait_until(
