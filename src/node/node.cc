@@ -7,6 +7,7 @@
 #include "node/disk_space.h"
 #include "node/initialization_marker.h"
 #include "node/quarantine.h"
+#include "replication/problems.h"
 #include "replication/vote_file.h"
 #include "runtime/background_job.h"
 #include "storage/read_timer.h"
@@ -233,7 +234,9 @@ std::vector<Problem> Node::list_problems() const {
                                   options_.directory.native())});
   }
   const std::lock_guard lock(migration_problem_mutex_);
-  if (migration_problem_) {
+  // Without a quorum every statement fails, including the migration's.
+  if (migration_problem_ &&
+      std::ranges::count(problems, replication::describe_missing_quorum()) == 0) {
     problems.push_back(*migration_problem_);
   }
   if (!has_checksum_failure() && replayer_->has_failed()) {

@@ -52,12 +52,14 @@ def test_primary_whose_standby_cannot_vote_refuses_queries(cluster):
     primary, restarted, *stopped = wait_until(try_lose_quorum, "a primary without a quorum")
     assert list_problem_codes(primary) == ["no_quorum"]
     assert fetch_status_code(primary, "/read-only") == 503
+    assert fetch_status_code(primary, "/health") == 503
     with pytest.raises(psycopg.OperationalError, match="too few of its standbys can vote"):
         primary.execute("INSERT INTO orders VALUES (1)")
     assert "has no primary" in cluster.run_command("up", "--node", restarted.name).stdout
 
     stopped[0].start()
     wait_until(lambda: not list_problem_codes(primary), "a quorum")
+    assert fetch_status_code(primary, "/health") == 200
     assert primary.fetch_value("SELECT count(*) FROM orders") == 0
 
 

@@ -8,6 +8,7 @@
 #include "common/log.h"
 #include "node/cache_warmer.h"
 #include "node/node.h"
+#include "replication/problems.h"
 #include "server/http/credentials.h"
 #include "server/http/metrics.h"
 #include "server/session/session.h"
@@ -137,7 +138,9 @@ std::optional<bool> HttpServer::evaluate_health_check(std::string_view path) con
     return is_replica || is_confirmed_primary();
   }
   if (path == "/health") {
-    return role != node::Role::kRecovering;
+    return role != node::Role::kRecovering &&
+           std::ranges::count(node_.get_replicator().get_status().problems,
+                              replication::describe_missing_quorum()) == 0;
   }
   return path == "/liveness" ? std::optional(true) : std::nullopt;
 }
