@@ -56,3 +56,5 @@ WAL can be removed, the pause of 10 s admits nothing, and it repeats after a res
 
 **Open.** A small disk can still fill if a checkpoint needs more than the remaining space or over 10 s. So it can if
 WAL that cannot be removed exceeds it: one transaction's, or what a new primary does not yet know to be committed.
+A standby without a backlog receives WAL before its commit and never pauses, because two that did would stall commits.
+`test_current_standby_waits_for_a_slow_checkpoint` in `tests/known_issues/test_open_standby_disk_bugs.py` shows that.
