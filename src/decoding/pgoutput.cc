@@ -1,5 +1,6 @@
 // The messages of "Logical Replication Message Formats" in PostgreSQL's manual.
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 
@@ -116,6 +117,7 @@ class PgoutputPlugin final : public OutputPlugin {
     }
     can_filter_fail_ =
         can_publications_fail(publications_) || can_publications_fail(commit_publications_);
+    erase_unpublished_descriptions();
   }
 
   bool is_table_described(Oid table_oid) const override {
@@ -227,6 +229,24 @@ class PgoutputPlugin final : public OutputPlugin {
 
     bool operator==(const Description&) const = default;
   };
+
+  // A PostgreSQL subscriber caches that a table is synchronized until the next Relation message.
+  // Without one, it would apply the changes of a republished table that its new copy also has.
+  void erase_unpublished_descriptions() {
+    absl::flat_hash_set<Oid> listed_oids;
+    for (const catalog::Publication* publication : publications_) {
+      for (const catalog::PublicationTable& entry : publication->tables) {
+        listed_oids.insert(entry.table_oid);
+      }
+    }
+    absl::erase_if(sent_descriptions_, [&](const auto& entry) {
+      const catalog::Table* table = state_.catalog->find_table(entry.first);
+      return !listed_oids.contains(entry.first) &&
+             std::ranges::none_of(publications_, [&](const catalog::Publication* publication) {
+               return table != nullptr && publication->includes_schema(table->schema_oid);
+             });
+    });
+  }
 
   TableState& get_table_state(const catalog::Table& table) {
     auto entry = tables_.find(table.oid);

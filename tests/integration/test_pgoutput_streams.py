@@ -152,6 +152,21 @@ def test_relation_is_described_again_after_a_change(publisher, statement, expect
     assert bytes(message[0] for message in messages) == b"BYRICB" + expected + b"IC"
 
 
+@pytest.mark.parametrize("member, statements, expected", [
+    ("TABLE t", ["ALTER PUBLICATION p DROP {}", "ALTER PUBLICATION p ADD {}"], b"R"),
+    ("TABLE t", ["DROP PUBLICATION p", "CREATE PUBLICATION p FOR {}"], b"R"),
+    ("TABLE t", ["CREATE TABLE other ()", "ALTER PUBLICATION p SET {}, other"], b""),
+    ("TABLES IN SCHEMA public", ["ALTER PUBLICATION p DROP {}", "ALTER PUBLICATION p ADD {}"],
+     b"R"),
+    ("TABLES IN SCHEMA public", ["CREATE TABLE other ()"], b"")])
+def test_republished_table_is_described_again(publisher, member, statements, expected):
+    for statement in ("DROP PUBLICATION p; CREATE PUBLICATION p FOR {}", "INSERT INTO t VALUES (1)",
+                      *statements, "INSERT INTO t VALUES (2)"):
+        publisher.execute(statement.format(member))
+    messages = peek_changes(publisher, "s", OPTIONS)
+    assert bytes(message[0] for message in messages) == b"BRICB" + expected + b"IC"
+
+
 def test_shared_output_keeps_restart_lsn_at_the_last_transaction(publisher):
     publisher.execute("CREATE TABLE unpublished (id int)")
     create_slot(publisher, "other")
