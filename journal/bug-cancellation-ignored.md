@@ -18,3 +18,6 @@ A cancel request from before the wait, while the session was idle, has no effect
 
 **Still open.** RE2 and libpg_query have no way to stop a call, so a cancelled search keeps its thread and
 parsing overruns a timeout.
+
+With a timeout of 0.3 s, an `IN` list of 2 MB took 2.1 s of CPU time in one run.
+`test_parsing_obeys_statement_timeout` in `tests/known_issues` shows the overrun.

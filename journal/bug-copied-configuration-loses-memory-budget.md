@@ -11,3 +11,6 @@ Fix: both commands compute a missing budget. Cost: none.
 Test: `test_restart_restores_a_missing_memory_budget` in `tests/integration/test_degraded_operations.py`.
 
 Not changed: an added node inherits the first node's settings, including a budget computed for that node's machine.
+
+`test_added_node_gets_a_budget_for_its_own_machine` in `tests/known_issues` shows that, with a simulated memory
+size.

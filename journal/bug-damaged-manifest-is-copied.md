@@ -8,3 +8,7 @@
   backups of older releases.
 - **Test:** `test_backup_refuses_a_manifest_whose_record_has_a_damaged_length` in
   `tests/integration/test_recovery_procedures.py`.
+
+Open: a reseed from a node of 0.2.0 still loops, and keeps each seed in a `corrupt.N` directory: 39 of them
+after 5 s with a small database. `test_reseed_ends_although_its_source_has_a_damaged_manifest` in
+`tests/known_issues/test_open_mixed_cluster_bugs.py` shows it.

@@ -12,3 +12,6 @@
   `MemberFaultTest.EquallyFullDisksDelayNeitherFailoverNorRemoval`.
 - **Limits:** a primary of 0.2.0 does not report its disk, so a full standby still refuses to succeed it on
   request.
+
+`test_full_standby_succeeds_an_equally_full_primary` in `tests/known_issues/test_open_mixed_cluster_bugs.py`
+shows that.

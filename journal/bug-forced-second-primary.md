@@ -11,3 +11,5 @@
 - **Rejected:** a primary that needs a majority for its lease would stop one side of a two-to-two split, but
   would also stop a cluster with two of four nodes down, which is promised to continue. It would not help if
   the forced side is the smaller one and gets empty nodes.
+
+`test_forced_primary_behind_a_partition_does_not_commit` in `tests/known_issues` shows it.

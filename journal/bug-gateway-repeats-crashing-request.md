@@ -30,3 +30,6 @@ repeated until the node sends a response and has no further input in its buffer
 part, if one of its requests ends exactly where a read does.
 
 **Cost.** A crashing process lives up to 400 ms longer. An innocent request can get 40001 instead of a repetition.
+
+`test_long_pipeline_of_an_old_gateway_is_not_repeated` in `tests/known_issues/test_open_mixed_cluster_bugs.py`
+shows the repetition of a pipeline above 8 KiB.

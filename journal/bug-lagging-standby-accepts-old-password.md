@@ -13,3 +13,5 @@ compares it with the current one, until a primary has [confirmed the login](bug-
 That includes the password of `postgres`.
 
 **Test.** `test_login_on_a_standby_needs_the_current_password` in `tests/integration/test_session_tokens.py`.
+
+`tests/known_issues/test_open_mixed_cluster_bugs.py` shows that the bug remains below cluster version 3.

@@ -32,3 +32,7 @@ the slot get 57P03. The wait is bounded because a slot shown as valid must becom
 
 Open: `test_refused_transactions_invalidate_no_slot` in `tests/known_issues` shows that the WAL of two refused commits
 can invalidate a slot.
+
+`test_slot_waits_over_30_seconds_for_the_node_with_its_segment` in
+`tests/known_issues/test_open_recovery_bugs.py` shows the invalidation after the bounded wait, by advancing the
+nodes' clocks.

@@ -12,3 +12,7 @@
 - **Elections:** it must be able to win with the newest log. It then transfers leadership to a standby with
   space (`MemberFaultTest.WinnerWithAFullDiskTransfersLeadership`). It does not undo a transfer to itself,
   because the former primary may be unable to serve at all.
+
+Open: such a winner keeps its role if its successor runs 0.2.0.
+`test_winner_with_a_full_disk_transfers_leadership` in `tests/known_issues/test_open_mixed_cluster_bugs.py`
+shows it.

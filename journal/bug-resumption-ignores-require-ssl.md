@@ -13,3 +13,5 @@ connection, which the token records, for a session that a node relays.
 **Test.** `test_resumption_needs_the_encryption_that_a_login_needs` in `tests/integration/test_link_failures.py`.
 
 **Cost.** The check [needs cluster version 3](bug-upgrade-ends-tls-sessions.md).
+
+`tests/known_issues/test_open_mixed_cluster_bugs.py` shows that the bug remains below cluster version 3.

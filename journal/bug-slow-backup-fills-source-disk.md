@@ -13,3 +13,6 @@ Cost: one `statvfs` call per MiB.
 
 Open: an independent tester of this fix (a model) stopped the reader altogether. Nothing is checked while a send
 waits, which ends after 60 s. A disk that 60 s of WAL fill refuses writes until then.
+
+`test_stopped_backup_releases_its_wal_on_a_full_disk` in `tests/known_issues/test_open_recovery_bugs.py` shows
+that.

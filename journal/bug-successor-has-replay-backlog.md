@@ -14,3 +14,6 @@
 - **Cost:** a switchover under load starts 50 ms later, while writes continue. One to a standby that stays over 1 s
   behind times out.
 - **Limits:** if every standby has the backlog, a failover still waits for it.
+
+`test_failover_does_not_wait_for_the_replay_backlog` in `tests/known_issues/test_open_recovery_bugs.py` shows
+that, with an injection point in place of a long replay.

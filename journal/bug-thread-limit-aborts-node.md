@@ -11,3 +11,6 @@
 - **Test:** `test_node_survives_the_limit_on_threads` in `tests/integration/test_exhausted_resources.py`.
 - **Limits:** a start, and the reopening after a reseed, still need their threads, as does RocksDB's recovery
   from a failed sync.
+
+Two tests in `tests/known_issues/test_open_recovery_bugs.py` show that the reopening then exits with an error,
+and that RocksDB's `StartErrorRecovery` aborts the node after a sync has failed with ENOSPC.

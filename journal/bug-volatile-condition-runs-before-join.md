@@ -21,3 +21,5 @@ each evaluated an equal volatile key, and now share the first value. `test_call_
 
 That a volatile condition skips the rows which a join removes is deliberate. Running it at the scan, as PostgreSQL
 does, was the cause of this bug.
+
+`test_volatile_condition_runs_for_rows_that_a_join_removes` in `tests/known_issues` shows the difference.

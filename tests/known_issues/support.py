@@ -98,14 +98,15 @@ def restart_on_small_disk(node, size_mib):
     return directory
 
 
-def fill_disk(directory):
-    """Allocates all free space of the tmpfs from restart_on_small_disk."""
+def fill_disk(directory, remaining_mib=0):
+    """Allocates all but `remaining_mib` of the tmpfs from restart_on_small_disk."""
     with (directory / "filler").open("ab") as file:
         while free_size := (space := os.statvfs(directory)).f_bavail * space.f_frsize:
             try:
                 os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, free_size)
             except OSError:  # The node has taken some of it.
                 continue
+        file.truncate(os.fstat(file.fileno()).st_size - remaining_mib * MIB)
 
 
 def capture_abort(node, timeout):

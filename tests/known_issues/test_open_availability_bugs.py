@@ -9,7 +9,7 @@ from bench.system import wait_until
 from tests.integration.node_support import flip_bit
 from tests.integration.slot_support import (CREATE_TABLE, SUCCESS, capture_sql_state, create_slot,
                                             get_slot_column, insert_items, open_stream)
-from tests.known_issues.support import (MIB, capture_abort, check_result, fill_disk, launch_node,
+from tests.known_issues.support import (capture_abort, check_result, fill_disk, launch_node,
                                         mark_open_bug, poll_condition, restart_on_small_disk)
 
 
@@ -47,8 +47,7 @@ def test_node_repairs_both_slot_files(start_cluster):
 def test_large_transaction_can_use_the_space_above_the_reserve(start_cluster):
     [node] = start_cluster(1, {"transaction_spill_threshold": "1MB"}).nodes
     directory = restart_on_small_disk(node, 400)  # The reserve is 40 MiB.
-    fill_disk(directory)
-    os.truncate(directory / "filler", (directory / "filler").stat().st_size - 58 * MIB)
+    fill_disk(directory, 58)
     wait_until(lambda: capture_sql_state(node, "CREATE TABLE notes (body text)") == SUCCESS)
     sql_state = capture_sql_state(
         node, "INSERT INTO notes SELECT repeat('x', 1000) FROM generate_series(1, 2000)")

@@ -1,5 +1,6 @@
 """Open bugs of the commands, the topology and the upgrade."""
 
+import os
 import shutil
 
 from bench.cluster import Cluster
@@ -67,3 +68,14 @@ def test_unused_copy_of_a_configuration_starts_no_empty_cluster(walshift_binary,
     except CommandError as error:
         if "Mount the volume" not in str(error):
             raise
+
+
+@mark_open_bug("copied-configuration-loses-memory-budget")
+def test_added_node_gets_a_budget_for_its_own_machine(start_cluster, preload_faults):
+    with preload_faults() as faults:
+        faults.physical_page_count = (2 << 30) // os.sysconf("SC_PAGESIZE")
+        cluster = start_cluster(1)
+        faults.physical_page_count //= 4  # Trigger.
+        cluster.add_node()
+    first_budget, added_budget = [node.fetch_value("SHOW memory_budget") for node in cluster.nodes]
+    assert added_budget != first_budget

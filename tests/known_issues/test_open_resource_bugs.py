@@ -19,3 +19,12 @@ def test_cancelled_regular_expression_search_ends(node, connect):
         return read_cpu_seconds(node.pid) - initial_seconds < 0.03
 
     assert poll_condition(is_idle, 1)
+
+
+@mark_open_bug("cancellation-ignored", is_race=True)
+def test_parsing_obeys_statement_timeout(node, connect):
+    """Measures CPU time, because the load of the machine lengthens the elapsed time."""
+    session = connect(node, options="-c statement_timeout=100ms")
+    initial_seconds = read_cpu_seconds(node.pid)
+    capture_sql_state(session, f"SELECT 1 IN ({'1,' * 300000} 1)")
+    assert read_cpu_seconds(node.pid) - initial_seconds < 0.2
