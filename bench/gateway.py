@@ -21,7 +21,7 @@ class Gateway(Server):
     """A gateway to the cluster of `node`, on loopback ports `port` and, for HTTP, `port` + 1."""
 
     def __init__(self, binary: Path, node: Server, port: int,
-                 node_addresses: Sequence[str]) -> None:
+                 node_addresses: Sequence[str], options: Sequence[str] = ()) -> None:
         passfile = Path(conninfo_to_dict(node.dsn)["passfile"])
         password = passfile.read_text().splitlines()[0].rsplit(":", 1)[1]
         super().__init__("gateway", make_conninfo(host="127.0.0.1", port=port, user="postgres",
@@ -29,7 +29,8 @@ class Gateway(Server):
         self.http_address = f"127.0.0.1:{port + 1}"
         self.log_path = passfile.parent.parent / f"gateway-{port}.log"
         self._command = [binary, "gateway", "--listen-address", f"127.0.0.1:{port}",
-                         "--http-address", self.http_address, "--nodes", ",".join(node_addresses)]
+                         "--http-address", self.http_address, "--nodes", ",".join(node_addresses),
+                         *options]
         authority_path = passfile.parent / "certificates/ca.crt"
         if authority_path.exists():
             self._command += ["--ca-file", authority_path]
@@ -59,11 +60,12 @@ class Gateway(Server):
 
 
 @contextlib.contextmanager
-def start_gateway(cluster: Cluster, node_addresses: Sequence[str] = ()) -> Iterator[Gateway]:
+def start_gateway(cluster: Cluster, node_addresses: Sequence[str] = (),
+                  options: Sequence[str] = ()) -> Iterator[Gateway]:
     """By default, the gateway is given the addresses of all nodes."""
     with reserve_ports() as port:
         gateway = Gateway(cluster.binary, cluster.nodes[0], port,
-                          node_addresses or list(map(get_client_address, cluster.nodes)))
+                          node_addresses or list(map(get_client_address, cluster.nodes)), options)
         try:
             gateway.start()
             wait_until(gateway.is_healthy, "the gateway to reach a node")

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "common/core_count.h"
+#include "common/file.h"
 #include "common/log.h"
 #include "gateway/gateway.h"
 #include "runtime/crash_report.h"
@@ -14,22 +15,78 @@
 namespace walshift::cli {
 namespace {
 
-gateway::GatewayOptions make_options(const GatewayArguments& arguments) {
+constexpr Duration kTlsReloadInterval = 250ms;
+
+// A TLS context that follows its files, because a restart would end the gateway's sessions.
+class ReloadableTlsContext {
+ public:
+  // The context stays null if the first path is empty. Throws if a file is invalid.
+  ReloadableTlsContext(std::vector<std::string> paths,
+                       std::function<runtime::TlsContext()> load_context)
+      : paths_(std::move(paths)), load_context_(std::move(load_context)) {
+    if (!paths_.front().empty()) {
+      load_changed_files();
+      loop_.spawn([this] { poll_files(); });
+    }
+  }
+
+  std::shared_ptr<const runtime::TlsContext> get_context() const {
+    const std::lock_guard guard(mutex_);
+    return context_;
+  }
+
+ private:
+  void load_changed_files() {
+    std::string contents;
+    for (const std::string& path : paths_) {
+      // A pipe can be read only once, by load_context_.
+      if (std::error_code error; std::filesystem::is_regular_file(path, error)) {
+        contents += read_file(path);
+      }
+    }
+    if (contents != loaded_contents_) {
+      auto context = std::make_shared<const runtime::TlsContext>(load_context_());
+      loaded_contents_ = std::move(contents);
+      const std::lock_guard guard(mutex_);
+      context_.swap(context);
+      log_info("loaded the certificates in \"{}\"", paths_.front());
+    }
+  }
+
+  [[noreturn]] void poll_files() {
+    for (std::string logged_failure;;) {
+      runtime::sleep_for(kTlsReloadInterval);
+      try {
+        load_changed_files();
+        logged_failure.clear();
+      } catch (const Error& error) {
+        if (std::exchange(logged_failure, error.what()) != error.what()) {
+          log_warning("the previous certificates stay in use: {}", error.what());
+        }
+      }
+    }
+  }
+
+  const std::vector<std::string> paths_;
+  const std::function<runtime::TlsContext()> load_context_;
+  std::optional<std::string> loaded_contents_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const runtime::TlsContext> context_;
+  runtime::EventLoop loop_{"tls"};  // Its own thread, so that a slow disk delays no session.
+};
+
+gateway::GatewayOptions make_options(const GatewayArguments& arguments,
+                                     const ReloadableTlsContext& client_tls,
+                                     const ReloadableTlsContext& link_tls) {
   gateway::GatewayOptions options{
       .listen_address = runtime::parse_address(arguments.listen_address),
-      .router = {[addresses = arguments.node_addresses] { return addresses; }},
+      .get_tls = [&client_tls] { return client_tls.get_context(); },
+      .router = {[addresses = arguments.node_addresses] { return addresses; },
+                 [&link_tls] { return link_tls.get_context(); }},
       .thread_count = get_core_count()};
-  if (!arguments.certificate_path.empty()) {
-    options.tls =
-        std::make_shared<runtime::TlsContext>(arguments.certificate_path, arguments.key_path);
-  }
-  if (!arguments.authority_path.empty()) {
-    auto tls = std::make_shared<runtime::TlsContext>();
-    tls->load_authorities(arguments.authority_path);
-    options.router.tls = std::move(tls);
-  }
   for (const std::string& address : arguments.node_addresses) {
-    if (!runtime::is_loopback_host(runtime::parse_address(address).host) && !options.router.tls) {
+    if (!runtime::is_loopback_host(runtime::parse_address(address).host) &&
+        !link_tls.get_context()) {
       throw Error(sql_state::kInvalidParameterValue,
                   "node {} is not on a loopback address, so --ca-file is required", address);
     }
@@ -76,7 +133,15 @@ server::HttpResponse answer_request(const gateway::RelayContext& context,
 void run_gateway(const GatewayArguments& arguments) {
   const runtime::SignalSet signals({SIGTERM, SIGINT});
   runtime::install_crash_handler();
-  const gateway::Gateway gateway(make_options(arguments));
+  ReloadableTlsContext client_tls({arguments.certificate_path, arguments.key_path}, [&] {
+    return runtime::TlsContext(arguments.certificate_path, arguments.key_path);
+  });
+  ReloadableTlsContext link_tls({arguments.authority_path}, [&] {
+    runtime::TlsContext context;
+    context.load_authorities(arguments.authority_path);
+    return context;
+  });
+  const gateway::Gateway gateway(make_options(arguments, client_tls, link_tls));
   runtime::EventLoop http_loop("http");
   if (!arguments.http_address.empty()) {
     http_loop.spawn([&, listener = std::make_shared<runtime::Listener>(

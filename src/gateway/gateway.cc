@@ -9,7 +9,7 @@ constexpr Duration kStartupTimeout = 60s;
 constexpr Duration kPrimaryTimeout = 30s;
 
 const runtime::Address& check_listen_address(const GatewayOptions& options) {
-  if (!options.tls && !runtime::is_loopback_host(options.listen_address.host)) {
+  if (!options.get_tls() && !runtime::is_loopback_host(options.listen_address.host)) {
     throw Error(sql_state::kInvalidParameterValue,
                 "a gateway without a certificate listens only on a loopback address, not on {}",
                 format_address(options.listen_address));
@@ -45,7 +45,7 @@ void Gateway::accept_clients() {
 
 void Gateway::serve_client(protocol::Connection& client) {
   const protocol::FirstRequest request =
-      read_first_request(client, options_.tls.get(), make_deadline(kStartupTimeout));
+      read_first_request(client, options_.get_tls().get(), make_deadline(kStartupTimeout));
   if (const auto* cancel_request = std::get_if<protocol::CancelRequest>(&request)) {
     return context_.cancel_request(*cancel_request);
   }

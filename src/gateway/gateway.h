@@ -6,8 +6,8 @@ namespace walshift::gateway {
 
 struct GatewayOptions {
   runtime::Address listen_address;
-  // For the clients. Without it, `listen_address` must be a loopback address.
-  std::shared_ptr<const runtime::TlsContext> tls;
+  // For the clients. Without a context, `listen_address` must be a loopback address.
+  TlsProvider get_tls;
   RouterOptions router;
   size_t thread_count = 1;
 };

@@ -70,15 +70,15 @@ void Router::maintain_link(const std::string& address) {
 
 void Router::run_link(const std::string& address) {
   const runtime::Address peer = runtime::parse_address(address);
-  if (!options_.tls && !runtime::is_loopback_host(peer.host)) {
+  const auto tls = options_.get_tls();
+  if (!tls && !runtime::is_loopback_host(peer.host)) {
     throw Error(sql_state::kInvalidAuthorizationSpecification,
                 "it is not a loopback address, so a certificate authority is required");
   }
   const TimePoint deadline = make_deadline(kConnectionTimeout);
   protocol::Connection connection(runtime::Socket::connect(loop_, peer, deadline));
-  const FormatVersion version =
-      request_link(connection, options_.tls ? options_.security : protocol::LinkSecurity::kNone,
-                   options_.tls.get(), deadline);
+  const FormatVersion version = request_link(
+      connection, tls ? options_.security : protocol::LinkSecurity::kNone, tls.get(), deadline);
 
   const auto route = std::make_shared<Route>();
   route->link = std::make_shared<Link>(peer, version);

@@ -9,12 +9,15 @@
 
 namespace walshift::gateway {
 
+// Returns the context for a new connection, or always nullptr. Thread-safe.
+using TlsProvider = std::function<std::shared_ptr<const runtime::TlsContext>()>;
+
 struct RouterOptions {
   // Returns client addresses of members. The router learns the others from those.
   std::function<std::vector<std::string>()> list_addresses;
-  // Without it, the router connects only to loopback addresses.
-  std::shared_ptr<const runtime::TlsContext> tls;
-  protocol::LinkSecurity security = protocol::LinkSecurity::kClientCertificate;  // With `tls`.
+  // Without a context, the router connects only to loopback addresses.
+  TlsProvider get_tls;
+  protocol::LinkSecurity security = protocol::LinkSecurity::kClientCertificate;  // With TLS.
   // Returns the next status for a node. `position` is 0 for a new link, and is kept between calls.
   std::function<std::string(uint64_t& position)> make_status = [](uint64_t&) {
     return std::string();

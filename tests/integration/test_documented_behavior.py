@@ -11,6 +11,7 @@ import psycopg
 import pytest
 
 from bench.cluster import REPOSITORY, Cluster
+from bench.gateway import start_gateway
 from bench.system import run_command, wait_until
 from tests.integration.node_support import read_until_closed
 from tests.integration.sql_outcome import read_outcome
@@ -145,15 +146,17 @@ def test_cluster_key_is_replaced_without_downtime(start_cluster, walshift_binary
             node.stop()
             cluster.get_primary().execute("INSERT INTO restarts DEFAULT VALUES")
             node.start()
+        assert session.execute("SELECT 1").fetchone() == (1,)
 
     cluster.get_primary().execute("CREATE TABLE restarts (id serial)")
-    with (directory / "ca.crt").open("a") as authorities:
-        authorities.write((new_directory / "ca.crt").read_text())
-    restart_nodes()
-    for names in ["member.crt", "member.key"], ["ca.crt"]:
-        for name in names:
-            shutil.copy(new_directory / name, directory)
+    with start_gateway(cluster) as gateway, gateway.connect() as session:
+        with (directory / "ca.crt").open("a") as authorities:
+            authorities.write((new_directory / "ca.crt").read_text())
         restart_nodes()
+        for names in ["member.crt", "member.key"], ["ca.crt"]:
+            for name in names:
+                shutil.copy(new_directory / name, directory)
+            restart_nodes()
     cluster.wait_for_replay()
     assert {node.fetch_value("SELECT count(*) FROM restarts") for node in cluster.nodes} == {9}
 

@@ -8,6 +8,7 @@ import threading
 import psycopg
 import pytest
 
+from bench.gateway import start_gateway
 from bench.system import CommandError, run_command, send_signal, wait_until
 from tests.integration.node_support import open_socket, read_until_closed
 
@@ -88,6 +89,23 @@ def test_replication_stream(tls_node, postgres_binary_directory):
     assert output.splitlines()[1:-1] == [
         f"table public.items: INSERT: id[integer]:{i + 1} body[text]:'{'x' * 100}'"
         for i in range(row_count)]
+
+
+def test_gateway_follows_its_certificate_files(shared_node, tls_settings, tmp_path):
+    certificate_path, key_path = tls_settings.values()
+    options = ["--cert-file", certificate_path, "--key-file", key_path]
+    first_path = tmp_path / "first.crt"
+    first_path.write_text(certificate_path.read_text())
+    with (start_gateway(shared_node.cluster, options=options) as gateway,
+          connect_with_verification(gateway, first_path) as connection):
+        certificate_path.write_text("invalid")
+        wait_until(lambda: "stay in use" in gateway.log_path.read_text(), "the warning")
+        connect_with_verification(gateway, first_path).close()
+
+        create_certificate(tmp_path)
+        wait_until(lambda: gateway.log_path.read_text().count("loaded the cert") > 1, "the reload")
+        connect_with_verification(gateway, certificate_path).close()
+        assert connection.execute("SELECT 1").fetchone() == (1,)
 
 
 def test_certificate_reload(tls_node, tls_settings, tmp_path):

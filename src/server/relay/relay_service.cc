@@ -71,7 +71,7 @@ RelayService::RelayService(const Configuration& configuration, node::Node& node,
                        read_alternate_secret(configuration)),
       crash_notifier_(token_authority_, sessions),
       demotion_policy_(node, sessions, loop),
-      router_(loop, {[this] { return list_member_addresses(); }, member_tls_,
+      router_(loop, {[this] { return list_member_addresses(); }, [this] { return member_tls_; },
                      protocol::LinkSecurity::kMemberCertificate,
                      [this](uint64_t& position) {
                        return token_authority_.export_revocations(position);
