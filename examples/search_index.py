@@ -8,6 +8,7 @@ import select
 import sqlite3
 import sys
 import time
+from collections.abc import Iterator
 from typing import Any
 
 import psycopg2.errors  # type: ignore[import]
@@ -25,7 +26,32 @@ INDEX_SCHEMA = """
 INSERT_ORDER = "INSERT INTO orders (rowid, address) VALUES (?, ?)"
 
 
-def copy_snapshot(dsn: str, cursor: Any, index: sqlite3.Connection) -> None:
+def poll_connection(connection: Any, timeout_seconds: float) -> bool:
+    """Completes the pending request, or returns False after `timeout_seconds` of silence."""
+    while (state := connection.poll()) != psycopg2.extensions.POLL_OK:
+        writers = [connection] if state == psycopg2.extensions.POLL_WRITE else []
+        if not any(select.select([connection], writers, [], timeout_seconds)):
+            return False
+    return True
+
+
+@contextlib.contextmanager
+def monitor_node(node_dsn: str) -> Iterator[None]:
+    """Lets a request wait only while its node accepts new connections."""
+    def wait_for_reply(connection: Any) -> None:
+        while not poll_connection(connection, 1):
+            with contextlib.closing(psycopg2.connect(node_dsn, async_=True)) as probe:
+                if not poll_connection(probe, TIMEOUT_SECONDS):
+                    raise psycopg2.OperationalError(f"no reply within {TIMEOUT_SECONDS} s")
+
+    psycopg2.extensions.set_wait_callback(wait_for_reply)
+    try:
+        yield
+    finally:
+        psycopg2.extensions.set_wait_callback(None)
+
+
+def copy_snapshot(node_dsn: str, cursor: Any, index: sqlite3.Connection) -> None:
     """Creates the slot, and copies the rows that its stream will not contain."""
     with contextlib.suppress(psycopg2.errors.UndefinedObject):
         cursor.drop_replication_slot(SLOT_NAME)
@@ -34,8 +60,7 @@ def copy_snapshot(dsn: str, cursor: Any, index: sqlite3.Connection) -> None:
     print(f"copying the snapshot at {start_lsn}", flush=True)
 
     # A snapshot exists only on the node that exported it.
-    node = cursor.connection.info
-    with contextlib.closing(psycopg2.connect(dsn, host=node.host, port=node.port)) as reader:
+    with contextlib.closing(psycopg2.connect(node_dsn)) as reader:
         reader.set_session(isolation_level="REPEATABLE READ")
         reader.cursor().execute("SET TRANSACTION SNAPSHOT %s", [snapshot_name])
         rows = reader.cursor("snapshot_rows")
@@ -79,7 +104,10 @@ def update_index(dsn: str, index: sqlite3.Connection) -> None:
     with contextlib.closing(psycopg2.extras.LogicalReplicationConnection(dsn)) as connection:
         cursor: Any = connection.cursor()
         if index.execute("SELECT lsn FROM position").fetchone() is None:
-            copy_snapshot(dsn, cursor, index)
+            node = connection.info
+            node_dsn = psycopg2.extensions.make_dsn(dsn, host=node.host, port=node.port)
+            with monitor_node(node_dsn):
+                copy_snapshot(node_dsn, cursor, index)
         [(start_lsn,)] = index.execute("SELECT lsn FROM position")
         cursor.start_replication(SLOT_NAME, start_lsn=start_lsn,
                                  options={"format-version": "2", "add-tables": "public.orders"})

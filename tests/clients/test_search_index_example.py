@@ -51,3 +51,17 @@ def test_example_leaves_a_silent_node(cluster, make_cluster_dsn, tmp_path):
         primary.execute("INSERT INTO orders VALUES (1, 'depot')")
         with closing(sqlite3.connect(index_path)) as index:
             wait_until(lambda: index.execute("SELECT rowid FROM orders").fetchall(), "the row")
+
+
+def test_example_leaves_a_node_that_falls_silent_during_its_copy(cluster, tmp_path):
+    primary, index_path = cluster.get_primary(), tmp_path / "index.sqlite"
+    primary.execute("CREATE TABLE orders (order_id int PRIMARY KEY, address text)")
+    primary.execute("INSERT INTO orders VALUES (1, 'depot')")
+    with closing(primary.connect()) as lock_holder:
+        lock_holder.execute("BEGIN; LOCK orders")
+        with run_example(cluster.make_primary_endpoint().dsn, index_path):
+            wait_until(lambda: primary.execute(
+                "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'"), "the lock wait")
+            primary.pause()
+            with closing(sqlite3.connect(index_path)) as index:
+                wait_until(lambda: index.execute("SELECT rowid FROM orders").fetchall(), "the row")

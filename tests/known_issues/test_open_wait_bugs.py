@@ -1,17 +1,15 @@
 """Open bugs in which a wait ends too early, or does not end."""
 
 import re
-import select
 import subprocess
 import time
 
 import psycopg2
 from relay_support import RawSession
-from test_link_failures import read_final_sql_states, wait_for_lock_wait
+from test_link_failures import read_final_sql_states
 from test_session_resumption import start_proxied_gateway
 
 from bench.system import wait_until
-from tests.clients.test_search_index_example import run_example
 from tests.integration.slot_support import (CREATE_TABLE, SUCCESS, capture_sql_state, create_slot,
                                             get_slot_column, hold_injection_point, list_slots,
                                             open_stream)
@@ -119,16 +117,3 @@ def test_creation_whose_gateway_has_lost_its_link_leaves_no_slot(node, stack):
     proxy.cut_link()  # Trigger.
     check_result((read_final_sql_states(session), poll_condition(lambda: not list_slots(node), 2)),
                  ([b"08007"], True), known_failure=([b"08007"], None))
-
-
-@mark_open_bug("search-example-stays-on-silent-node")
-def test_example_leaves_a_node_that_falls_silent_during_its_copy(start_cluster, connect, tmp_path):
-    cluster = start_cluster(3)
-    primary = cluster.get_primary()
-    primary.execute("CREATE TABLE orders (order_id int PRIMARY KEY, address text)")
-    connect(primary).execute("BEGIN; LOCK orders")
-    with run_example(cluster.make_primary_endpoint().dsn, tmp_path / "index.sqlite") as output:
-        output.readline()
-        wait_for_lock_wait(primary)
-        primary.pause()  # Trigger.
-        assert select.select([output], [], [], 15)[0]
