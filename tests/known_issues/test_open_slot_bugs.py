@@ -166,3 +166,16 @@ def test_lock_wait_after_an_advance_is_cancelled(node, connect):
     session.pgconn.send_query(b"SELECT pg_advisory_lock(1)"
                               b" FROM pg_replication_slot_advance('orders', pg_current_wal_lsn())")
     assert poll_response(session, 3)
+
+
+@mark_open_bug("slot-function-disconnected-without-error", is_race=True)
+def test_drop_without_a_quorum_gets_an_error(start_cluster, connect):
+    cluster = start_cluster(3)
+    primary, standbys = cluster.get_primary(), cluster.get_standbys()
+    create_slot(primary, "orders")
+    session = connect(primary)
+    for standby in standbys:
+        standby.kill()  # Trigger.
+    with pytest.raises(psycopg.Error) as failure:
+        session.execute(DROP_SLOT, ["orders"])
+    assert "is unknown" in str(failure.value)
