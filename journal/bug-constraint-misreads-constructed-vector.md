@@ -18,3 +18,8 @@ the two upgrade tests in `tests/integration/test_stored_expressions.py`.
 Open: keys, stored expressions and record values still distinguish a constructed `oidvector` from an equal literal,
 as in 0.2.0. A change of `compare_values` and the key encoding was considered and not made: stored primary keys contain
 the bound, and no migration rewrites them. Two cases in `tests/known_issues/test_open_sql_differences.py` show it.
+
+An independent tester of the fix (a model) confirmed that keys are wrong again as in 0.2.0, which 50957de had hidden for
+new rows. The fix stays, because that commit also broke checks that 0.2.0 got right. The tester found two older
+differences too, which are open: PostgreSQL sorts a shorter `oidvector` first, and an empty one has the lower bound 0
+(`test_vector_has_the_order_and_bound_of_postgresql` in `tests/known_issues`).

@@ -122,3 +122,9 @@ def test_volatile_condition_runs_for_rows_that_a_join_removes(node, postgres):
             return session.execute("SELECT currval('calls')").fetchone()[0]
 
     check_result(count_calls(node), count_calls(postgres), known_failure=1)
+
+
+@mark_open_bug("constraint-misreads-constructed-vector")
+def test_vector_has_the_order_and_bound_of_postgresql(node):
+    rows = node.execute("SELECT '1 2'::oidvector < '3', array_lower(''::oidvector, 1)")
+    check_result(rows, [(False, 0)], known_failure=[(True, None)])

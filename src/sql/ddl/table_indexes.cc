@@ -93,14 +93,15 @@ bool TableEditor::add_index(const Node& statement) {
     index.predicate = make_stored_text(predicate);
   }
   bind_index_expressions(index);
+  // A skipped index may name a valid collation or operator class that is not supported.
+  if (statement["if_not_exists"] &&
+      !context_.reserve_relation_name(table_.schema_oid, index.name, /*is_duplicate_ok=*/true)) {
+    return false;
+  }
   for (size_t position = 0; const Node& element : statement["indexParams"]) {
     const types::Type type = table_.get_key_type(index, position++);
     resolve_collation(element["collation"], type.oid, context_.make_bind_environment());
     check_operator_class(element, type);
-  }
-  if (statement["if_not_exists"] &&
-      !context_.reserve_relation_name(table_.schema_oid, index.name, /*is_duplicate_ok=*/true)) {
-    return false;
   }
   assign_index_identifiers(index, "idx");
   table_.indexes.push_back(std::move(index));
