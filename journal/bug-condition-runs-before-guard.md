@@ -19,3 +19,8 @@ now derives `b.id = 2` for a scan that has a condition that can fail, or that a 
 
 **Cost.** A join that used to fail on a key now takes quadratic time. The key of an index lookup, and a hash key
 with a subquery, are still computed before other conditions on that table, as in PostgreSQL.
+
+Open: an independent tester of the clients (a model) reduced three generated joins that get 22012, unlike in
+PostgreSQL and 0.2.0. From reading, `merge_conjuncts` runs a division in `ON` before `abs(a) > 0` or an `EXISTS` in
+`WHERE`, and a computed column does not count as a guard. No fix was tried.
+`test_call_in_where_guards_a_join_condition` in `tests/known_issues` shows the first.

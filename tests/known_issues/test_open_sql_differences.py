@@ -128,3 +128,12 @@ def test_volatile_condition_runs_for_rows_that_a_join_removes(node, postgres):
 def test_vector_has_the_order_and_bound_of_postgresql(node):
     rows = node.execute("SELECT '1 2'::oidvector < '3', array_lower(''::oidvector, 1)")
     check_result(rows, [(False, 0)], known_failure=[(True, None)])
+
+
+@mark_open_bug("condition-runs-before-guard")
+def test_call_in_where_guards_a_join_condition(node):
+    node.execute("CREATE TABLE t (id, a, b) AS VALUES (1, 0, 1), (2, 2, 2);"
+                 " CREATE TABLE u AS TABLE t")
+    sql_state = capture_sql_state(
+        node, "SELECT FROM t JOIN u ON u.id = t.id AND t.b / t.a = 1 WHERE abs(t.a) > 0")
+    check_result(sql_state, SUCCESS, known_failure="22012")
