@@ -13,3 +13,8 @@ plugins keep no such state. Cost: one pass over a stream's published tables at e
 
 Test: `test_republished_table_is_described_again` in `tests/integration/test_pgoutput_streams.py`. The tester's case
 with a real subscriber passes too.
+
+Open: an independent tester of the fix (a model) passed eleven variants, but found the duplicates where the table never
+leaves the publication: its row filter or actions change and the subscriber recreates its table, or it is renamed and
+renamed back. So my narrow rule was too narrow. The description would have to be forgotten then too; that was not tried.
+`test_table_with_a_new_row_filter_is_described_again` in `tests/known_issues` shows the missing message.

@@ -10,3 +10,6 @@ of silence, and starts again if that fails. The one round trip of `START_REPLICA
 
 Tests: `test_example_leaves_a_silent_node` and `test_example_leaves_a_node_that_falls_silent_during_its_copy` in
 `tests/clients/test_search_index_example.py`.
+
+Open: an independent tester of the fix (a model) found that a probe which gets "too many clients" restarts the copy. The
+final rows are right, so the fix stays.

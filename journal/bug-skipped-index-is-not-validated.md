@@ -2,10 +2,9 @@
 
 Found by an independent tester (a model), who compared the results with PostgreSQL.
 
-**Cause.** An existing name ended the statement before its definition was read.
+**Cause.** An existing name ends the statement before its definition is read.
 
-**Fix.** `TableEditor::add_index` checks the definition first, and then the name. The first version checked
-operator classes too. An independent tester of the fix (a model) found that a skipped index with `text_ops`, which is
-valid but not supported, then got 0A000. So collations and operator classes of a skipped index stay unchecked.
+**Failed attempt.** 30689f6 checked the definition first. Two independent testers of that fix (models) found that valid
+statements then failed, if they had an unsupported operator class or expression. That is worse, so it was undone.
 
-**Test.** `constraints_and_indexes` in `tests/integration/ddl_cases.sql`.
+The bug is open. `test_skipped_index_is_validated` in `tests/known_issues` shows it.

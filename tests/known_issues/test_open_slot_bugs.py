@@ -179,3 +179,16 @@ def test_drop_without_a_quorum_gets_an_error(start_cluster, connect):
     with pytest.raises(psycopg.Error) as failure:
         session.execute(DROP_SLOT, ["orders"])
     assert "is unknown" in str(failure.value)
+
+
+@mark_open_bug("republished-table-corrupts-subscriber")
+def test_table_with_a_new_row_filter_is_described_again(node):
+    for statement in (
+            "CREATE TABLE t (id int); CREATE PUBLICATION p FOR TABLE t",
+            "SELECT pg_create_logical_replication_slot('orders', 'pgoutput')",
+            "INSERT INTO t VALUES (1)", "ALTER PUBLICATION p SET TABLE t WHERE (id > 0)",
+            "INSERT INTO t VALUES (2)"):
+        node.execute(statement)
+    rows = node.execute("SELECT data FROM pg_logical_slot_peek_binary_changes('orders', NULL, NULL,"
+                        " 'proto_version', '1', 'publication_names', 'p')")
+    check_result(bytes(data[0] for data, in rows), b"BRICBRIC", known_failure=b"BRICBIC")

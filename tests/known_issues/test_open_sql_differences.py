@@ -137,3 +137,10 @@ def test_call_in_where_guards_a_join_condition(node):
     sql_state = capture_sql_state(
         node, "SELECT FROM t JOIN u ON u.id = t.id AND t.b / t.a = 1 WHERE abs(t.a) > 0")
     check_result(sql_state, SUCCESS, known_failure="22012")
+
+
+@mark_open_bug("skipped-index-is-not-validated")
+def test_skipped_index_is_validated(node):
+    node.execute("CREATE TABLE t (a int); CREATE INDEX i ON t (a)")
+    check_result(capture_sql_state(node, "CREATE INDEX IF NOT EXISTS i ON t (missing)"),
+                 "42703", known_failure=SUCCESS)

@@ -214,7 +214,10 @@ std::string execute_create_index(const Node& statement, Context& context) {
                           choose_wait_policy(is_concurrent))
            .table;
   context.check_table_not_in_use(table, "CREATE INDEX");
-  if (TableEditor editor(context, table); editor.add_index(statement)) {
+  if (!statement["if_not_exists"] ||
+      context.reserve_relation_name(table.schema_oid, statement["idxname"].get_string(), true)) {
+    TableEditor editor(context, table);
+    editor.add_index(statement);
     editor.apply_edits();
     if (is_concurrent) {
       build_index_concurrently(

@@ -31,8 +31,7 @@ class TableEditor {
   void drop_identity(const std::string& name, bool is_missing_ok);
 
   // table_indexes.cc
-  // Returns false if IF NOT EXISTS skips the index, whose definition must be valid even then.
-  bool add_index(const Node& statement);
+  void add_index(const Node& statement);
 
   // table_constraints.cc
   // `column_name` is set for a constraint in a column definition.

@@ -53,7 +53,7 @@ void TableEditor::bind_index_expressions(catalog::Index& index) {
   index.expression_columns.assign(columns.begin(), columns.end());
 }
 
-bool TableEditor::add_index(const Node& statement) {
+void TableEditor::add_index(const Node& statement) {
   catalog::Index index{.name = statement["idxname"].get_string(),
                        .is_unique = statement["unique"].get_boolean(),
                        .are_nulls_distinct = !statement["nulls_not_distinct"]};
@@ -93,11 +93,6 @@ bool TableEditor::add_index(const Node& statement) {
     index.predicate = make_stored_text(predicate);
   }
   bind_index_expressions(index);
-  // A skipped index may name a valid collation or operator class that is not supported.
-  if (statement["if_not_exists"] &&
-      !context_.reserve_relation_name(table_.schema_oid, index.name, /*is_duplicate_ok=*/true)) {
-    return false;
-  }
   for (size_t position = 0; const Node& element : statement["indexParams"]) {
     const types::Type type = table_.get_key_type(index, position++);
     resolve_collation(element["collation"], type.oid, context_.make_bind_environment());
@@ -105,7 +100,6 @@ bool TableEditor::add_index(const Node& statement) {
   }
   assign_index_identifiers(index, "idx");
   table_.indexes.push_back(std::move(index));
-  return true;
 }
 
 }  // namespace walshift::sql::ddl

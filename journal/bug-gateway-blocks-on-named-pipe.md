@@ -1,0 +1,8 @@
+# Bug: a gateway blocks on a named pipe
+
+Found by an independent tester of 416349b (a model), which caused it. If `--key-file` is a named pipe and `--cert-file`
+changes, the gateway ignores SIGTERM.
+
+Cause, from reading: the reload blocks while it opens the pipe, and the shutdown waits for that thread.
+
+The bug is open, with no test. That commit stays, because without it a key replacement stops every gateway.
