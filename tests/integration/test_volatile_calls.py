@@ -365,3 +365,15 @@ def test_stored_result_of_a_function_spills(connection):
         "SELECT (SELECT count(*) FROM generate_series(1, 100000 + (random() * 0)::int) n"
         " WHERE n > m) FROM generate_series(0, 2) m")
     assert rows.fetchall() == [(100000,), (99999,), (99998,)]
+
+
+@pytest.mark.parametrize("view", [
+    f"SELECT slot_name, data FROM pg_replication_slots s, {CHANGES}",
+    f"SELECT slot_name, (SELECT count(*) FROM {CHANGES}) FROM pg_replication_slots s"])
+def test_volatile_subquery_beside_a_view_runs_for_each_outer_row(backlog, view):
+    backlog.execute(f"CREATE VIEW v AS {view}")
+    cursor = backlog.execute(
+        "SELECT count(DISTINCT (SELECT max(id) FROM v, (SELECT gen_random_uuid()::text id) q"
+        " WHERE slot_name = target)) FROM (VALUES ('feed'), ('other')) t (target)")
+    backlog.execute("DROP VIEW v")
+    assert cursor.fetchall() == [(2,)]

@@ -33,6 +33,7 @@ struct CommonTable {
   bool is_distinct = false;      // UNION instead of UNION ALL between the two terms.
   bool is_materialized = false;  // AS MATERIALIZED
   bool is_copyable = false;      // AS NOT MATERIALIZED
+  bool runs_with_owner = false;  // Each run of its query discards its rows, even if uncorrelated.
 };
 
 // A call that produces rows. A set-returning kCall fills `variables` with its result columns; any

@@ -368,11 +368,11 @@ class ProbeBuilder {
         part.item.locks_rows = false;
       } else if (can_share(item)) {
         part = {.item = item, .is_exact = true};
-        const auto table =
-            std::make_shared<CommonTable>(CommonTable{.name = "subquery", .query = item.query});
+        Query* owner = find_owner(item);
+        const auto table = std::make_shared<CommonTable>(CommonTable{
+            .name = "subquery", .query = item.query, .runs_with_owner = owner != nullptr});
         refer_to_table(part.item, *table);
-        shared_items_.push_back(
-            {&item, table, Usage(item).is_correlated() ? current_query_ : nullptr});
+        shared_items_.push_back({&item, table, owner});
       } else if (!Usage(item).is_correlated(known_variables_) &&
                  !has_volatile_call(item, needs_prefilter)) {
         return omit_side_effects(item);
@@ -384,6 +384,15 @@ class ProbeBuilder {
     }
     known_variables_.merge(make_variable_set(item.variables));
     return part;
+  }
+
+  // As in stored_scans.cc, a volatile subquery runs again with each run of a correlated query.
+  Query* find_owner(const FromItem& item) const {
+    const Usage usage(item);
+    const bool runs_again =
+        usage.is_correlated() || (current_query_ != nullptr && usage.row_locked_tables.empty() &&
+                                  Usage(*current_query_).is_correlated());
+    return runs_again ? current_query_ : nullptr;
   }
 
   // True if the rows of `item` can be stored for the statement, or for one run of current_query_.

@@ -155,7 +155,7 @@ Operator Planner::plan_query(const Query& query, VariableRange outputs) {
   }
   std::vector<const CommonTable*> correlated_tables;
   for (const auto& table : query.common_tables) {
-    if (Usage(*table).is_correlated()) {
+    if (table->runs_with_owner || Usage(*table).is_correlated()) {
       correlated_tables.push_back(table.get());
     }
   }
