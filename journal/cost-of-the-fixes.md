@@ -49,3 +49,18 @@ Every bound holds, and no checker found a violation. A kill costs about 40 ms mo
 not examined. The difference without a
 fault did not recur. The third run of 0d0fc69 waited over ten times as long for the host's CPUs as its others. The
 p99.9 targets were missed in one run of 0.2.0 and two of 0d0fc69. Peak throughput was not measured again.
+
+## The final code
+
+22db52d ran against 0.2.0 like 0d0fc69, with each fault once in a drill. All figures are in ms.
+
+| Measurement | 0.2.0 | 22db52d | Bound |
+|---|---|---|---|
+| Fixed rate with mode switches, p99.9 | 5.3; 6.4; 5.7 | 7.2; 5.6; 7.0 | |
+| Its maximum | 7.7; 10.8; 7.5 | 14.6; 9.3; 11.7 | 200 |
+| No fault | 38; 21; 26 | 45; 43; 31 | 200 |
+| Switchover | 115; 85; 88 | 103; 91; 89 | 200 |
+| SIGKILL | 331; 321; 317 | 424; 329; 354 | 500 |
+| SIGSTOP | 1,473; 1,450; 1,464 | 1,513; 1,481; 1,501 | 2,000 |
+
+Every bound holds, and no checker found a violation. A p99.9 target was missed in one run of 0.2.0 and two of 22db52d.
