@@ -9,3 +9,7 @@ statement unless the subquery itself was correlated.
 Fix: each run of a correlated query discards them, unless they are locked rows, as for other stored subqueries.
 
 Test: `test_volatile_subquery_beside_a_view_runs_for_each_outer_row` in `tests/integration/test_volatile_calls.py`.
+
+Open: an independent tester of this fix (a model) found that the subquery now also runs again in a plain `EXISTS` or
+`LATERAL`, as in 0.2.0 but not in PostgreSQL. `find_owner` lacks the exception of `is_merged_query`. The fix stays,
+because duplicate values are worse.
